@@ -1,0 +1,68 @@
+package field
+
+// Matrix is a view of Rows vectors of Cols elements each. Like a slice, it
+// shares its elements with its copies and with the views taken from it.
+type Matrix struct {
+	Rows, Cols int
+
+	stride int // from the start of one row to the start of the next
+	data   []Element
+}
+
+// AsMatrix views v as consecutive rows of cols elements.
+func AsMatrix(v []Element, cols int) Matrix {
+	checkLengths(0, len(v)%cols)
+	return Matrix{Rows: len(v) / cols, Cols: cols, stride: cols, data: v}
+}
+
+// Row returns row i.
+func (m Matrix) Row(i int) []Element {
+	start := i * m.stride
+	return m.data[start : start+m.Cols : start+m.Cols]
+}
+
+// RowRange views the rows in [from, to).
+func (m Matrix) RowRange(from, to int) Matrix {
+	checkRange(from, to, m.Rows)
+	return Matrix{Rows: to - from, Cols: m.Cols, stride: m.stride, data: m.data[from*m.stride:]}
+}
+
+// ColRange views the columns in [from, to).
+func (m Matrix) ColRange(from, to int) Matrix {
+	checkRange(from, to, m.Cols)
+	return Matrix{Rows: m.Rows, Cols: to - from, stride: m.stride, data: m.data[from:]}
+}
+
+func checkRange(from, to, size int) {
+	if from < 0 || from >= to || to > size {
+		panic("field: empty or out-of-range view of a matrix")
+	}
+}
+
+// In the three products below dst must not overlap an operand, and the sums
+// have at most 1024 terms, but for those of Dots.
+
+// Dots sets entry (i, j) of dst to the inner product of row i of a and row j of b.
+func Dots(dst, a, b Matrix) {
+	checkLengths(a.Cols, b.Cols)
+	checkLengths(dst.Rows, a.Rows)
+	checkLengths(dst.Cols, b.Rows)
+	dots(dst, a, b)
+}
+
+// Combine sets dst to the sum over i of weights[i] times row i of m.
+func Combine(dst, weights []Element, m Matrix) {
+	checkLengths(len(dst), m.Cols)
+	checkLengths(len(weights), m.Rows)
+	checkRange(0, m.Rows, maxProducts)
+	combine(dst, weights, m)
+}
+
+// SumProducts sets dst to the sum over i of the entry-by-entry product of row
+// i of a and row i of b.
+func SumProducts(dst []Element, a, b Matrix) {
+	checkLengths(len(dst), a.Cols, b.Cols)
+	checkLengths(a.Rows, b.Rows)
+	checkRange(0, a.Rows, maxProducts)
+	sumProducts(dst, a, b)
+}

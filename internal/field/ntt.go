@@ -1,0 +1,135 @@
+package field
+
+import (
+	"math/bits"
+	"sync"
+
+	"github.com/tuneinsight/lattigo/v6/ring"
+)
+
+const (
+	// generator generates the multiplicative group. Lattigo picks the same one.
+	generator = 5
+
+	// The size of a transform is a power of two between these bounds.
+	minNTT = 64
+	maxNTT = 1 << 16
+)
+
+// NTT replaces the coefficients of a polynomial modulo X^n + 1, n = len(v),
+// with its values at the n roots of X^n + 1, in Lattigo's order. Polynomials
+// are then multiplied entry by entry, and reversing v gives the NTT of v(1/X).
+func NTT(v []Element) { Block(len(v), len(v), 0).Evaluate(v, v) }
+
+// InvNTT undoes NTT.
+func InvNTT(v []Element) { Block(len(v), len(v), 0).Interpolate(v, v) }
+
+// An NTT splits its modulus again and again, X^2m - r² into X^m - r and
+// X^m + r, down to linear factors. Number the moduli as in a heap, with
+// X^n + 1 as node 1. Node k is then X^m - constant(k), whatever n is, and
+// the butterflies that split it multiply by constant(2k).
+func constant(node int) Element {
+	depth := bits.Len(uint(node)) - 1
+	reversed := bits.Reverse64(uint64(node-1<<depth)) >> (64 - depth)
+	return Pow(generator, (2*reversed+1)*((Q-1)>>(depth+1)))
+}
+
+// A Domain is a run of consecutive points of an NTT: the roots of
+// X^size - Constant. Evaluating a short polynomial one Domain at a time skips
+// the first layers of the large NTT, and needs no room for all its values.
+type Domain struct {
+	// Constant is the value of X^size on the whole domain.
+	Constant Element
+
+	size, node int
+	// Twiddle factors as Lattigo wants them: in heap order and Montgomery form.
+	forward, backward []uint64
+	sizeInverse       uint64
+	points            func() []Element
+}
+
+// domains caches every Domain asked for. The profiles use a few dozen.
+var domains sync.Map // domainKey to *Domain
+
+type domainKey struct{ size, node int }
+
+// Block returns the points index·size to (index+1)·size - 1 of the NTT of size total.
+func Block(total, size, index int) *Domain {
+	powersOfTwo := total&(total-1) == 0 && size&(size-1) == 0
+	if !powersOfTwo || size < minNTT || total > maxNTT || index < 0 || index >= total/size {
+		panic("field: no such NTT block")
+	}
+	key := domainKey{size, total/size + index}
+	d, ok := domains.Load(key)
+	if !ok {
+		d, _ = domains.LoadOrStore(key, newDomain(key.size, key.node))
+	}
+	return d.(*Domain)
+}
+
+func newDomain(size, node int) *Domain {
+	d := &Domain{Constant: constant(node), size: size, node: node}
+	d.forward, d.backward = d.twiddles(func(x Element) Element { return x }), d.twiddles(Inv)
+	ScaleVec(d.forward, d.forward, montgomeryOne)
+	ScaleVec(d.backward, d.backward, montgomeryOne)
+	d.sizeInverse = Mul(Inv(Element(size)), montgomeryOne)
+	d.points = sync.OnceValue(func() []Element {
+		x := make([]Element, size)
+		x[1] = 1
+		d.Evaluate(x, x)
+		return x
+	})
+	return d
+}
+
+// twiddles returns f of each twiddle factor below d's node, in heap order, for
+// a multiplicative f. Within a layer, factor i+m is factor i times a root of
+// unity that depends only on the power of two m > i.
+func (d *Domain) twiddles(f func(Element) Element) []Element {
+	table := make([]Element, d.size)
+	for width := 1; width < d.size; width *= 2 {
+		layer := table[width : 2*width]
+		layer[0] = f(constant(2 * d.node * width))
+		for m := 1; m < width; m *= 2 {
+			ScaleVec(layer[m:2*m], layer[:m], f(constant(2*m)))
+		}
+	}
+	return table
+}
+
+// Constants of Lattigo's Montgomery and Barrett reductions for Q.
+const (
+	montgomeryOne = 1 << 64 % Q
+	// Q = 1 - e with e divisible by 2^17, so 1/Q = 1 + e + e² + e³ modulo 2^64.
+	qInverse  = (1 + (1 - Q) + (1-Q)*(1-Q) + (1-Q)*(1-Q)*(1-Q)) & (1<<64 - 1)
+	barrettHi = 1 << 64 / Q
+	barrettLo = (1 << 128 / Q) & (1<<64 - 1)
+)
+
+// Point returns the domain's point j.
+func (d *Domain) Point(j int) Element { return d.points()[j] }
+
+// Evaluate sets dst to the values on the domain of the polynomial with the
+// given coefficients, of which there must be at least len(dst). The two may
+// start at the same element.
+func (d *Domain) Evaluate(dst, coefficients []Element) {
+	checkLengths(d.size, len(dst))
+	low, high := coefficients[:d.size], coefficients[d.size:]
+	if len(high) > 0 {
+		copy(dst, low)
+		low = dst
+	}
+	for power := d.Constant; len(high) > 0; power = Mul(power, d.Constant) {
+		n := min(len(high), d.size)
+		scaleAddVec(dst[:n], high[:n], power)
+		high = high[n:]
+	}
+	ring.NTTStandard(low, dst, d.size, Q, qInverse, [2]uint64{barrettHi, barrettLo}, d.forward)
+}
+
+// Interpolate sets dst to the coefficients of the polynomial of least degree
+// that has the given values on the domain. The two may be the same vector.
+func (d *Domain) Interpolate(dst, values []Element) {
+	checkLengths(d.size, len(dst), len(values))
+	ring.INTTStandard(values, dst, d.size, d.sizeInverse, Q, qInverse, d.backward)
+}

@@ -1,0 +1,99 @@
+package field
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+// The ways in which bytes can fail to be a packed vector.
+var (
+	ErrLength  = errors.New("field: packed vector has the wrong length")
+	ErrRange   = errors.New("field: element is not below the modulus")
+	ErrPadding = errors.New("field: padding bits are set")
+)
+
+// PackedLen returns how many bytes n elements take on the wire.
+func PackedLen(n int) int { return (n*Bits + 7) / 8 }
+
+// AppendPacked appends v to dst at 51 bits an element, least significant bit
+// first, with zero bits up to the end of the last byte.
+func AppendPacked(dst []byte, v []Element) []byte {
+	start, size := len(dst), PackedLen(len(v))
+	dst = slices.Grow(dst, size)[:start+size]
+	pack(dst[start:], v)
+	return dst
+}
+
+// Unpack fills dst from src. It accepts only the bytes that AppendPacked
+// writes for a vector of that length.
+func Unpack(dst []Element, src []byte) error {
+	if len(src) != PackedLen(len(dst)) {
+		return ErrLength
+	}
+	if used := len(dst) * Bits % 8; used != 0 && src[len(src)-1]>>used != 0 {
+		return ErrPadding
+	}
+	if !unpack(dst, src) {
+		return ErrRange
+	}
+	return nil
+}
+
+// Sample fills dst from random bytes: it takes 8 at a time, little-endian,
+// keeps the low 51 bits, and skips a value that is not below Q. It returns how
+// many elements it wrote. There must be room in dst for all of them.
+func Sample(dst []Element, random []byte) int {
+	checkLengths(8*len(dst), len(random))
+	return sample(dst, random)
+}
+
+func pack(dst []byte, v []Element) {
+	var pending uint64 // bits not yet written
+	var count uint     // how many: fewer than 64
+	for _, x := range v {
+		pending |= x << (count & 63)
+		count += Bits
+		if count >= 64 {
+			binary.LittleEndian.PutUint64(dst, pending)
+			dst = dst[8:]
+			count -= 64
+			pending = x >> ((Bits - count) & 63)
+		}
+	}
+	for i := range dst {
+		dst[i] = byte(pending >> (8 * i))
+	}
+}
+
+// unpack reports whether all the elements are below Q.
+func unpack(dst []Element, src []byte) bool {
+	var excess uint64 // its top bit is set by any element that is too large
+	for i := range dst {
+		at, shift := uint(i)*Bits/8, uint(i)*Bits%8
+		var word uint64
+		if rest := src[at:]; len(rest) >= 8 {
+			word = binary.LittleEndian.Uint64(rest)
+		} else {
+			var last [8]byte
+			copy(last[:], rest)
+			word = binary.LittleEndian.Uint64(last[:])
+		}
+		x := word >> shift & elementMask
+		excess |= Q - 1 - x
+		dst[i] = x
+	}
+	return excess>>63 == 0
+}
+
+func sample(dst []Element, random []byte) int {
+	n := 0
+	for ; len(random) >= 8; random = random[8:] {
+		// The branch shows only that a value was thrown away.
+		if x := binary.LittleEndian.Uint64(random) & elementMask; x < Q {
+			dst[n] = x
+			n++
+		}
+	}
+	return n
+}
