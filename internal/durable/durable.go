@@ -1,0 +1,65 @@
+// Package durable makes changes to files that survive a power cut.
+//
+// After any of these functions fails, the change may or may not be on disk, and
+// a second fsync proves nothing: the kernel may have dropped the dirty pages.
+// Callers must write the data afresh or stop.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// WriteFile replaces the file at path. A crash leaves the old contents or the
+// new, never a mixture.
+func WriteFile(path string, data []byte, perm fs.FileMode) error {
+	return place(path, data, perm, os.Rename)
+}
+
+// CreateFile is like WriteFile, but fails with fs.ErrExist if path is taken.
+func CreateFile(path string, data []byte, perm fs.FileMode) error {
+	return place(path, data, perm, os.Link)
+}
+
+func place(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
+	dir := filepath.Dir(path)
+	f, err := os.CreateTemp(dir, ".tmp-*")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
+		err = move(f.Name(), path)
+	}
+	os.Remove(f.Name()) // already gone after a rename
+	if err != nil {
+		return err
+	}
+	return SyncDir(dir)
+}
+
+// MkdirAll creates a private folder and any parents that it lacks.
+func MkdirAll(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := MkdirAll(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return SyncDir(parent)
+}
+
+// SyncDir makes the creation, renaming and removal of a folder's files durable.
+func SyncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

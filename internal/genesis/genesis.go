@@ -1,0 +1,188 @@
+// Package genesis reads and writes the file that founds a network. It is the
+// only thing that a node or client takes on trust, and its hash is the
+// network's id.
+package genesis
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+)
+
+// Version is the genesis format that this build reads and writes.
+const Version = 1
+
+// Defaults for a new network.
+const (
+	DefaultDrawCharge = 1
+	DefaultMinStake   = 1
+	DefaultDrawWindow = 30 * time.Second
+	DefaultAwayAfter  = 30 * time.Second
+	DefaultRetention  = 30 * 24 * time.Hour
+)
+
+// Genesis is a network's constitution. It must not be changed once it is in use.
+type Genesis struct {
+	Version int    `json:"version"`
+	Name    string `json:"name"`
+	// Profile is "standard", or "toy" for insecure tests.
+	Profile  string    `json:"profile"`
+	Replicas []Replica `json:"replicas"`
+	// LogKey verifies checkpoints. It is in the form of package sumdb/note, and
+	// its name is the log's origin.
+	LogKey string `json:"log_key"`
+	// BeaconKey verifies the ledger's own beacon, used unless Drand is set.
+	BeaconKey Hex       `json:"beacon_key"`
+	Drand     *Drand    `json:"drand,omitempty"`
+	Accounts  []Account `json:"accounts"`
+
+	// DrawCharge is burnt by every request, so that committees are not free to shop for.
+	DrawCharge   uint64 `json:"draw_charge"`
+	MinStake     uint64 `json:"min_stake"`
+	DrawWindowMs int64  `json:"draw_window_ms"`
+	AwayAfterMs  int64  `json:"away_after_ms"`
+	// RetentionMs is how long after a job is final its ballots, dealings and
+	// proofs are kept. It is here because ledger and operators must agree on it.
+	RetentionMs int64 `json:"retention_ms"`
+}
+
+// Replica is a ledger replica's identity, and the address at which it began.
+type Replica struct {
+	Key     Hex    `json:"key"`
+	Address string `json:"address"`
+}
+
+// Account is an opening balance.
+type Account struct {
+	Key     Hex    `json:"key"`
+	Balance uint64 `json:"balance"`
+}
+
+// Drand names a drand chain, in the terms of that chain's own info page.
+type Drand struct {
+	PublicKey   Hex      `json:"public_key"`
+	Scheme      string   `json:"scheme"`
+	GenesisTime int64    `json:"genesis_time"`
+	Period      int64    `json:"period"`
+	URLs        []string `json:"urls"`
+}
+
+// Hex is bytes that appear in JSON as hex digits.
+type Hex []byte
+
+func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// New returns a genesis with the default rules and as yet no keys or accounts.
+func New(name, profile string) *Genesis {
+	return &Genesis{
+		Version:      Version,
+		Name:         name,
+		Profile:      profile,
+		DrawCharge:   DefaultDrawCharge,
+		MinStake:     DefaultMinStake,
+		DrawWindowMs: DefaultDrawWindow.Milliseconds(),
+		AwayAfterMs:  DefaultAwayAfter.Milliseconds(),
+		RetentionMs:  DefaultRetention.Milliseconds(),
+	}
+}
+
+// Load reads the genesis file at path.
+func Load(path string) (*Genesis, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	g, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return g, nil
+}
+
+// Parse decodes and checks a genesis file.
+func Parse(data []byte) (*Genesis, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	g := new(Genesis)
+	if err := decoder.Decode(g); err != nil {
+		return nil, fmt.Errorf("not a genesis file: %w", err)
+	}
+	if err := g.Check(); err != nil {
+		return nil, fmt.Errorf("invalid genesis: %w", err)
+	}
+	return g, nil
+}
+
+// Marshal returns the text of the genesis file.
+func (g *Genesis) Marshal() []byte {
+	data, err := json.MarshalIndent(g, "", "  ")
+	if err != nil {
+		panic(err) // every field can be encoded
+	}
+	return append(data, '\n')
+}
+
+// ID returns the network's id: the SHA-256 of the file as Marshal writes it, so
+// that reformatting a copy does no harm. It encodes the whole file; keep the result.
+func (g *Genesis) ID() [32]byte { return sha256.Sum256(g.Marshal()) }
+
+// Retention returns RetentionMs as a duration.
+func (g *Genesis) Retention() time.Duration { return time.Duration(g.RetentionMs) * time.Millisecond }
+
+// Check reports the first thing that would keep a network from running.
+func (g *Genesis) Check() error {
+	switch n := len(g.Replicas); {
+	case g.Version != Version:
+		return fmt.Errorf("its version is %d, and this build reads version %d", g.Version, Version)
+	case g.Profile != "standard" && g.Profile != "toy":
+		return fmt.Errorf("the profile is %q, not standard or toy", g.Profile)
+	case n != 1 && n != 3 && n != 5:
+		return fmt.Errorf("it has %d replicas, not 1, 3 or 5", n)
+	case g.LogKey == "" || len(g.BeaconKey) == 0:
+		return errors.New("it lacks the log key or the beacon key")
+	case g.MinStake == 0 || g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
+		return errors.New("the least stake, the draw window, the away time and the retention must be positive")
+	case g.Drand != nil && (g.Drand.Period <= 0 || len(g.Drand.URLs) == 0):
+		return errors.New("a drand chain needs a period and at least one URL")
+	}
+	replicas := keySet{}
+	for i, replica := range g.Replicas {
+		if !replicas.add(replica.Key) || replica.Address == "" {
+			return fmt.Errorf("replica %d needs an address and a key of its own", i+1)
+		}
+	}
+	accounts := keySet{}
+	var supply uint64
+	for i, account := range g.Accounts {
+		if !accounts.add(account.Key) {
+			return fmt.Errorf("account %d needs a key of its own", i+1)
+		}
+		// With the whole supply below 2^63, no sum of balances can overflow.
+		if account.Balance > math.MaxInt64-supply {
+			return errors.New("the balances add up to 2^63 or more")
+		}
+		supply += account.Balance
+	}
+	return nil
+}
+
+type keySet map[string]bool
+
+// add reports whether key is well formed and new.
+func (s keySet) add(key Hex) bool {
+	isNew := !s[string(key)]
+	s[string(key)] = true
+	return isNew && len(key) == ed25519.PublicKeySize
+}

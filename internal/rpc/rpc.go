@@ -1,0 +1,124 @@
+// Package rpc holds the Connect settings that all of our clients and servers
+// share. With them a handler may return an *api.Refusal, and every error that
+// a client gets has one in its chain.
+package rpc
+
+import (
+	"context"
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// MaxMessageSize bounds every message. The largest is a full batch of ballots.
+const MaxMessageSize = 8 << 20
+
+// ClientOptions returns the options for every client. Nearly all of our bytes
+// are random, so compression is off: it only costs time.
+func ClientOptions() connect.ClientOption {
+	return connect.WithClientOptions(
+		connect.WithReadMaxBytes(MaxMessageSize),
+		connect.WithAcceptCompression("gzip", nil, nil),
+		connect.WithInterceptors(translator(Refusal)),
+	)
+}
+
+// HandlerOptions returns the options for every handler.
+func HandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(MaxMessageSize),
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(translator(Error)),
+	)
+}
+
+// Refusal returns a client's error as an *api.Refusal. A failure that the
+// server did not name, such as a timeout or a broken connection, is Unavailable.
+// Unary calls do this by themselves; call it on a stream's Err.
+func Refusal(err error) error {
+	if err == nil || api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED {
+		return err
+	}
+	if wire, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range wire.Details() {
+			value, _ := detail.Value()
+			if refusal, ok := value.(*api.Refusal); ok && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
+				return refusal
+			}
+		}
+	}
+	reason := api.Reason_REASON_UNAVAILABLE
+	switch connect.CodeOf(err) {
+	case connect.CodeResourceExhausted:
+		reason = api.Reason_REASON_TOO_LARGE // our own overload is always named
+	case connect.CodeInvalidArgument:
+		reason = api.Reason_REASON_MALFORMED
+	}
+	return unnamed{api.Refuse(reason, "%v", err), err}
+}
+
+// unnamed gives a transport's error a reason, and keeps the cause for errors.Is.
+type unnamed struct {
+	*api.Refusal
+	cause error
+}
+
+func (u unnamed) Unwrap() []error { return []error{u.Refusal, u.cause} }
+
+// Error returns a handler's error as it goes on the wire.
+func Error(err error) error {
+	if err == nil {
+		return nil
+	}
+	refusal, ok := errors.AsType[*api.Refusal](err)
+	if !ok {
+		refusal = api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	wire := connect.NewError(code(refusal.Reason), errors.New(refusal.Error()))
+	if detail, err := connect.NewErrorDetail(refusal); err == nil {
+		wire.AddDetail(detail)
+	}
+	return wire
+}
+
+func code(reason api.Reason) connect.Code {
+	switch reason {
+	case api.Reason_REASON_UNAVAILABLE:
+		return connect.CodeUnavailable
+	case api.Reason_REASON_OVERLOADED:
+		return connect.CodeResourceExhausted
+	case api.Reason_REASON_NOT_FOUND, api.Reason_REASON_GONE:
+		return connect.CodeNotFound
+	case api.Reason_REASON_BAD_SIGNATURE, api.Reason_REASON_NOT_ALLOWED, api.Reason_REASON_INELIGIBLE:
+		return connect.CodePermissionDenied
+	case api.Reason_REASON_DUPLICATE, api.Reason_REASON_ALREADY_VOTED:
+		return connect.CodeAlreadyExists
+	case api.Reason_REASON_EXPIRED, api.Reason_REASON_INSUFFICIENT_FUNDS, api.Reason_REASON_TOO_EARLY,
+		api.Reason_REASON_TOO_LATE, api.Reason_REASON_OVER_WEIGHT:
+		return connect.CodeFailedPrecondition
+	default:
+		return connect.CodeInvalidArgument
+	}
+}
+
+// translator is an interceptor that maps errors, and leaves nil alone.
+type translator func(error) error
+
+func (translate translator) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		return response, translate(err)
+	}
+}
+
+func (translate translator) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		return translate(next(ctx, conn))
+	}
+}
+
+func (translator) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}

@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	dialTimeout   = 5 * time.Second
+	shutdownGrace = 3 * time.Second
+)
+
+// http2Config favours few, large frames: most of our bytes are in messages of
+// 50 KB to 3 MB. The pings clear away connections whose other end has vanished;
+// callers that cannot wait so long have timeouts of their own.
+func http2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams:          2000,
+		MaxReadFrameSize:              128 << 10,
+		MaxReceiveBufferPerStream:     4<<20 - 1,
+		MaxReceiveBufferPerConnection: 16 << 20,
+		SendPingTimeout:               20 * time.Second,
+		PingTimeout:                   10 * time.Second,
+		WriteByteTimeout:              30 * time.Second,
+	}
+}
+
+// A Dialer makes clients. The zero value dials directly and anonymously.
+type Dialer struct {
+	// Identity, if set, is shown to servers.
+	Identity ed25519.PrivateKey
+	// Proxy, if set, carries every connection, as for a node behind a firewall:
+	// socks5://[user:password@]host:port. It sees only TLS.
+	Proxy *url.URL
+}
+
+// Client returns a client for "https://" + address that talks only to the node
+// with the given identity. Each client has connections of its own, so bulky
+// traffic can be kept from delaying small messages.
+func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	return &http.Client{
+		Transport: &http.Transport{
+			Proxy:               http.ProxyURL(d.Proxy),
+			DialContext:         (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext,
+			TLSClientConfig:     clientTLS(server, d.Identity),
+			TLSHandshakeTimeout: dialTimeout,
+			Protocols:           &protocols,
+			HTTP2:               http2Config(),
+			// Without this, every request of a first burst dials for itself.
+			MaxConnsPerHost:    1,
+			IdleConnTimeout:    10 * time.Minute,
+			DisableCompression: true,
+		},
+		// No node redirects, and a hostile one must not send us elsewhere.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// NewServer returns a server with this project's limits. With an identity it
+// speaks pinned TLS. Without one it speaks plain HTTP/1.1 and HTTP/2, unless the
+// caller sets a TLSConfig.
+func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	server := &http.Server{
+		Handler:           handler,
+		Protocols:         &protocols,
+		HTTP2:             http2Config(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       15 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	if identity != nil {
+		server.TLSConfig = serverTLS(identity)
+	}
+	return server
+}
+
+// Serve runs server until ctx ends, and then gives requests under way a few
+// seconds to finish. Handlers that stream should end with ctx themselves.
+func Serve(ctx context.Context, server *http.Server, listener net.Listener) error {
+	failed := make(chan error, 1)
+	go func() {
+		if server.TLSConfig != nil {
+			failed <- server.ServeTLS(listener, "", "")
+		} else {
+			failed <- server.Serve(listener)
+		}
+	}()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
+	defer cancel()
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}

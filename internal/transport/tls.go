@@ -1,0 +1,76 @@
+// Package transport connects nodes over HTTP/2 and TLS 1.3, with each end known
+// by its Ed25519 identity rather than by a name or a certificate authority.
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net/http"
+	"time"
+)
+
+// ErrWrongIdentity means that some other node answered at an address.
+var ErrWrongIdentity = errors.New("another identity answered")
+
+// certificate wraps an identity in the form that TLS wants. Peers look at
+// nothing but the key, so no clock, right or wrong, can expire it.
+func certificate(identity ed25519.PrivateKey) tls.Certificate {
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(1),
+		NotBefore:    time.Unix(0, 0),
+		NotAfter:     time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC),
+	}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, identity.Public(), identity)
+	if err != nil {
+		panic(err) // the template is fixed, and Ed25519 signing cannot fail
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: identity}
+}
+
+func serverTLS(identity ed25519.PrivateKey) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{certificate(identity)},
+		// Most callers are anonymous. One that does send a certificate must
+		// prove that it holds the key; see Caller.
+		ClientAuth:                  tls.RequestClientCert,
+		NextProtos:                  []string{"h2", "http/1.1"},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+func clientTLS(server ed25519.PublicKey, identity ed25519.PrivateKey) *tls.Config {
+	config := &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		DynamicRecordSizingDisabled: true,
+		// The pin below takes the place of the usual chain of trust.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if got := peerKey(&state); got == nil || !server.Equal(got) {
+				return fmt.Errorf("%w: want %x, got %x", ErrWrongIdentity, server, got)
+			}
+			return nil
+		},
+	}
+	if identity != nil {
+		config.Certificates = []tls.Certificate{certificate(identity)}
+	}
+	return config
+}
+
+// Caller returns the identity that a request's sender proved, or nil.
+func Caller(r *http.Request) ed25519.PublicKey { return peerKey(r.TLS) }
+
+func peerKey(state *tls.ConnectionState) ed25519.PublicKey {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return key
+}
