@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A Member is one of a network's replicas.
+type Member struct {
+	Identity ed25519.PublicKey
+	Address  string // host:port
+}
+
+// Config describes one replica. Found needs only the first four fields.
+type Config struct {
+	// Dir is the replica's data folder. It is created if it is missing.
+	Dir string
+	// Network identifies the network on the disk and in every peer request.
+	Network [32]byte
+	// Members lists the 1, 3 or 5 replicas, in the same order everywhere. The
+	// addresses are first guesses: replicas tell each other where they are.
+	Members []Member
+	// Identity says which member this is.
+	Identity ed25519.PublicKey
+
+	// Address is where peers and clients reach this replica, if that is no
+	// longer the address in Members.
+	Address string
+	// NewClient returns an HTTP/2 client that presents this replica's identity,
+	// talks only to the given one, and shares no connection with any other.
+	NewClient func(peer ed25519.PublicKey) *http.Client
+	// Application is the state machine.
+	Application Application
+
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+	// BlobGrace is the least time for which a blob with no reference is kept.
+	// It defaults to ten minutes.
+	BlobGrace time.Duration
+	// LogBytes is roughly how much applied log is kept for peers that lag.
+	// One that lags by more gets a snapshot. It defaults to 256 MiB.
+	LogBytes uint64
+	// FS is the disk, and defaults to the operating system's.
+	FS vfs.FS
+	// WallClock defaults to time.Now.
+	WallClock func() time.Time
+}
