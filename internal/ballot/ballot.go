@@ -1,0 +1,156 @@
+package ballot
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/chain"
+)
+
+const (
+	ballotDigestLabel    = "quorumglass/v1/ballot"
+	ballotSignatureLabel = "quorumglass/v1/ballot-signature\n"
+)
+
+// A Poll is a job that has its key: all that it takes to make and check
+// ballots. Every field must be set. It is safe for concurrent use.
+type Poll struct {
+	Job       *bfv.Job
+	Key       *bfv.Key
+	Number    uint64 // the job's number on the ledger, which credentials name
+	Registrar ed25519.PublicKey
+	MaxVoters uint32 // serials run from 0 to MaxVoters-1
+}
+
+// A Ballot is what is left of a ballot once it has been verified. Encoded, a
+// ballot is credential ‖ ciphertext ‖ proof ‖ the voter's signature.
+type Ballot struct {
+	Entry
+	Ciphertext *bfv.Ciphertext
+}
+
+// MaxSize bounds the encoded ballots of a job.
+func MaxSize(params *bfv.Params) int {
+	return CredentialSize + params.CiphertextSize() + params.MaxVoteProofSize() + ed25519.SignatureSize
+}
+
+// CheckCredential refuses with [ErrIneligible] a credential that gives no right to vote in the poll.
+func (p *Poll) CheckCredential(c Credential) error {
+	maxWeight := p.Job.Params().MaxWeight
+	switch {
+	case c.Job != p.Number:
+		return fmt.Errorf("%w: it is for job %d, not %d", ErrIneligible, c.Job, p.Number)
+	case c.Serial >= p.MaxVoters:
+		return fmt.Errorf("%w: serial %d is not below the job's %d voters", ErrIneligible, c.Serial, p.MaxVoters)
+	case c.Weight < 1 || uint64(c.Weight) > maxWeight:
+		return fmt.Errorf("%w: weight %d is not in 1…%d", ErrIneligible, c.Weight, maxWeight)
+	case !verifySignature(p.Registrar, c.signedMessage(p.Job.Network()), c.Signature[:]):
+		return fmt.Errorf("%w: the job's registrar did not sign it", ErrIneligible)
+	}
+	return nil
+}
+
+// Make encrypts, proves and signs a vote. The opening reveals the vote: keep
+// it only for a ballot that will be challenged instead of cast.
+//
+// Make does not check the pass; [Poll.CheckCredential] does.
+func (p *Poll) Make(pass Pass, vote bfv.Vote) ([]byte, Opening, error) {
+	opening := Opening{Vote: slices.Clone(vote)}
+	rand.Read(opening.Seed[:])
+	ciphertext, proof, err := p.Job.EncryptVote(p.Key, pass.Credential.Bytes(), vote, opening.Seed)
+	if err != nil {
+		return nil, Opening{}, fmt.Errorf("%w: %w", ErrInvalidAnswer, err)
+	}
+	return Seal(pass, ciphertext, proof), opening, nil
+}
+
+// Seal joins a ciphertext and its proof into a signed ballot.
+func Seal(pass Pass, ciphertext, proof []byte) []byte {
+	data := slices.Concat(pass.Credential.Bytes(), ciphertext, proof, make([]byte, ed25519.SignatureSize))
+	message, _ := hashBallot(data)
+	copy(data[len(data)-ed25519.SignatureSize:], ed25519.Sign(pass.privateKey(), message))
+	return data
+}
+
+// hashBallot reads a ballot once, and returns both the short message that its
+// voter signs and its digest, which covers the signature too.
+func hashBallot(data []byte) (message []byte, digest bfv.Digest) {
+	body := max(0, len(data)-ed25519.SignatureSize)
+	state := chain.New(ballotDigestLabel)
+	state.Absorb(data[:body])
+	bodyDigest := state.Digest()
+	state.Absorb(data[body:])
+	return append([]byte(ballotSignatureLabel), bodyDigest[:]...), state.Digest()
+}
+
+// Digest names an encoded ballot in batches and receipts.
+func Digest(data []byte) bfv.Digest {
+	_, digest := hashBallot(data)
+	return digest
+}
+
+// Peek returns the credential that a ballot claims, at no cost and with no check.
+func Peek(data []byte) (Credential, error) {
+	if len(data) < CredentialSize {
+		return Credential{}, fmt.Errorf("%w: a ballot of only %d bytes", ErrMalformed, len(data))
+	}
+	return ParseCredential(data[:CredentialSize])
+}
+
+// Parts are the parts of an encoded ballot.
+type Parts struct {
+	Credential        Credential
+	Ciphertext, Proof []byte
+	Signature         []byte
+}
+
+// Split cuts a ballot into its parts. It checks only the length.
+func Split(params *bfv.Params, data []byte) (Parts, error) {
+	proofStart, proofEnd := CredentialSize+params.CiphertextSize(), len(data)-ed25519.SignatureSize
+	if proofEnd <= proofStart || len(data) > MaxSize(params) {
+		return Parts{}, fmt.Errorf("%w: a ballot of this job cannot have %d bytes", ErrMalformed, len(data))
+	}
+	credential, err := Peek(data)
+	return Parts{
+		Credential: credential,
+		Ciphertext: data[CredentialSize:proofStart:proofStart],
+		Proof:      data[proofStart:proofEnd:proofEnd],
+		Signature:  data[proofEnd:],
+	}, err
+}
+
+// Verify checks a ballot's credential, signature and proof, the cheapest
+// first. It fails with [ErrMalformed], [ErrIneligible], [ErrBadSignature] or
+// [ErrBadProof]. It keeps no reference to data.
+func (p *Poll) Verify(data []byte) (*Ballot, error) {
+	parts, err := Split(p.Job.Params(), data)
+	if err != nil {
+		return nil, err
+	}
+	credential := parts.Credential
+	if err := p.CheckCredential(credential); err != nil {
+		return nil, err
+	}
+	message, digest := hashBallot(data)
+	if !verifySignature(credential.Voter[:], message, parts.Signature) {
+		return nil, ErrBadSignature
+	}
+	ciphertext, err := p.Job.VerifyVote(p.Key, data[:CredentialSize], parts.Ciphertext, parts.Proof)
+	switch {
+	case errors.Is(err, bfv.ErrMalformed):
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	entry := Entry{Serial: credential.Serial, Weight: credential.Weight, Digest: digest}
+	return &Ballot{Entry: entry, Ciphertext: ciphertext}, nil
+}
+
+// verifySignature is [ed25519.Verify], which would panic on a key of the wrong length.
+func verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+}
