@@ -33,6 +33,13 @@ func mulAddVec(dst, a, b []Element) {
 	}
 }
 
+func tritDefects(dst, a []Element) {
+	a = a[:len(dst)]
+	for i, x := range a {
+		dst[i] = Mul(Sub(Mul(x, x), 1), x)
+	}
+}
+
 // shoupFactor returns c·2^64/Q, short by less than 3, for mulShoup. It
 // multiplies by 2^114/Q, kept to 64 bits after the point, since the time of a
 // division would depend on c.

@@ -42,7 +42,7 @@ func Unpack(dst []Element, src []byte) error {
 
 // Sample fills dst from random bytes: it takes 8 at a time, little-endian,
 // keeps the low 51 bits, and skips a value that is not below Q. It returns how
-// many elements it wrote. There must be room in dst for all of them.
+// many elements it wrote. There must be 8 bytes for each entry of dst.
 func Sample(dst []Element, random []byte) int {
 	checkLengths(8*len(dst), len(random))
 	return sample(dst, random)

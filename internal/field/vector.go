@@ -60,6 +60,13 @@ func FromTrits(dst []Element, trits []int8) {
 	fromTrits(dst, trits)
 }
 
+// TritDefects sets each entry of dst to x³ - x for the same entry x of a. That
+// is zero exactly if x is -1, 0 or 1.
+func TritDefects(dst, a []Element) {
+	checkLengths(len(dst), len(a))
+	tritDefects(dst, a)
+}
+
 // Powers sets dst to 1, x, x², ….
 func Powers(dst []Element, x Element) {
 	if len(dst) == 0 {
