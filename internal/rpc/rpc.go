@@ -41,22 +41,32 @@ func Refusal(err error) error {
 	if err == nil || api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED {
 		return err
 	}
-	if wire, ok := errors.AsType[*connect.Error](err); ok {
-		for _, detail := range wire.Details() {
-			value, _ := detail.Value()
-			if refusal, ok := value.(*api.Refusal); ok && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
-				return refusal
-			}
-		}
+	if refusal, ok := Named(err); ok {
+		return refusal
 	}
 	reason := api.Reason_REASON_UNAVAILABLE
-	switch connect.CodeOf(err) {
-	case connect.CodeResourceExhausted:
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeResourceExhausted && connect.IsWireError(err):
 		reason = api.Reason_REASON_TOO_LARGE // our own overload is always named
-	case connect.CodeInvalidArgument:
+	case code == connect.CodeInvalidArgument && connect.IsWireError(err):
 		reason = api.Reason_REASON_MALFORMED
 	}
 	return unnamed{api.Refuse(reason, "%v", err), err}
+}
+
+// Named returns the refusal that a server sent with an error, if it sent one.
+func Named(err error) (*api.Refusal, bool) {
+	wire, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil, false
+	}
+	for _, detail := range wire.Details() {
+		value, _ := detail.Value()
+		if refusal, ok := value.(*api.Refusal); ok && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
+			return refusal, true
+		}
+	}
+	return nil, false
 }
 
 // unnamed gives a transport's error a reason, and keeps the cause for errors.Is.

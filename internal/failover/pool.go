@@ -1,0 +1,194 @@
+// Package failover makes several equivalent servers look like one that does not
+// fail. It works beneath Connect, on whole HTTP requests, so every call of our
+// API gets the same treatment: each is safe to send more than once.
+//
+// A timeout cannot tell a paused server from one that is busy checking a proof.
+// So when an answer is late the pool probes the server, and only if the probe
+// also goes unanswered does it try another, without giving up on the first.
+package failover
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// BaseURL is what to give Connect clients that use a Pool.
+const BaseURL = "http://pool"
+
+const (
+	// patience is how long a server may be silent before it is probed.
+	patience     = 250 * time.Millisecond
+	probeTimeout = 600 * time.Millisecond
+	// reprobeAfter spaces the probes that let a suspect server back in.
+	reprobeAfter = 500 * time.Millisecond
+)
+
+// Server is one member of a pool.
+type Server struct {
+	URL    string
+	Client *http.Client
+}
+
+// Config describes a pool.
+type Config struct {
+	Servers []Server
+	// Home is the server tried first, until SetHome changes it.
+	Home int
+	// Probe returns nil if a server is fit for work. It should call the server
+	// through the pool, with the context that it is given.
+	Probe func(ctx context.Context) error
+	// HedgeAfter is how long to wait for a server that does answer probes before
+	// asking another as well.
+	HedgeAfter time.Duration
+}
+
+// Pool is a connect.HTTPClient. It is safe for concurrent use, and runs no
+// goroutine while idle.
+type Pool struct {
+	probe      func(context.Context) error
+	hedgeAfter time.Duration
+
+	mu      sync.Mutex
+	home    int
+	servers []*server
+}
+
+type server struct {
+	Server
+	heard   time.Time
+	probed  time.Time
+	probing bool
+	suspect bool
+	// down is closed when the server becomes suspect, and replaced when it recovers.
+	down chan struct{}
+}
+
+// New returns a pool of at least one server.
+func New(config Config) *Pool {
+	p := &Pool{probe: config.Probe, hedgeAfter: config.HedgeAfter, home: config.Home}
+	for _, s := range config.Servers {
+		p.servers = append(p.servers, &server{Server: s, down: make(chan struct{})})
+	}
+	return p
+}
+
+type routeKey struct{}
+
+type route struct {
+	server int
+	pinned bool
+}
+
+// Prefer makes calls with the returned context begin at server n, counted
+// modulo the size of the pool.
+func Prefer(ctx context.Context, n uint64) context.Context {
+	return context.WithValue(ctx, routeKey{}, route{server: int(n % (1 << 31))})
+}
+
+// Pin makes calls with the returned context go once to server i and nowhere
+// else. Streams must be pinned, since the pool cannot replay them.
+func Pin(ctx context.Context, i int) context.Context {
+	return context.WithValue(ctx, routeKey{}, route{server: i, pinned: true})
+}
+
+// Len returns the number of servers.
+func (p *Pool) Len() int { return len(p.servers) }
+
+// SetHome changes the server that is tried first.
+func (p *Pool) SetHome(i int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.home = i
+}
+
+// SetURL records that server i has moved.
+func (p *Pool) SetURL(i int, url string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.servers[i].URL = url
+}
+
+// Order returns every server's number: the fit ones first, and within each kind
+// in turn from the home server, or from the one that ctx prefers.
+func (p *Pool) Order(ctx context.Context) []int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	first := p.home
+	if r, ok := ctx.Value(routeKey{}).(route); ok {
+		first = r.server
+	}
+	var fit, suspect []int
+	for offset := range p.servers {
+		i := (first + offset) % len(p.servers)
+		if !p.servers[i].suspect {
+			fit = append(fit, i)
+			continue
+		}
+		suspect = append(suspect, i)
+		if time.Since(p.servers[i].probed) > reprobeAfter {
+			p.startProbe(i)
+		}
+	}
+	return append(fit, suspect...)
+}
+
+// Suspect sends server i to the back of the line until it passes a probe.
+func (p *Pool) Suspect(i int) { p.judge(i, false) }
+
+// Down returns a channel that is closed when server i next becomes suspect. It
+// is nil if the server is suspect now: whoever uses it anyway knows that.
+func (p *Pool) Down(i int) <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.servers[i].suspect {
+		return nil
+	}
+	return p.servers[i].down
+}
+
+// Close drops idle connections.
+func (p *Pool) Close() {
+	for _, s := range p.servers {
+		s.Client.CloseIdleConnections()
+	}
+}
+
+func (p *Pool) judge(i int, fit bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch s := p.servers[i]; {
+	case fit && s.suspect:
+		s.suspect, s.down = false, make(chan struct{})
+	case !fit && !s.suspect:
+		s.suspect = true
+		close(s.down)
+	}
+}
+
+// probeIfSilent starts a probe of a server that has sent nothing lately.
+func (p *Pool) probeIfSilent(i int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.servers[i].heard) >= patience {
+		p.startProbe(i)
+	}
+}
+
+// startProbe needs p.mu held.
+func (p *Pool) startProbe(i int) {
+	s := p.servers[i]
+	if s.probing || len(p.servers) == 1 {
+		return
+	}
+	s.probing = true
+	go func() {
+		ctx, cancel := context.WithTimeout(Pin(context.Background(), i), probeTimeout)
+		defer cancel()
+		p.judge(i, p.probe(ctx) == nil)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		s.probing, s.probed = false, time.Now()
+	}()
+}

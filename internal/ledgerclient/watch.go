@@ -1,0 +1,112 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+const (
+	defaultKeepalive = 2 * time.Second
+	// keepaliveSlack is how late a keepalive may be before the server is left.
+	keepaliveSlack = time.Second
+
+	minWatchBackoff = 20 * time.Millisecond
+	maxWatchBackoff = 500 * time.Millisecond
+)
+
+// Watch calls handle with every response of a watch, keepalives included, and
+// resumes at another server when its own fails or falls silent. A job may then
+// be repeated. It returns when ctx ends, handle fails, or the request is refused.
+func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
+	w := &watch{client: c, request: proto.CloneOf(request), handle: handle}
+	backoff := minWatchBackoff
+	for attempt := 0; ; attempt++ {
+		// The best server first; but in an outage all are suspect, so take turns.
+		order := c.Pool.Order(ctx)
+		server := order[0]
+		if c.Pool.Down(server) == nil {
+			server = order[attempt%len(order)]
+		}
+		w.heard = false
+		if err := w.follow(ctx, server); err != nil {
+			return err
+		}
+		c.Pool.Suspect(server)
+		if backoff = min(2*backoff, maxWatchBackoff); w.heard {
+			backoff = minWatchBackoff
+		}
+		// The jitter spreads the thousands of watchers that lose a replica together.
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		}
+	}
+}
+
+type watch struct {
+	client  *Client
+	request *api.WatchJobsRequest
+	handle  func(*api.WatchJobsResponse) error
+	heard   bool
+}
+
+// follow reads one stream. It returns nil if another should be tried.
+func (w *watch) follow(parent context.Context, server int) error {
+	ctx, cancel := context.WithCancel(failover.Pin(parent, server))
+	defer cancel()
+	go func(down <-chan struct{}) {
+		select {
+		case <-down:
+			cancel()
+		case <-ctx.Done():
+		}
+	}(w.client.Pool.Down(server))
+
+	silence := cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive) + keepaliveSlack
+	watchdog := time.AfterFunc(silence, cancel)
+	defer watchdog.Stop()
+
+	stream, err := w.client.WatchJobs(ctx, w.request)
+	if err != nil {
+		return fatal(parent, err)
+	}
+	defer stream.Close()
+	defer cancel() // first, or Close would wait to drain the stream
+	for stream.Receive() {
+		watchdog.Stop() // a slow handler is not the server's fault
+		response := stream.Msg()
+		w.heard = true
+		w.client.noteTime(response.TimeMs)
+		if err := w.handle(response); err != nil {
+			return err
+		}
+		if response.Synced {
+			w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
+		}
+		watchdog.Reset(silence)
+	}
+	return fatal(parent, stream.Err())
+}
+
+// fatal returns nil for an error that trying again may cure.
+func fatal(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// Only the server's own refusal is final: a stream that breaks in the middle
+	// of a message looks malformed to Connect.
+	refusal, named := rpc.Named(err)
+	if !named || refusal.Reason.Retryable() {
+		return nil
+	}
+	return refusal
+}
