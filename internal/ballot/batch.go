@@ -15,6 +15,8 @@ const MaxBatch = 64
 const (
 	batchDigestLabel    = "quorumglass/v1/batch"
 	batchSignatureLabel = "quorumglass/v1/batch-signature\n"
+
+	entrySize = 4 + 4 + len(bfv.Digest{})
 )
 
 // An Entry stands for one ballot in a batch.
@@ -82,7 +84,7 @@ func (b Batch) Weight() (weight uint64) {
 
 // ID is the digest of the whole statement.
 func (b Batch) ID() bfv.Digest {
-	entries := make([]byte, 0, len(b.Entries)*binary.Size(Entry{}))
+	entries := make([]byte, 0, len(b.Entries)*entrySize)
 	for _, entry := range b.Entries {
 		entries = binary.LittleEndian.AppendUint32(entries, entry.Serial)
 		entries = binary.LittleEndian.AppendUint32(entries, entry.Weight)

@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"slices"
 	"sort"
+
+	"github.com/quorumglass/quorumglass/internal/field"
 )
 
 // The sizes that a committee may have.
@@ -118,7 +120,7 @@ func noiseBudget(profile Profile, threshold int, maxWeight uint64, counters int)
 	N, t := int64(profile.Degree()), int64(threshold)
 	M, one := new(big.Int).SetUint64(maxWeight), big.NewInt(1)
 
-	delta = new(big.Int).SetUint64(q)
+	delta = new(big.Int).SetUint64(field.Q)
 	delta.Div(delta, new(big.Int).Add(M, one))
 	voteNoise := new(big.Int).Mul(M, big.NewInt(2*N*t+voteNoiseBound))
 

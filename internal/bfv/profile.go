@@ -1,6 +1,10 @@
 package bfv
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/internal/proof"
+)
 
 // A Profile fixes the ring and the strength of the proofs. A network has one.
 type Profile uint8
@@ -16,9 +20,10 @@ var profiles = map[Profile]struct {
 	name        string
 	degree      int
 	maxCounters int
+	proofs      proof.Profile
 }{
-	Standard: {"standard", 2048, 256},
-	Toy:      {"toy", 256, 128},
+	Standard: {"standard", 2048, 256, proof.Standard},
+	Toy:      {"toy", 256, 128, proof.Toy},
 }
 
 // ParseProfile returns the profile called "standard" or "toy".
@@ -58,6 +63,16 @@ func (p Profile) checkCounters(k int) error {
 	}
 	if k < 1 || k > p.MaxCounters() {
 		return fmt.Errorf("%w: %d counters, and the %v profile holds 1 to %d", ErrInvalidJob, k, p, p.MaxCounters())
+	}
+	return nil
+}
+
+func (p Profile) proofs() proof.Profile { return profiles[p].proofs }
+
+// verify checks a proof, and says in its error what the proof was of.
+func (p Profile) verify(what string, statement proof.Statement, data []byte) error {
+	if err := proof.Verify(p.proofs(), statement, data); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrBadProof, what, err)
 	}
 	return nil
 }
