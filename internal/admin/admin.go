@@ -1,0 +1,59 @@
+// Package admin serves what those who run a node need to see: /healthz, /readyz,
+// /metrics and /debug/pprof. Profiles show memory, so keep its address private.
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/quorumglass/quorumglass/internal/transport"
+)
+
+// Endpoints are one node's.
+type Endpoints struct {
+	Metrics *prometheus.Registry
+	ready   atomic.Pointer[func() error]
+}
+
+// New returns endpoints that report "starting" until SetReady is called.
+func New() *Endpoints {
+	e := &Endpoints{Metrics: prometheus.NewRegistry()}
+	e.SetReady(func() error { return errors.New("starting") })
+	return e
+}
+
+// SetReady sets the check behind /readyz. Its error says why the node cannot work.
+func (e *Endpoints) SetReady(check func() error) { e.ready.Store(&check) }
+
+// Serve serves the endpoints until ctx ends.
+func (e *Endpoints) Serve(ctx context.Context, address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	e.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := (*e.ready.Load())(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.Handle("GET /metrics", promhttp.HandlerFor(e.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return transport.Serve(ctx, transport.NewServer(mux, nil), listener)
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/devnet"
+)
+
+func devnetCommand() *cobra.Command {
+	var config devnet.Config
+	var operators, port int
+	cmd := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a whole network on this machine, until Ctrl-C",
+		Long: `Run ledger replicas, gateways and operators on this machine, each as a process of
+its own, until Ctrl-C. If the folder holds a network already, that one is resumed
+as it was founded.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if config.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			config.Stakes = devnet.EqualStakes(max(operators, 0))
+			config.Address = devnet.FreePorts("127.0.0.1", port)
+			network, err := devnet.New(config)
+			if err != nil {
+				return err
+			}
+			defer network.Stop()
+			if err := network.Start(cmd.Context()); err != nil {
+				return err
+			}
+			describeDevnet(cmd.OutOrStdout(), network)
+			<-cmd.Context().Done()
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "devnet", "the `folder` for keys, data and logs")
+	flags.StringVar(&config.Profile, "profile", "standard", "standard, or toy, which is insecure")
+	flags.IntVar(&config.Ledgers, "replicas", 3, "ledger replicas: 1, 3 or 5")
+	flags.IntVar(&config.Gateways, "gateways", 2, "how many gateways")
+	flags.IntVar(&operators, "operators", 20, "how many operators")
+	flags.IntVar(&port, "port", 8080, "the first gateway's port; the other nodes take the free ones after it")
+	return cmd
+}
+
+// describeDevnet prints the settings with which other commands reach a network.
+func describeDevnet(w io.Writer, network *devnet.Network) {
+	fmt.Fprintf(w, "The network is up: %d replicas, %d gateways, %d operators. In another terminal:\n\n",
+		len(network.Ledgers), len(network.Gateways), len(network.Operators))
+	fmt.Fprintf(w, "  export QUORUMGLASS_GENESIS=%s\n", network.GenesisPath)
+	fmt.Fprintf(w, "  export QUORUMGLASS_GATEWAY=%s\n", strings.Join(network.GatewayURLs(), ","))
+	fmt.Fprintf(w, "  export QUORUMGLASS_KEY=%s\n\n", network.TreasuryPath)
+}

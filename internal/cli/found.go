@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/ledger"
+)
+
+func foundCommand() *cobra.Command {
+	g := genesis.New("quorumglass", "standard")
+	var replicas, funds []string
+	var retention time.Duration
+	var drandPath string
+	cmd := &cobra.Command{
+		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
+		Short: "Found a network: write its genesis file and its replicas' folders",
+		Long: `Found a network. This writes FOLDER/genesis.json, which everybody needs, and a
+secret folder for each replica, to be moved to that replica's machine.
+
+Do it once. A replica with an empty disk never founds a network by itself, since
+that would look just like the loss of everything.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			g.RetentionMs = retention.Milliseconds()
+			if g.Accounts, err = parseFunds(funds); err != nil {
+				return err
+			}
+			if g.Drand, err = readDrand(drandPath); err != nil {
+				return err
+			}
+			if err := ledger.Found(args[0], g, replicas); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(args[0], "genesis.json"))
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
+	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
+	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1, 3 or 5")
+	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
+	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
+	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
+	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
+	flags.StringVar(&drandPath, "drand", "", "draw with the drand chain that this JSON `file` describes")
+	cmd.MarkFlagRequired("replica")
+	return cmd
+}
+
+func parseFunds(funds []string) ([]genesis.Account, error) {
+	var accounts []genesis.Account
+	for _, fund := range funds {
+		keyText, amountText, _ := strings.Cut(fund, "=")
+		key, err := keyfile.ParsePublic(keyText)
+		if err != nil {
+			return nil, fmt.Errorf("--fund: %w", err)
+		}
+		amount, err := strconv.ParseUint(amountText, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("--fund %s: want KEY=AMOUNT, with a whole amount", fund)
+		}
+		accounts = append(accounts, genesis.Account{Key: genesis.Hex(key), Balance: amount})
+	}
+	return accounts, nil
+}
+
+func readDrand(path string) (*genesis.Drand, error) {
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	chain := new(genesis.Drand)
+	if err := json.Unmarshal(text, chain); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return chain, nil
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/admin"
+	"github.com/quorumglass/quorumglass/internal/genesis"
+)
+
+// nodeFlags are the settings that every kind of node has.
+type nodeFlags struct {
+	genesis, listen, admin, proxy string
+	logLevel, logFormat           string
+}
+
+// node is what those settings give a node.
+type node struct {
+	genesis  *genesis.Genesis
+	listener net.Listener
+	proxy    *url.URL
+	log      *slog.Logger
+	metrics  prometheus.Registerer
+	ready    func(check func() error)
+}
+
+// serveNode makes cmd run a node until it is signalled to stop.
+func serveNode(cmd *cobra.Command, listen string, run func(context.Context, node) error) *cobra.Command {
+	var f nodeFlags
+	flags := cmd.Flags()
+	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the network's genesis `file`")
+	flags.StringVar(&f.listen, "listen", listen, "the `address` to serve on")
+	flags.StringVar(&f.admin, "admin", "", "serve metrics, health and profiles on this private `address`")
+	flags.StringVar(&f.proxy, "proxy", "", "make all outgoing connections through this socks5:// `URL`")
+	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.serve(cmd.Context(), run) }
+	return cmd
+}
+
+func (f *nodeFlags) serve(signalled context.Context, run func(context.Context, node) error) (err error) {
+	var n node
+	if n.log, err = f.logger(); err != nil {
+		return err
+	}
+	slog.SetDefault(n.log)
+	if n.genesis, err = genesis.Load(f.genesis); err != nil {
+		return fmt.Errorf("%w; name the network's genesis file with --genesis", err)
+	}
+	if f.proxy != "" {
+		if n.proxy, err = url.Parse(f.proxy); err != nil || n.proxy.Scheme != "socks5" {
+			return errors.New("--proxy must look like socks5://[user:password@]host:port")
+		}
+	}
+	if n.listener, err = net.Listen("tcp", f.listen); err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	defer n.listener.Close()
+
+	ctx, stop := context.WithCancel(signalled)
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	endpoints := admin.New()
+	n.metrics, n.ready = endpoints.Metrics, endpoints.SetReady
+	if f.admin != "" {
+		group.Go(func() error { return endpoints.Serve(ctx, f.admin) })
+	}
+	group.Go(func() error {
+		defer stop()
+		return run(ctx, n)
+	})
+	if err := group.Wait(); err != nil && !(errors.Is(err, context.Canceled) && signalled.Err() != nil) {
+		return err
+	}
+	n.log.Info("stopped")
+	return nil
+}
+
+func (f *nodeFlags) logger() (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.logLevel)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q, not debug, info, warn or error", f.logLevel)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch f.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q, not text or json", f.logFormat)
+}

@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/gateway"
+	"github.com/quorumglass/quorumglass/internal/ledger"
+	"github.com/quorumglass/quorumglass/internal/operator"
+)
+
+const ledgersHelp = "the replicas' `addresses` in genesis order, if they have moved"
+
+func ledgerCommand() *cobra.Command {
+	var config ledger.Config
+	cmd := &cobra.Command{
+		Use:   "ledger",
+		Short: "Run a ledger replica",
+		Long: `Run a ledger replica, with the keys folder that "quorumglass found" made for it.
+
+At every start it first catches up with the other replicas, so its data folder may
+be old or empty. Restart replicas one at a time.`,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.KeysDir, "keys", "keys", "the replica's keys `folder`")
+	flags.StringVar(&config.DataDir, "data", "data", "the replica's data `folder`")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
+	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
+		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
+		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		return ledger.Run(ctx, config)
+	})
+}
+
+func operatorCommand() *cobra.Command {
+	var config operator.Config
+	cmd := &cobra.Command{
+		Use:   "operator",
+		Short: "Run an operator, who sits on committees and earns fees",
+		Long: `Run an operator. It registers itself, with stake from the account of the file
+identity.key in its keys folder, and then serves on the committees it is drawn for.`,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&config.KeysDir, "keys", "keys", "the `folder` for its keys; never back it up or roll it back")
+	flags.StringVar(&config.DataDir, "data", "data", "the `folder` for the ballots that it keeps")
+	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which gateways reach it")
+	flags.Uint64Var(&config.Stake, "stake", 0, "how much to stake")
+	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.DurationVar(&config.Epoch, "epoch", 0, "how often to replace its lattice key (0 for the default)")
+	flags.DurationVar(&config.SpareDelay, "spare-delay", 0, "how long to wait when others may well do the work (0 for the default)")
+	flags.DurationVar(&config.BackupDelay, "backup-delay", 0, "how long to wait for each member ahead in line to publish (0 for the default)")
+	return serveNode(cmd, ":7401", func(ctx context.Context, n node) error {
+		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
+		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		return operator.Run(ctx, config)
+	})
+}
+
+func gatewayCommand() *cobra.Command {
+	var config gateway.Config
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway, which serves the API and the web pages to the public",
+		Long:  "Run a gateway. It keeps nothing and holds no key, so run as many as you like.",
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")
+	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
+	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "requests a second allowed to each client address but loopback; 0 for no limit")
+	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
+	return serveNode(cmd, ":8080", func(ctx context.Context, n node) error {
+		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
+		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		return gateway.Run(ctx, config)
+	})
+}

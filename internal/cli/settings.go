@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+const configFlag = "config"
+
+const settingsHelp = `Any flag that is not given is taken from the environment (--log-level from
+QUORUMGLASS_LOG_LEVEL), and failing that from the file named by --config, which
+has one "log-level = debug" to a line.`
+
+// applySettings fills in the flags that the command line left unset.
+func applySettings(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		variable := "QUORUMGLASS_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		if value := os.Getenv(variable); value != "" && !flag.Changed {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", variable, err))
+			}
+		}
+	})
+	if path, _ := flags.GetString(configFlag); path != "" {
+		errs = append(errs, applySettingsFile(flags, path))
+	}
+	return errors.Join(errs...)
+}
+
+func applySettingsFile(flags *pflag.FlagSet, path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	// A list may take several lines, so note what outranks the file beforehand.
+	given := make(map[string]bool)
+	flags.Visit(func(flag *pflag.Flag) { given[flag.Name] = true })
+
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		name, value, ok := strings.Cut(line, "=")
+		if !ok {
+			return fmt.Errorf(`%s:%d: want "name = value"`, path, i+1)
+		}
+		if name = strings.TrimSpace(name); given[name] {
+			continue
+		}
+		if err := flags.Set(name, strings.TrimSpace(value)); err != nil {
+			return fmt.Errorf("%s:%d: %w", path, i+1, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,38 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strconv"
+)
+
+// lastPort keeps nodes out of the range that the kernel gives to outgoing
+// connections, one of which could take a node's port while it is restarting.
+const lastPort = 32767
+
+// FreePorts returns a Config.Address that gives out host's free ports from first up.
+func FreePorts(host string, first int) func(*Node) (string, error) {
+	port := first
+	return func(*Node) (string, error) {
+		var err error
+		for ; port <= lastPort; port++ {
+			var listener net.Listener
+			if listener, err = net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port))); err == nil {
+				port++
+				return listener.Addr().String(), listener.Close()
+			}
+		}
+		return "", fmt.Errorf("no free port on %s from %d to %d: %v", host, first, lastPort, err)
+	}
+}
+
+// privateLoopback picks a place where networks started at the same moment, as
+// by parallel tests, will not race for ports. Only Linux answers all of 127/8.
+func privateLoopback() (host string, firstPort int) {
+	if runtime.GOOS != "linux" {
+		return "127.0.0.1", 10000 + rand.IntN(15000)
+	}
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254)), 10000
+}
