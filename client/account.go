@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/write"
+)
+
+const (
+	// writeLifetime lies halfway to the most that the ledger allows, which
+	// forgives this machine's clock some minutes in either direction.
+	writeLifetime = write.MaxLifetime / 2
+	// writeTimeout ends retries while the ledger still remembers the write.
+	// Later it would say Expired even of a write that it had applied.
+	writeTimeout = 2 * time.Minute
+)
+
+// Balance returns what an account holds, on one gateway's word.
+func (c *Client) Balance(ctx context.Context, account ed25519.PublicKey) (uint64, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (uint64, error) {
+		response, err := g.ledger.GetAccount(ctx, &api.GetAccountRequest{Account: account})
+		return response.GetBalance(), err
+	})
+}
+
+// Operator returns an operator's standing and earnings, on one gateway's word.
+func (c *Client) Operator(ctx context.Context, identity ed25519.PublicKey) (*api.Operator, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.Operator, error) {
+		response, err := g.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: identity})
+		return response.GetOperator(), err
+	})
+}
+
+// Transfer moves money from key's account. Success is believed, like a refusal,
+// on the word of two gateways. After an Unavailable error the transfer may yet
+// have been made, and calling again would make a second one.
+func (c *Client) Transfer(ctx context.Context, key ed25519.PrivateKey, to ed25519.PublicKey, amount uint64) error {
+	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: to, Amount: amount}}}, nil)
+	return err
+}
+
+// Leave takes an operator out of all future draws. Its stake returns to its
+// account once its polls are final.
+func (c *Client) Leave(ctx context.Context, key ed25519.PrivateKey) error {
+	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Leave{Leave: &api.Leave{}}}, nil)
+	return err
+}
+
+// Request asks for a poll, paying its fee from key's account, and returns the
+// poll's number once the log shows the request. After an Unavailable error the
+// poll may yet exist: look for it with [Client.Jobs] before asking again.
+func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
+	return c.submit(ctx, key, &api.Write{Action: &api.Write_Request{Request: spec}}, func(job *api.Job) bool {
+		return bytes.Equal(job.GetRequested().GetRequester(), keyfile.Public(key)) && proto.Equal(job.Spec(), spec)
+	})
+}
+
+// Cancel ends a poll that key requested and refunds its fee. It is refused once
+// a ballot has been counted.
+func (c *Client) Cancel(ctx context.Context, key ed25519.PrivateKey, id uint64) error {
+	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: id}}}, func(job *api.Job) bool {
+		return job.GetId() == id && job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
+	})
+	return err
+}
+
+// submit signs a write once, and offers those bytes to gateways until it is
+// known to be applied. If the write concerns a job, shows must find its effect
+// in the job's proven record. It returns that job's number.
+func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write, shows func(*api.Job) bool) (uint64, error) {
+	signed, err := write.Sign(key, c.network.ID, time.Now().Add(writeLifetime), w)
+	if err != nil {
+		return 0, err
+	}
+	q := question[uint64]{first: rand.Uint64(), doubt: func(uint64) bool { return shows == nil }}
+	q.put = func(ctx context.Context, g *gateway) (uint64, error) {
+		response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: signed})
+		id := response.GetOutcome().GetJob()
+		if err != nil || shows == nil {
+			return id, err
+		}
+		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND || (err == nil && !shows(job.Record)) {
+			return 0, falseAnswer(errors.New("the log does not show the write that it claims to have made"))
+		}
+		return id, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return ask(ctx, c, q)
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+)
+
+const (
+	// defaultPatience is how long a gateway has before the next is asked as well.
+	defaultPatience = time.Second
+	// attemptTimeout is how long a gateway has before its attempt is given up.
+	attemptTimeout = 30 * time.Second
+	// maxAttempts bounds the attempts under way at once for one question, so
+	// that a slow network is not made slower by being asked ever more often.
+	maxAttempts = 3
+	// witnessWait is how long one gateway's word waits for another's.
+	witnessWait = 5 * time.Second
+	// shunPeriod is how long a gateway that let us down is asked last.
+	shunPeriod = 5 * time.Second
+
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// ErrFalseAnswer means that every gateway gave an answer that failed its check.
+// Either they all lie, or the genesis file is that of another network.
+var ErrFalseAnswer = errors.New("false answer")
+
+// falseAnswer marks an error as a gateway's fault. A nil error stays nil.
+func falseAnswer(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrFalseAnswer, err)
+}
+
+type gateway struct {
+	url     string
+	ledger  apiconnect.LedgerServiceClient
+	ballots apiconnect.GatewayServiceClient
+
+	shunnedUntil atomic.Pointer[time.Time]
+}
+
+func (g *gateway) shun() { g.shunnedUntil.Store(new(time.Now().Add(shunPeriod))) }
+
+func (g *gateway) shunned() bool {
+	until := g.shunnedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// A question can be put to any gateway, any number of times.
+type question[T any] struct {
+	// put asks one gateway, and marks an answer that fails its check with falseAnswer.
+	put func(context.Context, *gateway) (T, error)
+	// first picks the gateway that is asked first, modulo their number.
+	first uint64
+	// patience, if set, replaces defaultPatience.
+	patience time.Duration
+	// doubt, if set, picks out the answers that carry no proof and so need a
+	// second gateway as their witness.
+	doubt func(T) bool
+	// same, if set, tells whether two doubted answers agree. Otherwise all do.
+	same func(a, b T) bool
+}
+
+type answer[T any] struct {
+	from  *gateway
+	value T
+	err   error
+}
+
+// ask puts a question to one gateway after another until it has an answer to
+// believe: one that is proven, or a refusal or unproven answer that two gateways
+// give. One gateway's word is taken only if no other can be had.
+func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	in := &inquiry[T]{question: q, queue: c.order(q.first), answers: make(chan answer[T], maxAttempts)}
+	if in.patience == 0 {
+		in.patience = defaultPatience
+	}
+	final := in.run(ctx)
+	return final.value, final.err
+}
+
+// order lists the gateways from the first, with the shunned ones last.
+func (c *Client) order(first uint64) []*gateway {
+	start := first % uint64(len(c.gateways))
+	var trusted, shunned []*gateway
+	for _, g := range slices.Concat(c.gateways[start:], c.gateways[:start]) {
+		if g.shunned() {
+			shunned = append(shunned, g)
+		} else {
+			trusted = append(trusted, g)
+		}
+	}
+	return append(trusted, shunned...)
+}
+
+// An inquiry is one question under way.
+type inquiry[T any] struct {
+	question[T]
+	queue   []*gateway // yet to be asked, or to be asked again
+	pending []*gateway // being asked, the longest first
+	answers chan answer[T]
+
+	unwitnessed []answer[T]
+	lastErr     error
+	backoff     time.Duration
+}
+
+func (in *inquiry[T]) run(ctx context.Context) answer[T] {
+	next := time.NewTimer(in.patience)
+	defer next.Stop()
+	var noWitness <-chan time.Time
+	in.askNext(ctx)
+	for len(in.queue)+len(in.pending) > 0 {
+		select {
+		case <-next.C:
+			in.askNext(ctx)
+			next.Reset(in.patience)
+		case a := <-in.answers:
+			if ctx.Err() != nil && a.err != nil {
+				return in.interrupted(ctx) // the error may be of our own making
+			}
+			believed, pause := in.weigh(a)
+			if believed {
+				return a
+			}
+			if noWitness == nil && len(in.unwitnessed) > 0 {
+				noWitness = time.After(witnessWait)
+			}
+			next.Reset(pause)
+		case <-noWitness:
+			return in.unwitnessed[0]
+		case <-ctx.Done():
+			return in.interrupted(ctx)
+		}
+	}
+	if len(in.unwitnessed) > 0 {
+		return in.unwitnessed[0]
+	}
+	return answer[T]{err: in.lastErr}
+}
+
+func (in *inquiry[T]) askNext(ctx context.Context) {
+	if len(in.queue) == 0 || len(in.pending) == maxAttempts {
+		return
+	}
+	g := in.queue[0]
+	in.queue, in.pending = in.queue[1:], append(in.pending, g)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		value, err := in.put(ctx, g)
+		in.answers <- answer[T]{g, value, err}
+	}()
+}
+
+// weigh decides whether an answer ends the inquiry and, if not, how long to
+// pause before the next gateway is asked.
+func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
+	place := slices.Index(in.pending, a.from)
+	overtaken := slices.Clone(in.pending[:place])
+	in.pending = slices.Delete(in.pending, place, place+1)
+
+	// An error that the gateway did not name itself is a failure to reach it.
+	_, unreachable := errors.AsType[*connect.Error](a.err)
+	switch reason := api.ReasonOf(a.err); {
+	case errors.Is(a.err, ErrFalseAnswer):
+		a.from.shun()
+		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
+		return false, 0
+	case reason.Retryable(), unreachable && reason != api.Reason_REASON_TOO_LARGE:
+		if unreachable {
+			a.from.shun()
+		}
+		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
+		in.queue = append(in.queue, a.from)
+		pause = in.backoff/2 + rand.N(in.backoff/2+1)
+		in.backoff = min(max(2*in.backoff, minBackoff), maxBackoff)
+		return false, pause
+	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):
+		for _, g := range overtaken {
+			g.shun()
+		}
+		return true, 0
+	default:
+		in.unwitnessed = append(in.unwitnessed, a)
+		return false, 0
+	}
+}
+
+func (in *inquiry[T]) witnessed(a answer[T]) bool {
+	return slices.ContainsFunc(in.unwitnessed, func(other answer[T]) bool {
+		if a.err == nil && other.err == nil {
+			return in.same == nil || in.same(a.value, other.value)
+		}
+		return a.err != nil && other.err != nil && api.ReasonOf(a.err) == api.ReasonOf(other.err)
+	})
+}
+
+// interrupted is the answer when ctx ends: Unavailable, whatever was last heard,
+// because the request may or may not have taken effect.
+func (in *inquiry[T]) interrupted(ctx context.Context) answer[T] {
+	refusal := api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway gave an answer")
+	if in.lastErr != nil {
+		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", in.lastErr)
+	}
+	return answer[T]{err: fmt.Errorf("%w: %w", refusal, ctx.Err())}
+}

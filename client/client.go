@@ -1,0 +1,139 @@
+// Package client requests polls on a Quorumglass network, votes in them, and
+// verifies their results.
+//
+// A [Client] trusts its genesis file and nothing else. It speaks to gateways,
+// checks what they say against the network's signed log, and passes over one
+// that fails, stalls or lies. A refusal cannot be proved, so it is believed when
+// two gateways agree on it, or when no second one answers. The few answers that
+// rest on one gateway's word say so in their documentation.
+//
+// Every call retries until it has an answer or its context ends, and is safe to
+// repeat within that call: no retry casts, pays or requests twice. Give calls a
+// deadline. A refusal is an [*api.Refusal], whose reason [api.ReasonOf] returns.
+//
+// The API calls a poll a job: the two words mean the same.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+// Genesis is the file that founds a network. Its ID method gives the network's id.
+type Genesis = genesis.Genesis
+
+// LoadGenesis reads the genesis file at path.
+func LoadGenesis(path string) (*Genesis, error) { return genesis.Load(path) }
+
+// ParseGenesis decodes a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) { return genesis.Parse(data) }
+
+// FetchGenesis downloads a gateway's genesis file. Compare its ID with one from
+// a source that you trust: whoever chooses the genesis chooses the whole network.
+func FetchGenesis(ctx context.Context, gatewayURL string) (*Genesis, error) {
+	g, err := newGateway(gatewayURL, http.DefaultClient)
+	if err != nil {
+		return nil, err
+	}
+	response, err := g.ballots.GetGenesis(ctx, &api.GetGenesisRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return genesis.Parse([]byte(response.GetGenesis()))
+}
+
+// Config says which network to trust and how to reach it.
+type Config struct {
+	Genesis *Genesis
+	// Gateways are base URLs, such as "https://vote.example.org". Clients that
+	// list them in the same order send a poll's ballots to the same one, which
+	// makes for larger batches.
+	Gateways []string
+	// HTTPClient is optional. It must have no Timeout, which would cut streams.
+	HTTPClient *http.Client
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	genesis  *Genesis
+	network  *evidence.Network
+	http     *http.Client
+	gateways []*gateway
+	// streams carries watches. What they say is only ever a reason to look.
+	streams *ledgerclient.Client
+}
+
+// New returns a client. It makes no connection yet.
+func New(config Config) (*Client, error) {
+	if config.Genesis == nil || len(config.Gateways) == 0 {
+		return nil, errors.New("a client needs a genesis file and at least one gateway")
+	}
+	network, err := evidence.NewNetwork(config.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{genesis: config.Genesis, network: network, http: config.HTTPClient}
+	if c.http == nil {
+		c.http = newHTTPClient()
+	}
+	var urls []string
+	listed := map[string]bool{}
+	for _, address := range config.Gateways {
+		g, err := newGateway(address, c.http)
+		if err != nil {
+			return nil, err
+		}
+		// A gateway that is listed twice must not be its own witness.
+		if !listed[g.url] {
+			listed[g.url] = true
+			c.gateways, urls = append(c.gateways, g), append(urls, g.url)
+		}
+	}
+	c.streams = ledgerclient.ViaGateways(config.Genesis, urls, c.http)
+	return c, nil
+}
+
+// newHTTPClient keeps enough idle connections for the calls that an observer or
+// an auditor makes side by side, in case the gateway speaks only HTTP/1.1.
+func newHTTPClient() *http.Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 512
+	transport.DisableCompression = true
+	return &http.Client{Transport: transport}
+}
+
+func newGateway(address string, httpClient *http.Client) (*gateway, error) {
+	address = strings.TrimRight(address, "/")
+	if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return nil, fmt.Errorf("%q is not a gateway's URL, such as https://vote.example.org", address)
+	}
+	return &gateway{
+		url:     address,
+		ledger:  apiconnect.NewLedgerServiceClient(httpClient, address, rpc.ClientOptions()),
+		ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
+	}, nil
+}
+
+// Genesis returns the file that the client trusts. Do not change it.
+func (c *Client) Genesis() *Genesis { return c.genesis }
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// read asks a question that any gateway will do for, beginning at a random one,
+// so that asking again gets past a gateway that tells an old truth.
+func read[T any](ctx context.Context, c *Client, put func(context.Context, *gateway) (T, error)) (T, error) {
+	return ask(ctx, c, question[T]{put: put, first: rand.Uint64()})
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+// A FailedError says that a poll ended without a result.
+type FailedError struct {
+	// Job is the poll's proven final record.
+	Job *api.Job
+}
+
+func (e *FailedError) Error() string {
+	return fmt.Sprintf("poll %d failed: %s", e.Job.GetId(), e.Job.GetFinal().GetFailure().Name())
+}
+
+// failure returns the error for a job that has failed, and otherwise nil.
+func failure(job *api.Job) error {
+	if job.GetStage() != api.Stage_STAGE_FAILED {
+		return nil
+	}
+	return &FailedError{Job: job}
+}
+
+// A provenJob is a job as its events in the log make it, beside the gateway's
+// whole answer, of which nothing else has been checked.
+type provenJob struct {
+	*evidence.Job
+	answer *api.GetJobResponse
+}
+
+// jobFrom fetches a job with its proof from one gateway.
+func (c *Client) jobFrom(ctx context.Context, g *gateway, request *api.GetJobRequest) (provenJob, error) {
+	request.WithProof = true
+	response, err := g.ledger.GetJob(ctx, request)
+	if err != nil {
+		return provenJob{}, err
+	}
+	job, err := c.network.Job(request.GetId(), response.GetProof())
+	if err == nil && min(response.GetJob().GetStage(), api.Stage_STAGE_DECRYPTING) > job.Record.GetStage() {
+		err = fmt.Errorf("%w: it does not prove the stage that it claims", evidence.ErrWrongJob)
+	}
+	return provenJob{job, response}, falseAnswer(err)
+}
+
+// Job returns a poll's record. Its milestones (Requested, Drawn, Keyed, Closed,
+// Final and Payment) are proven to be in the log. Its progress within a stage
+// (deadline, dealings, turnout and shares so far) is one gateway's word.
+func (c *Client) Job(ctx context.Context, id uint64) (*api.Job, error) {
+	return c.jobAtLeast(ctx, id, api.Stage_STAGE_UNSPECIFIED)
+}
+
+// jobAtLeast is Job, but cheaper when the job is thought to have reached a stage.
+func (c *Client) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*api.Job, error) {
+	job, err := read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
+		return c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: stage})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return withProgress(job.Record, job.answer.GetJob()), nil
+}
+
+// withProgress adds to a proven record what a gateway says of the things that
+// the log has not yet settled.
+func withProgress(proven, said *api.Job) *api.Job {
+	job := proto.CloneOf(proven)
+	job.Revision, job.BatchesSigned = said.GetRevision(), said.GetBatchesSigned()
+	if job.Stage.Final() {
+		return job
+	}
+	job.DeadlineMs, job.Shares = said.GetDeadlineMs(), said.GetShares()
+	if job.Keyed == nil {
+		job.Dealings = said.GetDealings()
+	}
+	if job.Closed == nil {
+		job.Turnout = said.GetTurnout()
+	} else if said.GetStage() == api.Stage_STAGE_PUBLISHING {
+		job.Stage = api.Stage_STAGE_PUBLISHING
+	}
+	return job
+}
+
+// Jobs lists the polls that match a filter, newest first, on one gateway's
+// word. It fetches pages of filter.Limit as the loop needs them.
+func (c *Client) Jobs(ctx context.Context, filter *api.ListJobsRequest) iter.Seq2[*api.Job, error] {
+	return func(yield func(*api.Job, error) bool) {
+		for before := filter.GetBefore(); ; {
+			request := new(api.ListJobsRequest)
+			proto.Merge(request, filter)
+			request.Before = before
+			page, err := read(ctx, c, func(ctx context.Context, g *gateway) (*api.ListJobsResponse, error) {
+				page, err := g.ledger.ListJobs(ctx, request)
+				if request.Before != 0 && page.GetNext() >= request.Before {
+					return nil, falseAnswer(fmt.Errorf("its list does not move on from poll %d", request.Before))
+				}
+				return page, err
+			})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, job := range page.GetJobs() {
+				if !yield(job, nil) {
+					return
+				}
+			}
+			if before = page.GetNext(); before == 0 {
+				return
+			}
+		}
+	}
+}

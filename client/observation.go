@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+const (
+	// maxPrepareDelay spreads the fetching for polls that get their keys together.
+	maxPrepareDelay = 20 * time.Second
+	// recheckAfterClose replaces recheckAfter once a result is due.
+	recheckAfterClose = 2 * time.Second
+	// maxQuiet is the longest between rechecks while a poll's close is far off.
+	maxQuiet = time.Minute
+)
+
+// An observation takes one poll to its verified result. It acts on hints, which
+// are what gateways say without proof: they decide when work is done, and never
+// what is believed. If a hint misled it, it starts afresh with [Client.Result].
+//
+// From the t-th share on there are two round trips, made side by side: one for
+// the shares' proofs and one for the log's proof of the final record.
+type observation struct {
+	observer *Observer
+	waiter   *waiter
+	id       uint64
+
+	job   *evidence.Job // the latest proven record
+	total []byte
+	check *evidence.ResultCheck // set once prepared
+
+	verifying sync.WaitGroup
+	started   map[uint32]bool // the members whose shares are or were being verified
+}
+
+func (o *observation) run(ctx context.Context) (*Result, error) {
+	o.started = map[uint32]bool{}
+	if err := o.prove(ctx, api.Stage_STAGE_UNSPECIFIED); err != nil {
+		return nil, err
+	}
+	var prepare <-chan time.Time
+	recheck := time.NewTimer(o.quietPeriod())
+	defer recheck.Stop()
+	for !o.job.Record.GetStage().Final() {
+		if prepare == nil && o.job.Record.GetKeyed() != nil {
+			prepare = time.After(rand.N(min(max(o.untilClose()/2, 1), maxPrepareDelay)))
+		}
+		var err error
+		select {
+		case <-o.waiter.changed:
+			err = o.takeHint(ctx)
+		case <-prepare:
+			o.prepare(ctx)
+		case <-recheck.C:
+			err = o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
+			recheck.Reset(o.quietPeriod())
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return o.finish(ctx)
+}
+
+func (o *observation) untilClose() time.Duration {
+	return time.Until(time.UnixMilli(o.job.Record.Spec().GetClosesMs()))
+}
+
+// quietPeriod is how long to rely on the stream alone.
+func (o *observation) quietPeriod() time.Duration {
+	quiet := min(max(o.untilClose(), 0)+recheckAfterClose, maxQuiet)
+	if o.job.Record.GetKeyed() == nil {
+		return min(quiet, recheckAfter)
+	}
+	return quiet
+}
+
+func (o *observation) takeHint(ctx context.Context) error {
+	hint, total := o.observer.latest(o.waiter)
+	if len(o.total) == 0 {
+		o.total = total
+	}
+	o.startVerifying(ctx, slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
+	switch stage := hint.GetStage(); {
+	case hint == nil:
+		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
+	case stage.Final(), stage >= api.Stage_STAGE_VOTING && o.job.Record.GetKeyed() == nil:
+		return o.prove(ctx, stage)
+	}
+	return nil
+}
+
+// prove fetches the job's proven record, expecting it to have reached a stage.
+func (o *observation) prove(ctx context.Context, expected api.Stage) error {
+	c, withTotal := o.observer.client, len(o.total) == 0
+	job, err := read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
+		return c.jobFrom(ctx, g, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
+	})
+	if err != nil {
+		return err
+	}
+	if o.job == nil || job.Record.GetStage() > o.job.Record.GetStage() {
+		o.job = job.Job
+	}
+	if withTotal {
+		o.total = job.answer.GetTotal()
+	}
+	return nil
+}
+
+// prepare readies the check of every member's share, since any t may be first.
+// If it cannot, the result only comes later.
+func (o *observation) prepare(ctx context.Context) {
+	select {
+	case o.observer.preparing <- struct{}{}:
+		defer func() { <-o.observer.preparing }()
+	case <-ctx.Done():
+		return
+	}
+	job := o.job
+	members := make([]uint32, len(job.Record.GetDrawn().GetCommittee()))
+	for i := range members {
+		members[i] = uint32(i + 1)
+	}
+	o.check, _ = ask(ctx, o.observer.client, question[*evidence.ResultCheck]{
+		first:    o.id,
+		patience: bulkPatience,
+		put: func(ctx context.Context, g *gateway) (*evidence.ResultCheck, error) {
+			return prepareFrom(ctx, g, job, members)
+		},
+	})
+}
+
+// startVerifying fetches and verifies, in the background, the proofs of the
+// shares that are new. Failures need no report: the check will not finish.
+func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
+	if o.check == nil || len(o.total) == 0 {
+		return
+	}
+	var fresh []*api.Share
+	for _, share := range shares {
+		if member := share.GetMember(); !o.started[member] && member <= o.job.Record.Spec().GetCommittee() {
+			o.started[member] = true
+			fresh = append(fresh, share)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	check, total := o.check, o.total
+	o.verifying.Go(func() {
+		proofs, err := read(ctx, o.observer.client, func(ctx context.Context, g *gateway) ([][]byte, error) {
+			return proofsFrom(ctx, g, fresh)
+		})
+		if err == nil {
+			verifyShares(check, total, fresh, proofs)
+		}
+	})
+}
+
+func (o *observation) finish(ctx context.Context) (*Result, error) {
+	record := o.job.Record
+	if err := failure(record); err != nil {
+		return nil, err
+	}
+	o.startVerifying(ctx, record.GetFinal().GetShares())
+	o.verifying.Wait()
+	if o.check == nil || o.check.Finish(record) != nil {
+		return o.observer.client.Result(ctx, o.id)
+	}
+	return newResult(record)
+}

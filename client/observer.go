@@ -1,0 +1,115 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// maxPreparing bounds the polls whose keys and slices, most of a megabyte for
+// each, are being fetched at once.
+const maxPreparing = 8
+
+// An Observer waits for the results of many polls at once, and has each verified
+// soon after it is published. It learns of all of them from one stream, and
+// fetches before a poll's close all that exists before it.
+type Observer struct {
+	client    *Client
+	stop      context.CancelFunc
+	preparing chan struct{}
+
+	mu      sync.Mutex
+	waiters map[uint64]map[*waiter]bool
+	synced  bool
+}
+
+// A waiter holds what the stream has said of one job, none of it yet believed.
+// Observer.mu guards job and total.
+type waiter struct {
+	changed chan struct{}
+	job     *api.Job
+	total   []byte
+}
+
+// NewObserver starts an observer. Close it when done.
+func (c *Client) NewObserver() *Observer {
+	ctx, stop := context.WithCancel(context.Background())
+	o := &Observer{
+		client:    c,
+		stop:      stop,
+		preparing: make(chan struct{}, maxPreparing),
+		waiters:   map[uint64]map[*waiter]bool{},
+	}
+	go c.watch(ctx, &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
+	return o
+}
+
+// Close ends the observer's stream. Calls of Await end with their own contexts.
+func (o *Observer) Close() { o.stop() }
+
+// Await waits until a poll is final, and returns what [Client.Result] would.
+// Call it early, from a goroutine for each poll: it prepares while it waits.
+func (o *Observer) Await(ctx context.Context, id uint64) (*Result, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := o.add(id)
+	defer o.remove(id, w)
+	return (&observation{observer: o, waiter: w, id: id}).run(ctx)
+}
+
+func (o *Observer) add(id uint64) *waiter {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	w := &waiter{changed: make(chan struct{}, 1)}
+	if o.waiters[id] == nil {
+		o.waiters[id] = map[*waiter]bool{}
+	}
+	o.waiters[id][w] = true
+	return w
+}
+
+func (o *Observer) remove(id uint64, w *waiter) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if delete(o.waiters[id], w); len(o.waiters[id]) == 0 {
+		delete(o.waiters, id)
+	}
+}
+
+func (o *Observer) dispatch(response *api.WatchJobsResponse) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, update := range response.GetUpdates() {
+		for w := range o.waiters[update.GetJob().GetId()] {
+			w.job = update.GetJob()
+			if total := update.GetTotal(); len(total) > 0 {
+				w.total = total
+			}
+			w.wake()
+		}
+	}
+	if response.GetSynced() && !o.synced {
+		// A job that ended before the stream began is not in it.
+		o.synced = true
+		for _, waiters := range o.waiters {
+			for w := range waiters {
+				w.wake()
+			}
+		}
+	}
+}
+
+func (w *waiter) wake() {
+	select {
+	case w.changed <- struct{}{}:
+	default:
+	}
+}
+
+// latest returns what the stream last said of a waiter's job, if anything.
+func (o *Observer) latest(w *waiter) (job *api.Job, total []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return w.job, w.total
+}

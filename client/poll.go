@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// A Pass is a voter's credential together with its secret: whoever holds it can
+// vote. Its Text method gives the form for links and files.
+type Pass = ballot.Pass
+
+// An Answer is a voter's reply to one question: the picked options, numbered
+// from 0, or, if the question asks for scores, one score for each option.
+type Answer = ballot.Answer
+
+// An Opening reveals what a ballot holds. Its Bytes method encodes it.
+type Opening = ballot.Opening
+
+// Errors of making and checking ballots, for [errors.Is].
+var (
+	ErrInvalidAnswer = ballot.ErrInvalidAnswer
+	ErrWrongOpening  = ballot.ErrWrongOpening
+)
+
+// ParsePass decodes the text of a pass.
+func ParsePass(text string) (Pass, error) { return ballot.ParsePass(text) }
+
+// ParseOpening decodes an opening.
+func ParseOpening(data []byte) (Opening, error) { return ballot.ParseOpening(data) }
+
+// Issue makes a pass for a poll whose spec names the registrar's public key.
+// The serial is below the poll's MaxVoters, and only one ballot counts for each
+// serial. It needs no network, and works as soon as the poll has a number.
+func (c *Client) Issue(registrar ed25519.PrivateKey, id uint64, serial, weight uint32) Pass {
+	return ballot.IssuePass(registrar, c.network.ID, id, serial, weight)
+}
+
+// A Poll can make ballots. It is safe for concurrent use.
+type Poll struct {
+	// Job is the poll's record when it was opened. Its Spec holds the questions.
+	Job *api.Job
+
+	crypto *ballot.Poll
+}
+
+// Open waits until a poll has its key, and checks the key and the questions
+// against the signed log. A poll that has failed gives a [*FailedError]. One
+// that has closed opens all the same: it is for the ledger to refuse a ballot.
+func (c *Client) Open(ctx context.Context, id uint64) (*Poll, error) {
+	for {
+		p, err := read(ctx, c, func(ctx context.Context, g *gateway) (*Poll, error) { return c.pollFrom(ctx, g, id) })
+		if err != nil {
+			return nil, err
+		}
+		if err := failure(p.Job); err != nil {
+			return nil, err
+		}
+		if p.crypto != nil {
+			return p, nil
+		}
+		for job, err := range c.Follow(ctx, id) {
+			if err != nil {
+				return nil, err
+			}
+			if job.GetStage() >= api.Stage_STAGE_VOTING {
+				break
+			}
+		}
+	}
+}
+
+// pollFrom leaves crypto unset for a poll that has no key yet, or has failed.
+func (c *Client) pollFrom(ctx context.Context, g *gateway, id uint64) (*Poll, error) {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true})
+	if err != nil {
+		return nil, err
+	}
+	p := &Poll{Job: withProgress(job.Record, job.answer.GetJob())}
+	if p.Job.GetKeyed() == nil || failure(p.Job) != nil {
+		return p, nil
+	}
+	if len(job.answer.GetKey()) == 0 && p.Job.GetStage().Final() {
+		return nil, api.Refuse(api.Reason_REASON_GONE, "poll %d ended so long ago that its key is no longer kept", id)
+	}
+	p.crypto, err = job.Poll(job.answer.GetKey())
+	return p, falseAnswer(err)
+}
+
+// A Ballot is an encrypted vote with its proof. Either cast it or challenge it.
+type Ballot struct {
+	// Data is what [Client.Cast] takes. It reveals nothing of the vote. Keep it
+	// until there is a receipt: these bytes can be sent again, and another
+	// ballot from the same pass cannot.
+	Data []byte
+
+	opening Opening
+}
+
+// Make encrypts one answer for each of the poll's questions. It sends nothing.
+func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
+	if err := p.crypto.CheckCredential(pass.Credential); err != nil {
+		return nil, poll.Refusal(err)
+	}
+	vote, err := ballot.Encode(poll.Contests(p.Job.Spec()), answers)
+	if err != nil {
+		return nil, err
+	}
+	data, opening, err := p.crypto.Make(pass, vote)
+	if err != nil {
+		return nil, err
+	}
+	return &Ballot{Data: data, opening: opening}, nil
+}
+
+// Challenge returns what another device needs, with Data, to check that this
+// one encrypted the right answers. The ballot is then no secret: never cast it.
+func (b *Ballot) Challenge() Opening { return b.opening }
+
+// CheckOpening checks that a challenged ballot is valid and holds the opening's
+// vote, and returns that vote's answers.
+func (p *Poll) CheckOpening(data []byte, opening Opening) ([]Answer, error) {
+	if err := p.crypto.CheckOpening(data, opening); err != nil {
+		return nil, fmt.Errorf("poll %d: %w", p.Job.GetId(), err)
+	}
+	return ballot.Decode(poll.Contests(p.Job.Spec()), opening.Vote)
+}
+
+// Crypto returns the poll's cryptographic context, for this module's own tools.
+func (p *Poll) Crypto() *ballot.Poll { return p.crypto }

@@ -1,0 +1,181 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+// The calls in this file fetch what a poll leaves behind, for package audit.
+// Each makes sure that it returns what the log names, and passes no judgement
+// on it: so whatever an auditor finds wrong is the ledger's or a member's doing,
+// never a gateway's. What has outlived its retention is refused as Gone.
+
+const (
+	batchesPerPage = 256
+	// bulkPatience is for answers of some megabytes.
+	bulkPatience = 5 * time.Second
+)
+
+// A Record is a poll's milestones and the two values that they name by digest.
+type Record struct {
+	// Proof shows the milestones to be in the log.
+	Proof *api.LogProof
+	// Key and Total are empty if the poll never had them, or they are gone.
+	Key, Total []byte
+}
+
+// Record fetches a poll's milestones, its key and its committed total.
+func (c *Client) Record(ctx context.Context, id uint64) (Record, error) {
+	return ask(ctx, c, question[Record]{
+		first: rand.Uint64(),
+		put: func(ctx context.Context, g *gateway) (Record, error) {
+			response, err := g.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, WithTotal: true})
+			if err != nil {
+				return Record{}, err
+			}
+			record := Record{Proof: response.GetProof(), Key: response.GetKey(), Total: response.GetTotal()}
+			return record, falseAnswer(c.checkRecord(id, record))
+		},
+		// Leaving things out is a lie that no proof shows.
+		doubt: func(r Record) bool { return len(r.Key) == 0 || len(r.Total) == 0 },
+	})
+}
+
+func (c *Client) checkRecord(id uint64, record Record) error {
+	events, err := c.network.Events(record.Proof)
+	if err != nil {
+		return err
+	}
+	job, err := evidence.Assemble(id, events)
+	if err != nil {
+		return err
+	}
+	if digest := bfv.KeyDigest(record.Key); len(record.Key) > 0 && !bytes.Equal(digest[:], job.GetKeyed().GetKeyDigest()) {
+		return evidence.ErrWrongKey
+	}
+	if digest := bfv.CiphertextDigest(record.Total); len(record.Total) > 0 && !bytes.Equal(digest[:], job.GetClosed().GetTotalDigest()) {
+		return evidence.ErrWrongTotal
+	}
+	return nil
+}
+
+// Checkpoint fetches the log's latest checkpoint, with the proof that the log
+// has only grown since an earlier one.
+func (c *Client) Checkpoint(ctx context.Context, earlier string) (*api.GetCheckpointResponse, error) {
+	tree, err := c.network.Checkpoint(earlier)
+	if err != nil {
+		return nil, err
+	}
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.GetCheckpointResponse, error) {
+		response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(tree.N)})
+		if err != nil {
+			return nil, err
+		}
+		return response, falseAnswer(c.network.CheckExtension(earlier, response))
+	})
+}
+
+// Blob fetches the operator key, dealing, share proof or registry with a hash.
+func (c *Client) Blob(ctx context.Context, hash []byte) ([]byte, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {
+		blobs, err := blobsFrom(ctx, g, [][]byte{hash})
+		if err != nil {
+			return nil, err
+		}
+		return blobs[0], nil
+	})
+}
+
+func blobsFrom(ctx context.Context, g *gateway, hashes [][]byte) ([][]byte, error) {
+	response, err := g.ledger.GetBlobs(ctx, &api.GetBlobsRequest{Hashes: hashes})
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(response.GetBlobs(), hashes, func(blob, hash []byte) bool {
+		sum := sha256.Sum256(blob)
+		return bytes.Equal(sum[:], hash)
+	}) {
+		return nil, falseAnswer(errors.New("the data does not have the hash that was asked for"))
+	}
+	return response.GetBlobs(), nil
+}
+
+// Slices fetches members' slices of a poll's summed dealings. The log does not
+// name them, so they are believed, like a refusal, on the word of two gateways.
+func (c *Client) Slices(ctx context.Context, id uint64, members []uint32) ([][]byte, error) {
+	return ask(ctx, c, question[[][]byte]{
+		first: rand.Uint64(),
+		put:   func(ctx context.Context, g *gateway) ([][]byte, error) { return slicesFrom(ctx, g, id, members) },
+		doubt: func([][]byte) bool { return true },
+		same:  func(a, b [][]byte) bool { return slices.EqualFunc(a, b, bytes.Equal) },
+	})
+}
+
+func slicesFrom(ctx context.Context, g *gateway, id uint64, members []uint32) ([][]byte, error) {
+	response, err := g.ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: id, Members: members})
+	if err == nil && len(response.GetSlices()) != len(members) {
+		err = falseAnswer(fmt.Errorf("%d slices for %d members", len(response.GetSlices()), len(members)))
+	}
+	return response.GetSlices(), err
+}
+
+// Batches fetches the log's proof of some of a poll's batches, in order from
+// the one numbered from. It has no leaves if there is no such batch.
+func (c *Client) Batches(ctx context.Context, id uint64, from uint32) (*api.LogProof, error) {
+	return ask(ctx, c, question[*api.LogProof]{
+		first: rand.Uint64(),
+		put: func(ctx context.Context, g *gateway) (*api.LogProof, error) {
+			request := &api.ListBatchesRequest{Job: id, From: from, Limit: batchesPerPage, WithProof: true}
+			response, err := g.ledger.ListBatches(ctx, request)
+			if err != nil || len(response.GetProof().GetLeaves()) == 0 {
+				return nil, err
+			}
+			return response.GetProof(), falseAnswer(c.checkBatches(id, from, response.GetProof()))
+		},
+		doubt: func(proof *api.LogProof) bool { return proof == nil },
+	})
+}
+
+func (c *Client) checkBatches(id uint64, from uint32, proof *api.LogProof) error {
+	events, err := c.network.Events(proof)
+	for i, event := range events {
+		if number := from + uint32(i); event.GetJob() != id || event.GetBatch() == nil || event.GetBatch().GetNumber() != number {
+			return fmt.Errorf("event %d is not batch %d of poll %d", event.Index, number, id)
+		}
+	}
+	return err
+}
+
+// Ballots fetches the ballots that a batch names, in the order of its entries.
+func (c *Client) Ballots(ctx context.Context, id uint64, batch *api.Batch) ([][]byte, error) {
+	return ask(ctx, c, question[[][]byte]{
+		first:    rand.Uint64(),
+		patience: bulkPatience,
+		put: func(ctx context.Context, g *gateway) ([][]byte, error) {
+			response, err := g.ballots.GetBallots(ctx, &api.GetBallotsRequest{Job: id, Batch: batch.GetNumber()})
+			if err != nil {
+				return nil, err
+			}
+			if !slices.EqualFunc(response.GetBallots(), batch.GetCertificate().GetEntries(), isEntry) {
+				return nil, falseAnswer(fmt.Errorf("these are not the ballots of batch %d", batch.GetNumber()))
+			}
+			return response.GetBallots(), nil
+		},
+	})
+}
+
+func isEntry(data []byte, entry *api.Certificate_Entry) bool {
+	digest := ballot.Digest(data)
+	return bytes.Equal(digest[:], entry.GetBallotDigest())
+}

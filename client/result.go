@@ -1,0 +1,134 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// QuestionResult is the outcome of one question: each option's total and, for a
+// question that asks for scores, each option's mean and median.
+type QuestionResult = ballot.Result
+
+// Scores describes the scores that one option was given.
+type Scores = ballot.Scores
+
+// A Result is a complete poll whose record is proven to be in the log, and
+// whose counts are proved to be the decryption of the total committed there.
+// That the total is the sum of valid ballots is for package audit to show.
+type Result struct {
+	Job *api.Job
+	// Counts has one entry for each counter, over all questions in order.
+	Counts    []uint64
+	Questions []QuestionResult
+}
+
+func newResult(job *api.Job) (*Result, error) {
+	final := job.GetFinal()
+	questions, err := ballot.Results(poll.Contests(job.Spec()), final.GetCounts(), final.GetTurnout().GetWeight())
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Job: job, Counts: final.GetCounts(), Questions: questions}, nil
+}
+
+// Result fetches and verifies a poll's result. A poll that has failed gives a
+// [*FailedError], and one that is not yet final a refusal as TooEarly. To wait
+// for a result, use an [Observer].
+func (c *Client) Result(ctx context.Context, id uint64) (*Result, error) {
+	job, err := ask(ctx, c, question[*api.Job]{
+		first:    id,
+		patience: bulkPatience,
+		put:      func(ctx context.Context, g *gateway) (*api.Job, error) { return c.resultFrom(ctx, g, id) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := failure(job); err != nil {
+		return nil, err
+	}
+	return newResult(job)
+}
+
+// resultFrom takes everything from one gateway. The log does not name the
+// slices, so a share that fails may be the fault of whoever supplied them.
+func (c *Client) resultFrom(ctx context.Context, g *gateway, id uint64) (*api.Job, error) {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithTotal: true, AtLeast: api.Stage_STAGE_COMPLETE})
+	switch {
+	case err != nil:
+		return nil, err
+	case !job.Record.GetStage().Final():
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has no result yet: it is in stage %s", id, job.Record.GetStage().Name())
+	case failure(job.Record) != nil:
+		return job.Record, nil
+	}
+	shares := job.Record.GetFinal().GetShares()
+	members := make([]uint32, len(shares))
+	for i, share := range shares {
+		members[i] = share.GetMember()
+	}
+	check, err := prepareFrom(ctx, g, job.Job, members)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := proofsFrom(ctx, g, shares)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyShares(check, job.answer.GetTotal(), shares, proofs); err != nil {
+		return nil, falseAnswer(err)
+	}
+	return withProgress(job.Record, job.answer.GetJob()), falseAnswer(check.Finish(job.Record))
+}
+
+// prepareFrom fetches members' operator keys and slices, and prepares to check their shares.
+func prepareFrom(ctx context.Context, g *gateway, job *evidence.Job, members []uint32) (*evidence.ResultCheck, error) {
+	check, err := job.NewResultCheck()
+	if err != nil {
+		return nil, falseAnswer(err)
+	}
+	committee := job.Record.GetDrawn().GetCommittee()
+	hashes := make([][]byte, len(members))
+	for i, member := range members {
+		if member < 1 || int(member) > len(committee) {
+			return nil, falseAnswer(errors.New("a share is from no member of the committee"))
+		}
+		hashes[i] = committee[member-1].GetKey().GetHash()
+	}
+	keys, err := blobsFrom(ctx, g, hashes)
+	if err != nil {
+		return nil, err
+	}
+	slices, err := slicesFrom(ctx, g, job.Record.GetId(), members)
+	if err != nil {
+		return nil, err
+	}
+	for i, member := range members {
+		if err := check.Prepare(member, keys[i], slices[i]); err != nil {
+			return nil, falseAnswer(err)
+		}
+	}
+	return check, nil
+}
+
+func proofsFrom(ctx context.Context, g *gateway, shares []*api.Share) ([][]byte, error) {
+	hashes := make([][]byte, len(shares))
+	for i, share := range shares {
+		hashes[i] = share.GetProofHash()
+	}
+	return blobsFrom(ctx, g, hashes)
+}
+
+func verifyShares(check *evidence.ResultCheck, total []byte, shares []*api.Share, proofs [][]byte) error {
+	var group errgroup.Group
+	for i, share := range shares {
+		group.Go(func() error { return check.VerifyShare(total, share, proofs[i]) })
+	}
+	return group.Wait()
+}
