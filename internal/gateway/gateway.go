@@ -8,13 +8,20 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/url"
+	"runtime"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
 // DefaultRate suits a client address that a whole office or carrier shares.
@@ -41,8 +48,135 @@ type Config struct {
 	Ready func(check func() error)
 }
 
-// Run serves until ctx ends.
+type gateway struct {
+	// ctx outlives any one request, as a batch must: it holds many voters' ballots.
+	ctx     context.Context
+	genesis *genesis.Genesis
+	network poll.Network
+	log     *slog.Logger
+	metrics *metrics
+
+	// Each has its own connections, so that what the public asks of the ledger
+	// cannot hold up a batch.
+	ledger, relayed, watched *ledgerclient.Client
+	relayTurn                atomic.Uint64
+	ledgerSeen               atomic.Pointer[time.Time]
+
+	lanes     *lanes
+	operators *operators
+
+	verifying, held, queued, relaying, gathering, watching slots
+}
+
+// Limits on work under way. Beyond them, requests are refused as Overloaded.
+const (
+	maxHeld      = 8192 // ballots, 450 MB at most
+	maxRelaying  = 1500
+	maxGathering = 128 // batches, 450 MB at most
+	maxWatching  = 1500
+)
+
+const (
+	statusEvery  = 500 * time.Millisecond
+	unreadyAfter = 5 * time.Second
+)
+
+// Run serves until ctx ends, and then finishes the requests under way.
 func Run(ctx context.Context, config Config) error {
-	<-ctx.Done()
+	network, err := poll.New(config.Genesis)
+	if err != nil {
+		return err
+	}
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	dialer := transport.Dialer{Proxy: config.Proxy}
+	ledger := func(followLeader bool) *ledgerclient.Client {
+		return ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: config.Ledgers, FollowLeader: followLeader})
+	}
+	g := &gateway{
+		ctx:       work,
+		genesis:   config.Genesis,
+		network:   network,
+		log:       config.Log,
+		metrics:   newMetrics(config.Metrics),
+		ledger:    ledger(true),
+		relayed:   ledger(false),
+		watched:   ledger(true),
+		operators: newOperators(dialer),
+		verifying: make(slots, runtime.GOMAXPROCS(0)),
+		held:      make(slots, maxHeld),
+		queued:    make(slots, maxHeld),
+		relaying:  make(slots, maxRelaying),
+		gathering: make(slots, maxGathering),
+		watching:  make(slots, maxWatching),
+	}
+	g.lanes = newLanes(g)
+
+	server := transport.NewServer(g.handler(ctx, config), nil)
+	if config.CertFile != "" || config.KeyFile != "" {
+		if server.TLSConfig, err = publicTLS(config.CertFile, config.KeyFile, config.Log); err != nil {
+			return err
+		}
+	}
+	for _, client := range []*ledgerclient.Client{g.ledger, g.relayed, g.watched} {
+		defer client.Close()
+		go g.trackLedger(client)
+	}
+	config.Ready(g.ready)
+	g.log.Info("gateway serving", "address", config.Listener.Addr().String(), "https", server.TLSConfig != nil)
+	return transport.Serve(ctx, server, config.Listener)
+}
+
+// trackLedger keeps a client's idea of the leader, the time and the replicas'
+// addresses fresh, and finds a paused replica before a request has to.
+func (g *gateway) trackLedger(client *ledgerclient.Client) {
+	for {
+		if status, err := client.Status(g.ctx); err == nil && status.Open && status.Leader != 0 {
+			g.ledgerSeen.Store(new(time.Now()))
+		} else if err != nil && g.ctx.Err() == nil {
+			g.log.Warn("cannot reach the ledger", "err", err)
+		}
+		if sleep(g.ctx, statusEvery) != nil {
+			return
+		}
+	}
+}
+
+func (g *gateway) ready() error {
+	if seen := g.ledgerSeen.Load(); seen == nil || time.Since(*seen) > unreadyAfter {
+		return errors.New("no ledger with a quorum is in reach")
+	}
 	return nil
+}
+
+// slots bounds how many of something are under way.
+type slots chan struct{}
+
+func (s slots) try() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s slots) wait(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s slots) release() { <-s }
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// castTimeout is how long a voter is kept waiting before being told to send again.
+const castTimeout = 15 * time.Second
+
+// Cast implements GatewayService.
+func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.CastResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, castTimeout)
+	defer cancel()
+	start := time.Now()
+	receipt, err := g.cast(ctx, request.Ballot)
+	if err != nil {
+		if api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
+			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot has no receipt yet; send it again (%v)", err)
+		}
+		g.metrics.casts.WithLabelValues(api.ReasonOf(err).Name()).Inc()
+		return nil, err
+	}
+	g.metrics.casts.WithLabelValues("Receipt").Inc()
+	g.metrics.receiptWait.Observe(time.Since(start).Seconds())
+	return &api.CastResponse{Receipt: receipt}, nil
+}
+
+func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
+	credential, err := ballot.Peek(data)
+	if err != nil {
+		return nil, poll.Refusal(err)
+	}
+	if !g.held.try() {
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway holds too many ballots")
+	}
+	defer g.held.release()
+	l, err := g.lanes.get(ctx, credential.Job)
+	if err != nil {
+		return nil, err
+	}
+	if l.decided(credential.Serial) {
+		// No proof is worth checking: the answer is on the ledger, or soon will be.
+		if err := l.poll.CheckCredential(credential); err != nil {
+			return nil, poll.Refusal(err)
+		}
+		return l.lookUp(ctx, credential.Serial, ballot.Digest(data))
+	}
+
+	// Checking here is what keeps a bad ballot from spoiling other voters' batch.
+	if err := g.verifying.wait(ctx); err != nil {
+		return nil, err
+	}
+	verified, err := l.poll.Verify(data)
+	g.verifying.release()
+	if err != nil {
+		return nil, poll.Refusal(err)
+	}
+	return l.cast(ctx, verified, data)
+}
+
+// cast sees a verified ballot through to its answer.
+func (l *lane) cast(ctx context.Context, verified *ballot.Ballot, data []byte) (*api.Receipt, error) {
+	for !l.decided(verified.Serial) {
+		e, err := l.enqueue(verified, data)
+		if err != nil {
+			return nil, err
+		}
+		select {
+		case <-e.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		switch {
+		case e.Digest != verified.Digest:
+			// The voter's other ballot was ahead of this one. If it failed, this has a turn.
+		case e.proof != nil:
+			return &api.Receipt{Job: l.job.Id, Serial: e.Serial, BallotDigest: e.Digest[:], Proof: e.proof}, nil
+		case !l.decided(e.Serial):
+			return nil, e.err
+		}
+	}
+	return l.lookUp(ctx, verified.Serial, verified.Digest)
+}
+
+// lookUp answers a ballot whose serial has voted or whose poll has closed. It
+// may be the very ballot that was counted, sent again.
+func (l *lane) lookUp(ctx context.Context, serial uint32, digest bfv.Digest) (*api.Receipt, error) {
+	// Until the ledger has closed the poll, a missing receipt could yet appear.
+	if err := l.awaitClosedUnlessVoted(ctx, serial); err != nil {
+		return nil, err
+	}
+	response, err := l.gateway.ledger.GetReceipt(ctx, &api.GetReceiptRequest{Job: l.job.Id, Serial: serial})
+	switch {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
+		return nil, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed, and this ballot was not counted", l.job.Id)
+	case err != nil:
+		return nil, err
+	case !bytes.Equal(response.GetReceipt().GetBallotDigest(), digest[:]):
+		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
+			"voter %d of poll %d has cast another ballot, and the first one counts", serial, l.job.Id)
+	}
+	return response.Receipt, nil
+}

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	casts       *prometheus.CounterVec
+	receiptWait prometheus.Histogram
+	batchSize   prometheus.Histogram
+	refused     prometheus.Counter
+	hedges      prometheus.Counter
+	limited     prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	with := promauto.With(prometheus.WrapRegistererWithPrefix("quorumglass_gateway_", registerer))
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	return &metrics{
+		casts: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "casts_total", Help: "Ballots answered: with a Receipt, or the reason for refusal.",
+		}, []string{"answer"}),
+		receiptWait: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "receipt_seconds", Help: "Time from a ballot's arrival to its receipt.",
+			Buckets: prometheus.ExponentialBuckets(1.0/64, 2, 11),
+		}),
+		batchSize: with.NewHistogram(prometheus.HistogramOpts{
+			Name: "batch_ballots", Help: "Ballots in each batch that the ledger took.",
+			Buckets: prometheus.ExponentialBuckets(1, 2, 7),
+		}),
+		refused: counter("batches_refused_total", "Certified batches that the ledger refused."),
+		hedges:  counter("slow_members_total", "Times that a member was passed over for being slow."),
+		limited: counter("rate_limited_total", "Requests refused by the per-client limit."),
+	}
+}
