@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -63,3 +64,16 @@ func (r *Registry) Draw(requested *api.Requested, beacon *api.Beacon) ([][]byte,
 
 // Eligible is the size of the largest committee that can be drawn.
 func (r *Registry) Eligible() int { return r.pool.Len() }
+
+// Has reports whether an operator is in the registry.
+func (r *Registry) Has(identity []byte) bool {
+	_, found := FindEntry(r.entries, identity)
+	return found
+}
+
+// FindEntry returns where an operator is, or would go, among a registry's entries.
+func FindEntry(entries []*api.Registry_Entry, identity []byte) (at int, found bool) {
+	return slices.BinarySearchFunc(entries, identity, func(entry *api.Registry_Entry, identity []byte) int {
+		return bytes.Compare(entry.Operator, identity)
+	})
+}
