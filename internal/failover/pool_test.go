@@ -1,0 +1,142 @@
+package failover
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// fake is a server in simulated time. It answers with its name.
+type fake struct {
+	name   string
+	status atomic.Int32
+	paused atomic.Bool
+	dead   atomic.Bool
+	work   time.Duration
+	calls  atomic.Int32
+}
+
+func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.dead.Load() {
+		return nil, errors.New("connection refused")
+	}
+	var work time.Duration
+	if r.URL.Path != "/probe" {
+		f.calls.Add(1)
+		work = f.work
+	}
+	if f.paused.Load() {
+		work = time.Hour
+	}
+	select {
+	case <-time.After(work):
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+	return &http.Response{StatusCode: int(f.status.Load()), ContentLength: -1, Body: io.NopCloser(strings.NewReader(f.name))}, nil
+}
+
+func newPool() (*Pool, []*fake) {
+	var pool *Pool
+	config := Config{HedgeAfter: 5 * time.Second, Probe: func(ctx context.Context) error {
+		_, err := get(ctx, pool, "/probe")
+		return err
+	}}
+	var fakes []*fake
+	for i := range 3 {
+		f := &fake{name: strconv.Itoa(i)}
+		f.status.Store(http.StatusOK)
+		fakes = append(fakes, f)
+		config.Servers = append(config.Servers, Server{URL: "http://server" + f.name, Client: &http.Client{Transport: f}})
+	}
+	pool = New(config)
+	return pool, fakes
+}
+
+func get(ctx context.Context, pool *Pool, path string) (string, error) {
+	request, _ := http.NewRequestWithContext(ctx, "POST", BaseURL+path, strings.NewReader("body"))
+	response, err := pool.Do(request)
+	if err != nil {
+		return "", err
+	}
+	body, err := io.ReadAll(response.Body)
+	return string(body), err
+}
+
+func TestWhoAnswers(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		harm   func(*fake)
+		want   string
+		within time.Duration
+		calls  int32 // to the second server
+	}{
+		{"well", func(*fake) {}, "0", 0, 0},
+		{"dead", func(f *fake) { f.dead.Store(true) }, "1", 0, 1},
+		{"overloaded", func(f *fake) { f.status.Store(429) }, "1", 0, 1},
+		{"refusing", func(f *fake) { f.status.Store(400) }, "0", 0, 0},
+		{"paused", func(f *fake) { f.paused.Store(true) }, "1", patience + probeTimeout, 1},
+		{"busy", func(f *fake) { f.work = 3 * time.Second }, "0", 3 * time.Second, 0},
+		{"stalling", func(f *fake) { f.work = time.Hour }, "1", 5 * time.Second, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				pool, fakes := newPool()
+				test.harm(fakes[0])
+				start := time.Now()
+				got, err := get(t.Context(), pool, "/call")
+				if took := time.Since(start); err != nil || got != test.want || took > test.within {
+					t.Errorf("got %q, %v after %v; want %q within %v", got, err, took, test.want, test.within)
+				}
+				if calls := fakes[1].calls.Load(); calls != test.calls {
+					t.Errorf("the second server was called %d times, want %d", calls, test.calls)
+				}
+				time.Sleep(probeTimeout) // for probes to end
+			})
+		})
+	}
+}
+
+func TestPausedServerIsAvoidedUntilItReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		ask := func() (answer string) {
+			for range 5 {
+				answer, _ = get(t.Context(), pool, "/call")
+				time.Sleep(time.Second)
+			}
+			return answer
+		}
+		fakes[0].paused.Store(true)
+		if got := ask(); got != "1" || fakes[0].calls.Load() != 1 {
+			t.Errorf("server %s answered, and the paused one was called %d times", got, fakes[0].calls.Load())
+		}
+		fakes[0].paused.Store(false)
+		if got := ask(); got != "0" {
+			t.Errorf("server %s answered after the home server came back", got)
+		}
+	})
+}
+
+func TestOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for _, f := range fakes {
+			f.dead.Store(true)
+		}
+		if _, err := get(t.Context(), pool, "/call"); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "refused") {
+			t.Errorf("a call with no deadline of its own ended with %v", err)
+		}
+		time.AfterFunc(10*time.Second, func() { fakes[2].dead.Store(false) })
+		if got, err := get(t.Context(), pool, "/call"); got != "2" {
+			t.Errorf("got %q, %v from a pool in which one server came back", got, err)
+		}
+	})
+}
