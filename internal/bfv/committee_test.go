@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"testing"
 )
 
@@ -52,6 +53,7 @@ func randomSeed() (seed [SeedSize]byte) {
 // A committee is a job with every member's secrets, and the ledger's part of its key.
 type committee struct {
 	*Job
+	id       [32]byte
 	secrets  []*OperatorSecret
 	keys     []*OperatorKey
 	dealings [][]byte
@@ -61,7 +63,7 @@ type committee struct {
 
 // drawCommittee returns a committee that has yet to deal.
 func drawCommittee(spec Spec) *committee {
-	c := &committee{}
+	c := &committee{id: randomSeed()}
 	var members []Member
 	for range spec.Members {
 		secret := must(GenerateOperatorSecret(spec.Profile, testNetwork))
@@ -69,7 +71,7 @@ func drawCommittee(spec Spec) *committee {
 		c.secrets, c.keys = append(c.secrets, secret), append(c.keys, key)
 		members = append(members, Member{Identity: ed25519.PublicKey(identity[:]), KeyDigest: key.Digest()})
 	}
-	c.Job = must(NewJob(testNetwork, randomSeed(), must(NewParams(spec)), members))
+	c.Job = must(NewJob(testNetwork, c.id, must(NewParams(spec)), members))
 	return c
 }
 
@@ -132,4 +134,31 @@ func span(from, to int) (numbers []int) {
 		numbers = append(numbers, i)
 	}
 	return numbers
+}
+
+// otherJob returns a job that differs from the committee's only in its digest,
+// and not even in the polynomial a, which would change the equations too.
+func (c *committee) otherJob() *Job {
+	other := *c.Job
+	other.digest[0] ^= 1
+	return &other
+}
+
+// flipped returns a copy of data with one bit changed.
+func flipped(data []byte, at int) []byte {
+	data = slices.Clone(data)
+	data[at] ^= 1
+	return data
+}
+
+func testRing(t testing.TB, profile Profile) ring {
+	r := newRing(profile)
+	t.Cleanup(r.Release)
+	return r
+}
+
+func fill(trits []int8, value int8) {
+	for i := range trits {
+		trits[i] = value
+	}
 }
