@@ -52,6 +52,9 @@ type Config struct {
 	// RepairEvery is the time between checks of all stored ballots.
 	RepairEvery time.Duration
 
+	// OwnsProcess lets the operator set GOMAXPROCS and the collector's pace.
+	OwnsProcess bool
+
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	// Ready, if set, is called once at the start with a function that returns

@@ -1,0 +1,159 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/operator/piecestore"
+	"github.com/quorumglass/quorumglass/internal/operator/schedule"
+	"github.com/quorumglass/quorumglass/internal/pieces"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+const (
+	// ballotsPerTask is a few milliseconds of work: enough to be worth another
+	// processor, and little for a share to wait behind.
+	ballotsPerTask = 12
+	// voterPatience is a batch's deadline unless its poll closes sooner, so that
+	// a poll that closes late is not starved by one that closes early.
+	voterPatience = time.Second
+)
+
+var pieceBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A certifier is the MemberService. It needs nothing from the watch, which may
+// be behind the gateway's.
+type certifier struct {
+	*node
+	repairer *repairer
+
+	mu      sync.Mutex
+	boxes   map[uint64]*ballotBox
+	loading int
+}
+
+func newCertifier(n *node, repairer *repairer) *certifier {
+	return &certifier{node: n, repairer: repairer, boxes: make(map[uint64]*ballotBox)}
+}
+
+// Certify implements MemberService.
+func (c *certifier) Certify(ctx context.Context, request *api.CertifyRequest) (*api.CertifyResponse, error) {
+	signature, err := c.certify(ctx, request)
+	if err != nil {
+		c.metrics.refusals.WithLabelValues(cmp.Or(api.ReasonOf(err), api.Reason_REASON_UNAVAILABLE).Name()).Inc()
+		return nil, err
+	}
+	return &api.CertifyResponse{Signature: signature}, nil
+}
+
+func (c *certifier) certify(ctx context.Context, request *api.CertifyRequest) ([]byte, error) {
+	serials, err := serialsOf(request.Ballots)
+	if err != nil {
+		return nil, err
+	}
+	box, err := c.box(ctx, request.Job)
+	if err != nil || len(serials) == 0 {
+		return nil, err
+	}
+	deadline := time.UnixMilli(min(box.closesMs, c.ledger.Now().Add(voterPatience).UnixMilli()))
+	verified, err := c.verify(ctx, box, deadline, request.Ballots, serials)
+	if err != nil {
+		return nil, err
+	}
+
+	buffer := pieceBuffers.Get().(*[]byte)
+	defer pieceBuffers.Put(buffer)
+	var batch ballot.Batch
+	err = c.cpu.Do(ctx, schedule.Ballots, deadline, c.metrics.timed("batch", func() (err error) {
+		if batch, _, err = box.poll.NewBatch(verified); err == nil {
+			*buffer, err = pieces.Append((*buffer)[:0], request.Ballots, box.poll.Job.Params().Threshold, box.member)
+		}
+		return poll.Refusal(err)
+	}))
+	if err != nil {
+		return nil, err
+	}
+	id := batch.ID()
+	if err := c.keep(request.Job, piecestore.Piece{Batch: id, Serials: serials, Data: *buffer}); err != nil {
+		return nil, err
+	}
+	c.metrics.ballots.Add(float64(len(serials)))
+	return ballot.SignBatch(c.identity, id), nil
+}
+
+// serialsOf checks the shape of a batch.
+func serialsOf(ballots [][]byte) ([]uint32, error) {
+	if len(ballots) > ballot.MaxBatch {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a batch has at most %d ballots, not %d", ballot.MaxBatch, len(ballots))
+	}
+	serials := make([]uint32, len(ballots))
+	for i, data := range ballots {
+		credential, err := ballot.Peek(data)
+		if err != nil {
+			return nil, poll.Refusal(err)
+		}
+		if serials[i] = credential.Serial; i > 0 && serials[i] <= serials[i-1] {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "serial %d follows %d, and a batch's serials must rise", serials[i], serials[i-1])
+		}
+	}
+	return serials, nil
+}
+
+// verify checks every ballot. Its refusal names all the offenders, and gives
+// the first one's reason.
+func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Time, ballots [][]byte, serials []uint32) ([]*ballot.Ballot, error) {
+	verified, faults := make([]*ballot.Ballot, len(ballots)), make([]error, len(ballots))
+	task := func(from int) {
+		// This fails only if ctx ends, which is checked below.
+		c.cpu.Do(ctx, schedule.Ballots, deadline, c.metrics.timed("verify", func() error {
+			for i := from; i < min(from+ballotsPerTask, len(ballots)); i++ {
+				verified[i], faults[i] = box.verify(serials[i], ballots[i])
+			}
+			return nil
+		}))
+	}
+	var tasks sync.WaitGroup
+	for from := ballotsPerTask; from < len(ballots); from += ballotsPerTask {
+		tasks.Go(func() { task(from) })
+	}
+	task(0)
+	tasks.Wait()
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+
+	var refusal *api.Refusal
+	for i, fault := range faults {
+		if fault == nil {
+			continue
+		}
+		if refusal == nil {
+			refusal = api.Refuse(api.ReasonOf(poll.Refusal(fault)), "the ballot of serial %d: %v", serials[i], fault)
+		}
+		refusal.Serials = append(refusal.Serials, serials[i])
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return verified, nil
+}
+
+// keep returns nil once a piece is on disk.
+func (n *node) keep(job uint64, piece piecestore.Piece) error {
+	err := n.store.Put(job, piece)
+	if over, ok := errors.AsType[*piecestore.QuotaError](err); ok {
+		refusal := api.Refuse(api.Reason_REASON_OVERLOADED, "some of these serials have been in too many batches: send each ballot alone")
+		refusal.Serials = over.Serials
+		return refusal
+	}
+	if err != nil {
+		return n.diskFailure(job, err)
+	}
+	n.metrics.storedBytes.Add(float64(len(piece.Data)))
+	return nil
+}

@@ -1,0 +1,54 @@
+package operator
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	openJobs, epochKeys, tasks, missingPieces prometheus.Gauge
+	ballots, storedBytes, publishes, repaired prometheus.Counter
+	refusals, failures                        *prometheus.CounterVec
+	work                                      *prometheus.HistogramVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "quorumglass_operator_"
+	factory := promauto.With(registerer)
+	gauge := func(name, help string) prometheus.Gauge {
+		return factory.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
+	}
+	counter := func(name, help string) prometheus.Counter { return counters(name, help).WithLabelValues() }
+	return &metrics{
+		openJobs:      gauge("open_jobs", "Jobs that this operator sits on and that are not final."),
+		epochKeys:     gauge("epoch_keys", "Epoch keys in the keys folder."),
+		tasks:         gauge("tasks", "Computations that are running or waiting for a processor."),
+		missingPieces: gauge("missing_pieces", "Pieces that this operator should hold and could not rebuild."),
+		ballots:       counter("certified_ballots_total", "Ballots in the batches that this operator signed."),
+		storedBytes:   counter("stored_bytes_total", "Bytes of pieces written to the data folder."),
+		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
+		repaired:      counter("repaired_pieces_total", "Pieces rebuilt from those of other members."),
+		refusals:      counters("refusals_total", "Requests refused, by reason.", "reason"),
+		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Disk or Repair.", "part"),
+		work: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    prefix + "work_seconds",
+			Help:    "Time spent computing: deal, prepare, share, verify, batch or repair.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
+		}, []string{"kind"}),
+	}
+}
+
+// timed wraps work so that it is counted as being of some kind.
+func (m *metrics) timed(kind string, work func() error) func() error {
+	return func() error {
+		start := time.Now()
+		err := work()
+		m.work.WithLabelValues(kind).Observe(time.Since(start).Seconds())
+		return err
+	}
+}
