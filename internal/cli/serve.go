@@ -34,7 +34,7 @@ be old or empty. Restart replicas one at a time.`,
 }
 
 func operatorCommand() *cobra.Command {
-	var config operator.Config
+	config := operator.Config{OwnsProcess: true}
 	cmd := &cobra.Command{
 		Use:   "operator",
 		Short: "Run an operator, who sits on committees and earns fees",
@@ -47,9 +47,10 @@ identity.key in its keys folder, and then serves on the committees it is drawn f
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which gateways reach it")
 	flags.Uint64Var(&config.Stake, "stake", 0, "how much to stake")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
-	flags.DurationVar(&config.Epoch, "epoch", 0, "how often to replace its lattice key (0 for the default)")
-	flags.DurationVar(&config.SpareDelay, "spare-delay", 0, "how long to wait when others may well do the work (0 for the default)")
-	flags.DurationVar(&config.BackupDelay, "backup-delay", 0, "how long to wait for each member ahead in line to publish (0 for the default)")
+	flags.DurationVar(&config.Epoch, "epoch", operator.DefaultEpoch, "how often to replace its lattice key")
+	flags.DurationVar(&config.SpareDelay, "spare-delay", operator.DefaultSpareDelay, "how long to wait when others may well do the work")
+	flags.DurationVar(&config.BackupDelay, "backup-delay", operator.DefaultBackupDelay, "how long to wait for each member ahead in line to publish")
+	flags.DurationVar(&config.RepairEvery, "repair-every", operator.DefaultRepairEvery, "how often to look for stored ballots that need repair")
 	return serveNode(cmd, ":7401", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready

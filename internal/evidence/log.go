@@ -83,15 +83,21 @@ func (n *Network) CheckExtension(earlier string, later *api.GetCheckpointRespons
 	if err != nil {
 		return err
 	}
+	_, err = n.Extends(old, later)
+	return err
+}
+
+// Extends returns the tree of a later checkpoint, if its log begins with old's.
+func (n *Network) Extends(old tlog.Tree, later *api.GetCheckpointResponse) (tlog.Tree, error) {
 	tree, err := n.Checkpoint(later.GetCheckpoint())
-	if err != nil {
-		return err
+	if err != nil || old.N == 0 {
+		return tree, err
 	}
 	path, ok := hashes(later.GetConsistency())
 	if !ok || tlog.CheckTree(path, tree.N, tree.Hash, old.N, old.Hash) != nil {
-		return fmt.Errorf("%w: the log of %d events does not begin with the log of %d", ErrNotInLog, tree.N, old.N)
+		return tlog.Tree{}, fmt.Errorf("%w: the log of %d events does not begin with the log of %d", ErrNotInLog, tree.N, old.N)
 	}
-	return nil
+	return tree, nil
 }
 
 // An Event is a leaf of the log and its position.

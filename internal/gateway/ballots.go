@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/pieces"
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
@@ -37,7 +36,7 @@ func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest
 		return nil, err
 	}
 	c, id := l.committee, batch.ID()
-	ballots, err := pieces.Gather(ctx, certificate, len(c.seats), c.threshold, func(ctx context.Context, member int) ([]byte, error) {
+	ballots, err := c.gatherer.Gather(ctx, certificate, func(ctx context.Context, member int) ([]byte, error) {
 		return c.piece(ctx, c.seats[member-1], &api.GetPieceRequest{Job: request.Job, BatchDigest: id[:]})
 	})
 	if err != nil {

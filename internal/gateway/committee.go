@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/pieces"
 )
 
 const (
@@ -33,6 +34,7 @@ type committee struct {
 	gateway   *gateway
 	job       uint64
 	threshold int
+	gatherer  *pieces.Gatherer
 
 	mu    sync.Mutex
 	seats []*seat
@@ -57,6 +59,7 @@ type seat struct {
 
 func newCommittee(g *gateway, job *api.Job) *committee {
 	c := &committee{gateway: g, job: job.Id, threshold: int(job.Spec().Threshold), typical: minPatience}
+	c.gatherer = pieces.NewGatherer(len(job.Drawn.Committee), c.threshold)
 	for i, member := range job.Drawn.Committee {
 		c.seats = append(c.seats, &seat{number: i + 1, identity: member.Operator, address: member.Address})
 	}

@@ -26,6 +26,11 @@ const (
 // resumes at another server when its own fails or falls silent. A job may then
 // be repeated. It returns when ctx ends, handle fails, or the request is refused.
 func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
+	return c.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, _ bool) error { return handle(response) })
+}
+
+// WatchStreams is Watch, and also says which response is the first from a server.
+func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
 	w := &watch{client: c, request: proto.CloneOf(request), handle: handle}
 	backoff := minWatchBackoff
 	for attempt := 0; ; attempt++ {
@@ -55,7 +60,7 @@ func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handl
 type watch struct {
 	client  *Client
 	request *api.WatchJobsRequest
-	handle  func(*api.WatchJobsResponse) error
+	handle  func(*api.WatchJobsResponse, bool) error
 	heard   bool
 }
 
@@ -84,9 +89,10 @@ func (w *watch) follow(parent context.Context, server int) error {
 	for stream.Receive() {
 		watchdog.Stop() // a slow handler is not the server's fault
 		response := stream.Msg()
+		first := !w.heard
 		w.heard = true
 		w.client.noteTime(response.TimeMs)
-		if err := w.handle(response); err != nil {
+		if err := w.handle(response, first); err != nil {
 			return err
 		}
 		if response.Synced {

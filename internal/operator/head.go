@@ -12,6 +12,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/evidence"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 )
 
@@ -28,8 +29,8 @@ var ErrContradicted = errors.New("the ledger contradicts its own earlier log")
 
 // logHead is the longest log that this operator has seen.
 type logHead struct {
-	path    string
-	genesis *genesis.Genesis
+	path string
+	log  *evidence.Network
 
 	mu          sync.Mutex
 	tree, saved tlog.Tree
@@ -38,7 +39,11 @@ type logHead struct {
 // loadHead takes a missing or damaged file for a log of which nothing is known.
 // The record of answered totals, not this, is the last defence.
 func loadHead(path string, g *genesis.Genesis) (*logHead, error) {
-	h := &logHead{path: path, genesis: g}
+	log, err := evidence.NewNetwork(g)
+	if err != nil {
+		return nil, err
+	}
+	h := &logHead{path: path, log: log}
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -54,7 +59,7 @@ func loadHead(path string, g *genesis.Genesis) (*logHead, error) {
 }
 
 func formatHead(tree tlog.Tree) string {
-	checksum := crc32.ChecksumIEEE(fmt.Append(tree.Hash[:], tree.N))
+	checksum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %x", tree.N, tree.Hash[:]))
 	return fmt.Sprintf(headFormat, tree.N, tree.Hash[:], checksum)
 }
 
@@ -80,35 +85,23 @@ func (h *logHead) advance(tree tlog.Tree) error {
 	case tree.N > h.tree.N:
 		h.tree = tree
 	case tree.N == h.tree.N && tree.N > 0 && tree.Hash != h.tree.Hash:
-		return h.contradiction("its first %d leaves have changed", tree.N)
+		return h.contradiction(fmt.Errorf("its first %d events have changed", tree.N))
 	}
 	return nil
 }
 
 // extend takes the answer to a linearizable GetCheckpoint since an earlier head.
 func (h *logHead) extend(earlier tlog.Tree, response *api.GetCheckpointResponse) error {
-	now, err := openCheckpoint(h.genesis, response.Checkpoint)
+	now, err := h.log.Extends(earlier, response)
 	if err != nil {
-		return err
-	}
-	if now.N < earlier.N {
-		return h.contradiction("it had %d leaves and now has %d", earlier.N, now.N)
-	}
-	if earlier.N > 0 {
-		proof := make(tlog.TreeProof, len(response.Consistency))
-		for i, hash := range response.Consistency {
-			copy(proof[i][:], hash)
-		}
-		if tlog.CheckTree(proof, now.N, now.Hash, earlier.N, earlier.Hash) != nil {
-			return h.contradiction("its first %d leaves have changed", earlier.N)
-		}
+		return h.contradiction(err)
 	}
 	return h.advance(now)
 }
 
-func (h *logHead) contradiction(format string, args ...any) error {
-	return fmt.Errorf("%w: %s; tell those who run it, and remove %s only once every poll that was open is over",
-		ErrContradicted, fmt.Sprintf(format, args...), h.path)
+func (h *logHead) contradiction(how error) error {
+	return fmt.Errorf("%w: %v; tell those who run it, and remove %s only once every poll that was open is over",
+		ErrContradicted, how, h.path)
 }
 
 // save does not sync: thousands of idle operators would keep a disk busy, and a

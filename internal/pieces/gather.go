@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -23,20 +24,34 @@ const (
 // It is called concurrently, and must return soon after ctx ends.
 type Fetch func(ctx context.Context, member int) ([]byte, error)
 
+// A Gatherer rebuilds the batches of one job. It remembers which members were of
+// no use last time, so that a paused one delays a few batches and not all of
+// them. It is safe for concurrent use.
+type Gatherer struct {
+	members, threshold int
+	doubted            [bfv.MaxMembers + 1]atomic.Bool
+}
+
+// NewGatherer returns a Gatherer for a committee of this size and threshold.
+func NewGatherer(members, threshold int) *Gatherer {
+	return &Gatherer{members: min(members, bfv.MaxMembers), threshold: threshold}
+}
+
 // Gather rebuilds the ballots of a certificate that the caller trusts, in the
 // order of its entries. It asks as few members as it can: the signers first, and
 // then the rest of the committee, who may have taken over from them.
 //
 // It fails with the reason Gone if the ballots could not be rebuilt even with
 // the members that did not answer, and otherwise with Unavailable.
-func Gather(ctx context.Context, certificate *api.Certificate, members, threshold int, fetch Fetch) ([][]byte, error) {
+func (r *Gatherer) Gather(ctx context.Context, certificate *api.Certificate, fetch Fetch) ([][]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	g := &gathering{
+		Gatherer:    r,
 		certificate: certificate,
-		needed:      Needed(threshold),
+		needed:      Needed(r.threshold),
 		fetch:       fetch,
-		unasked:     askingOrder(certificate, min(members, bfv.MaxMembers)),
+		unasked:     r.askingOrder(certificate),
 		answers:     make(chan answer, bfv.MaxMembers),
 	}
 	for range g.needed {
@@ -63,16 +78,19 @@ func Gather(ctx context.Context, certificate *api.Certificate, members, threshol
 
 // askingOrder lists the signers and then the other members. Low numbers go
 // first, because their pieces need no decoding.
-func askingOrder(certificate *api.Certificate, members int) []int {
-	var signers, others []int
-	for member := 1; member <= members; member++ {
-		if Signed(certificate, member) {
-			signers = append(signers, member)
-		} else {
+func (r *Gatherer) askingOrder(certificate *api.Certificate) []int {
+	var signers, doubted, others []int
+	for member := 1; member <= r.members; member++ {
+		switch {
+		case !Signed(certificate, member):
 			others = append(others, member)
+		case r.doubted[member].Load():
+			doubted = append(doubted, member)
+		default:
+			signers = append(signers, member)
 		}
 	}
-	return append(signers, others...)
+	return slices.Concat(signers, doubted, others)
 }
 
 // Signed reports whether a member's signature is on a certificate.
@@ -88,15 +106,16 @@ type answer struct {
 }
 
 type gathering struct {
+	*Gatherer
 	certificate *api.Certificate
 	needed      int
 	fetch       Fetch
 	answers     chan answer
 
-	unasked     []int
-	waiting     int
-	held        []piece
-	unreachable int
+	asked, unasked []int
+	waiting        int
+	held           []piece
+	unreachable    int
 }
 
 func (g *gathering) askNext(ctx context.Context) {
@@ -104,7 +123,7 @@ func (g *gathering) askNext(ctx context.Context) {
 		return
 	}
 	member := g.unasked[0]
-	g.unasked = g.unasked[1:]
+	g.asked, g.unasked = append(g.asked, member), g.unasked[1:]
 	g.waiting++
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -139,6 +158,9 @@ func (g *gathering) take(ctx context.Context, a answer) [][]byte {
 func (g *gathering) search(ctx context.Context, chosen, rest []piece) [][]byte {
 	if len(chosen) == g.needed {
 		if ballots, err := rebuild(chosen); err == nil && g.matches(ballots) {
+			for _, member := range g.asked {
+				g.doubted[member].Store(!slices.ContainsFunc(chosen, func(p piece) bool { return p.member == member }))
+			}
 			return ballots
 		}
 		return nil

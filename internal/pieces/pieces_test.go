@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ballot"
@@ -42,7 +43,7 @@ func TestSignersSurviveThreeLosses(t *testing.T) {
 		}
 		ballots, certificate := makeBatch(3, 500, signers...)
 		for lost := range uint(1) << threshold {
-			got, err := Gather(t.Context(), certificate, members, threshold, func(_ context.Context, member int) ([]byte, error) {
+			got, err := NewGatherer(members, threshold).Gather(t.Context(), certificate, func(_ context.Context, member int) ([]byte, error) {
 				if i := slices.Index(signers, member); i < 0 || lost>>i&1 == 1 {
 					return nil, errNone
 				}
@@ -84,7 +85,7 @@ func TestGather(t *testing.T) {
 		t.Run(test.members, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var asked atomic.Int32
-				got, err := Gather(t.Context(), certificate, 10, 6, func(ctx context.Context, member int) ([]byte, error) {
+				got, err := NewGatherer(10, 6).Gather(t.Context(), certificate, func(ctx context.Context, member int) ([]byte, error) {
 					asked.Add(1)
 					return behave(ctx, test.members[member-1], ballots, member)
 				})
@@ -97,6 +98,24 @@ func TestGather(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSilentMemberIsAskedLastNextTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ballots, certificate := makeBatch(4, 700, 1, 2, 3, 4, 5, 6)
+		gatherer, start := NewGatherer(10, 6), time.Now()
+		for range 20 {
+			_, err := gatherer.Gather(t.Context(), certificate, func(ctx context.Context, member int) ([]byte, error) {
+				return behave(ctx, "shhhhhnnnn"[member-1], ballots, member)
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if waited := time.Since(start); waited != hedgeDelay {
+			t.Errorf("waited %v on the simulated clock, want one hedge", waited)
+		}
+	})
 }
 
 func behave(ctx context.Context, letter byte, ballots [][]byte, member int) ([]byte, error) {
