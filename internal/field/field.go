@@ -16,6 +16,8 @@ const (
 	Bits = 51
 
 	elementMask = 1<<Bits - 1
+	// inverting is the power that takes an element to its inverse.
+	inverting = Q - 2
 )
 
 // Element is an integer in [0, Q). Every function here expects that range and
@@ -80,7 +82,7 @@ func Pow(a Element, n uint64) Element {
 }
 
 // Inv returns 1/a, or 0 if a is 0.
-func Inv(a Element) Element { return Pow(a, Q-2) }
+func Inv(a Element) Element { return Pow(a, inverting) }
 
 // FromInt returns x modulo Q, for x strictly between -Q and Q.
 func FromInt(x int64) Element { return uint64(x + Q&(x>>63)) }

@@ -3,8 +3,6 @@ package field
 import (
 	"math/bits"
 	"sync"
-
-	"github.com/tuneinsight/lattigo/v6/ring"
 )
 
 const (
@@ -42,11 +40,14 @@ type Domain struct {
 	Constant Element
 
 	size, node int
-	// Twiddle factors as Lattigo wants them: in heap order and Montgomery form.
-	forward, backward []uint64
-	sizeInverse       uint64
-	points            func() []Element
+
+	// Each has tables of its own, built on first use.
+	forward, inverse func() transform
+	points           func() []Element
 }
+
+// A transform is one direction of a Domain's NTT. dst and src may be the same vector.
+type transform func(dst, src []Element)
 
 // domains caches every Domain asked for. The profiles use a few dozen.
 var domains sync.Map // domainKey to *Domain
@@ -69,10 +70,8 @@ func Block(total, size, index int) *Domain {
 
 func newDomain(size, node int) *Domain {
 	d := &Domain{Constant: constant(node), size: size, node: node}
-	d.forward, d.backward = d.twiddles(func(x Element) Element { return x }), d.twiddles(Inv)
-	ScaleVec(d.forward, d.forward, montgomeryOne)
-	ScaleVec(d.backward, d.backward, montgomeryOne)
-	d.sizeInverse = Mul(Inv(Element(size)), montgomeryOne)
+	d.forward = sync.OnceValue(func() transform { return newForward(d) })
+	d.inverse = sync.OnceValue(func() transform { return newInverse(d) })
 	d.points = sync.OnceValue(func() []Element {
 		x := make([]Element, size)
 		x[1] = 1
@@ -82,29 +81,20 @@ func newDomain(size, node int) *Domain {
 	return d
 }
 
-// twiddles returns f of each twiddle factor below d's node, in heap order, for
-// a multiplicative f. Within a layer, factor i+m is factor i times a root of
-// unity that depends only on the power of two m > i.
-func (d *Domain) twiddles(f func(Element) Element) []Element {
+// twiddles returns the twiddle factors below d's node, in heap order from
+// index 1, each raised to the given power. Within a layer, factor i+m is factor
+// i times a root of unity that depends only on the power of two m > i.
+func (d *Domain) twiddles(power uint64) []Element {
 	table := make([]Element, d.size)
 	for width := 1; width < d.size; width *= 2 {
 		layer := table[width : 2*width]
-		layer[0] = f(constant(2 * d.node * width))
+		layer[0] = Pow(constant(2*d.node*width), power)
 		for m := 1; m < width; m *= 2 {
-			ScaleVec(layer[m:2*m], layer[:m], f(constant(2*m)))
+			ScaleVec(layer[m:2*m], layer[:m], Pow(constant(2*m), power))
 		}
 	}
 	return table
 }
-
-// Constants of Lattigo's Montgomery and Barrett reductions for Q.
-const (
-	montgomeryOne = 1 << 64 % Q
-	// Q = 1 - e with e divisible by 2^17, so 1/Q = 1 + e + e² + e³ modulo 2^64.
-	qInverse  = (1 + (1 - Q) + (1-Q)*(1-Q) + (1-Q)*(1-Q)*(1-Q)) & (1<<64 - 1)
-	barrettHi = 1 << 64 / Q
-	barrettLo = (1 << 128 / Q) & (1<<64 - 1)
-)
 
 // Point returns the domain's point j.
 func (d *Domain) Point(j int) Element { return d.points()[j] }
@@ -124,12 +114,12 @@ func (d *Domain) Evaluate(dst, coefficients []Element) {
 		scaleAddVec(dst[:n], high[:n], power)
 		high = high[n:]
 	}
-	ring.NTTStandard(low, dst, d.size, Q, qInverse, [2]uint64{barrettHi, barrettLo}, d.forward)
+	d.forward()(dst, low)
 }
 
 // Interpolate sets dst to the coefficients of the polynomial of least degree
 // that has the given values on the domain. The two may be the same vector.
 func (d *Domain) Interpolate(dst, values []Element) {
 	checkLengths(d.size, len(dst), len(values))
-	ring.INTTStandard(values, dst, d.size, d.sizeInverse, Q, qInverse, d.backward)
+	d.inverse()(dst, values)
 }

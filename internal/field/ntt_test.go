@@ -96,3 +96,20 @@ func TestReversedNTTIsTheTranspose(t *testing.T) {
 		t.Errorf("⟨a(1/X)·r, x⟩ = %d, but ⟨r, a·x⟩ = %d", got, want)
 	}
 }
+
+func TestTextbookTransformsAgreeWithThoseInUse(t *testing.T) {
+	for size := minNTT; size <= maxNTT; size *= 2 {
+		d := Block(maxNTT, size, rand.IntN(maxNTT/size))
+		for _, v := range testVectors(size) {
+			got, want := make([]Element, size), make([]Element, size)
+			newTextbookForward(d)(got, v)
+			if d.Evaluate(want, v); !slices.Equal(got, want) {
+				t.Fatalf("size %d, node %d: the forward transforms differ", size, d.node)
+			}
+			newTextbookInverse(d)(got, v)
+			if d.Interpolate(want, v); !slices.Equal(got, want) {
+				t.Fatalf("size %d, node %d: the inverse transforms differ", size, d.node)
+			}
+		}
+	}
+}
