@@ -72,7 +72,7 @@ func ParseCredential(data []byte) (Credential, error) {
 // Whoever holds it can vote.
 type Pass struct {
 	Credential
-	Seed [ed25519.SeedSize]byte
+	Seed [ed25519.SeedSize]byte `json:"-"` // kept out of JSON logs
 }
 
 // IssuePass makes a key for a voter and signs a credential for it.

@@ -1,0 +1,35 @@
+package ballot
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/bfv/bfvtest"
+)
+
+// benchContests make the reference job, with 16 counters.
+var benchContests = []Contest{Single(16, false)}
+
+func benchElection() (*election, Pass, bfv.Vote) {
+	return newElection(bfv.Standard, 10, 6, benchContests), testPass(1, 1), must(Encode(benchContests, []Answer{{3}}))
+}
+
+func BenchmarkMakeBallot(b *testing.B) {
+	e, pass, vote := benchElection()
+	var data []byte
+	for b.Loop() {
+		data = e.cast(pass, vote)
+	}
+	bfvtest.ReportNTTs(b)
+	b.ReportMetric(float64(len(data)), "bytes")
+}
+
+// BenchmarkVerifyBallot includes both signatures and the ballot's digest.
+func BenchmarkVerifyBallot(b *testing.B) {
+	e, pass, vote := benchElection()
+	data := e.cast(pass, vote)
+	for b.Loop() {
+		must(e.Verify(data))
+	}
+	bfvtest.ReportNTTs(b)
+}
