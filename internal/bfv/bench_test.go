@@ -30,7 +30,7 @@ func TestMessageSizes(t *testing.T) {
 	if got := len(c.dealings[0]); got > p.MaxDealingSize() || p.MaxDealingSize() > 540_000 {
 		t.Errorf("a dealing has %d bytes and at most %d, want at most 540 KB", got, p.MaxDealingSize())
 	}
-	if got := len(share.Proof); got > p.MaxShareProofSize() || got+len(share.Value) > 100_000 {
+	if got := len(share.Proof); got > p.MaxShareProofSize() || p.MaxShareProofSize()+len(share.Value) > 100_000 {
 		t.Errorf("a share's proof has %d bytes and at most %d, want at most 100 KB", got, p.MaxShareProofSize())
 	}
 }

@@ -132,11 +132,15 @@ func (s shape) fixedSize() int {
 		s.queries*saltSize
 }
 
+// maxSize counts the longest Merkle path. The inner nodes that the verifier
+// computes have two children each, and every child is one of those nodes (any
+// but the root), an opened column, or a sibling.
 func (s shape) maxSize() int {
-	siblings := 0
+	computed := 0
 	for width := s.codeLen; width > 1; width = (width + 1) / 2 {
-		siblings += min(s.queries, width/2)
+		computed += min(s.queries, (width+1)/2)
 	}
+	siblings := 2*computed - (computed - 1) - s.queries
 	return s.fixedSize() + siblings*hashSize
 }
 
