@@ -1,16 +1,50 @@
-// Package ledger is the ledger node.
+// Package ledger is the ledger node: one replica, serving the LedgerService.
+//
+// Any open replica takes any write. It checks the signature, asks the rules
+// whether the write is worth any more work, verifies its proof while its bulky
+// part is stored on a majority, and only then proposes it. So the apply loop
+// does no cryptography beyond adding, and a burst of proofs delays nothing else.
+//
+// Consensus and recovery are package replica's, the rules are package job's,
+// and package state joins the two. docs/ledger.md tells the whole.
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/url"
+	"runtime"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/ledger/presence"
+	"github.com/quorumglass/quorumglass/internal/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/ledger/verify"
+	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/replica"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/transport"
+)
+
+// What the requests under way may hold. Either budget fits one replica's part of
+// a rush: the small one its shares, and the large one most of its dealings.
+const (
+	smallRequestBudget = 256 << 20
+	largeRequestBudget = 256 << 20
+
+	// maxLightRequest bounds the two requests that pass by those budgets.
+	maxLightRequest = 64 << 10
 )
 
 // Config describes one replica.
@@ -34,14 +68,126 @@ type Config struct {
 	// Ready, if set, is called once with a check that returns nil while the
 	// replica can serve, and otherwise says why it cannot.
 	Ready func(check func() error)
+
+	// testingOnlyAdjust lets a test give the replica a failing disk.
+	testingOnlyAdjust func(*replica.Config)
 }
 
-// Found makes a network with one replica at each address.
-func Found(dir string, g *genesis.Genesis, addresses []string) error {
-	return errors.New("ledger: not implemented yet")
+// node implements [apiconnect.LedgerServiceHandler].
+type node struct {
+	genesis *genesis.Genesis
+	network poll.Network
+	secrets secrets
+	dialer  transport.Dialer
+	log     *slog.Logger
+	metrics *metrics
+	// life ends when the node stops.
+	life context.Context
+
+	replica  *replica.Replica
+	state    *state.State
+	gate     *admission.Gate
+	pool     *workpool.Pool
+	verifier *verify.Verifier
+	presence *presence.Tracker
+
+	inFlight  singleflight.Group
+	turnstile turnstile
+	// inTouch is whether the last barrier of keepInTouch was passed.
+	inTouch atomic.Bool
 }
 
-// Run serves until ctx ends, and then returns nil.
+// Run serves until ctx ends, and then returns nil. Any other return, such as
+// after a failed write to the disk, is fatal: the process should exit with it.
 func Run(ctx context.Context, cfg Config) error {
-	return errors.New("ledger: not implemented yet")
+	defer cfg.Listener.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	n, err := open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(n.collectors()...)
+	}
+	if cfg.Ready != nil {
+		cfg.Ready(n.ready)
+	}
+
+	server := transport.NewServer(n.handler(), n.secrets.identity)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	group.Go(func() error { return n.replica.Run(ctx) })
+	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
+	for _, duty := range []func(context.Context){n.keepInTouch, n.draw, n.prepareCloses, n.tellPeers, n.markAway} {
+		group.Go(func() error {
+			duty(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func open(life context.Context, cfg Config) (*node, error) {
+	network, err := poll.New(cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := loadSecrets(cfg.KeysDir, cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{
+		genesis:  cfg.Genesis,
+		network:  network,
+		secrets:  secrets,
+		dialer:   transport.Dialer{Identity: secrets.identity, Proxy: cfg.Proxy},
+		log:      cmp.Or(cfg.Log, slog.Default()),
+		metrics:  newMetrics(),
+		life:     life,
+		state:    state.New(cfg.Genesis, secrets.log),
+		gate:     admission.NewGate(smallRequestBudget, largeRequestBudget),
+		pool:     workpool.New(runtime.GOMAXPROCS(0)),
+		presence: presence.NewTracker(),
+	}
+
+	settings := replicaConfig(cfg.Genesis, cfg.DataDir, secrets.identity)
+	settings.Address = cfg.Advertise
+	settings.NewClient = n.dialer.Client
+	settings.Application = n.state
+	settings.Logger = n.log
+	if cfg.testingOnlyAdjust != nil {
+		cfg.testingOnlyAdjust(&settings)
+	}
+	if n.replica, err = replica.Open(settings); err != nil {
+		return nil, err
+	}
+	n.verifier = verify.New(network, n.pool, n.replica.GetBlob)
+	return n, nil
+}
+
+func (n *node) handler() http.Handler {
+	path, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
+	mux := http.NewServeMux()
+	mux.Handle(path, n.gate.Wrap(service))
+	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
+	// lasts, is bounded by the hub.
+	light := http.MaxBytesHandler(service, maxLightRequest)
+	mux.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
+	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, light)
+	mux.Handle(replica.PeerPath, n.replica.Handler())
+	mux.HandleFunc("POST "+presencePath, n.hearNews)
+	return mux
+}
+
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
 }

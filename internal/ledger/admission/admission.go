@@ -1,0 +1,118 @@
+// Package admission bounds the memory of the requests that a server has under
+// way. Everything that waits inside the ledger belongs to such a request, so
+// this bounds every queue behind it, and is where overload gets its name.
+package admission
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+const (
+	// overhead is charged for a request's goroutine and buffers.
+	overhead = 16 << 10
+	// smallSize is as much as one request takes from the budget for small ones.
+	// It fits a share, so that a burst of dealings can never crowd those out.
+	smallSize = 160 << 10
+	// transferTime is how long a peer may take over a body that holds memory.
+	transferTime = time.Minute
+)
+
+var errOverloaded = api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has too much under way; try again")
+
+// A Gate has one budget for small requests and one for large.
+type Gate struct {
+	small, large budget
+	refused      atomic.Uint64
+}
+
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// NewGate returns a gate with these budgets, in bytes.
+func NewGate(small, large int64) *Gate {
+	return &Gate{small: budget{limit: small}, large: budget{limit: large}}
+}
+
+// Used is the number of bytes that requests hold now.
+func (g *Gate) Used() int64 { return g.small.used.Load() + g.large.used.Load() }
+
+// Refused counts the requests that have been turned away.
+func (g *Gate) Refused() uint64 { return g.refused.Load() }
+
+// Wrap charges each request of a unary Connect handler for its body as that is
+// read, whatever length it declares, until the handler returns.
+func (g *Gate) Wrap(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t := &ticket{gate: g, controller: http.NewResponseController(w), budget: &g.small}
+		defer t.release()
+		r = r.WithContext(context.WithValue(r.Context(), ticketKey{}, t))
+		r.Body = &meteredBody{r.Body, t}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Reserve charges ctx's request for part of its response. It must be called on
+// the handler's own goroutine.
+func Reserve(ctx context.Context, bytes int) error {
+	t, ok := ctx.Value(ticketKey{}).(*ticket)
+	if !ok {
+		return nil
+	}
+	t.controller.SetWriteDeadline(time.Now().Add(transferTime))
+	return t.grow(bytes)
+}
+
+type ticketKey struct{}
+
+// A ticket is what one request holds.
+type ticket struct {
+	gate       *Gate
+	controller *http.ResponseController
+	budget     *budget
+	held       int64
+}
+
+func (t *ticket) grow(bytes int) error {
+	total := max(t.held, overhead) + int64(bytes)
+	if total > smallSize && t.budget == &t.gate.small {
+		t.release()
+		t.budget = &t.gate.large
+	}
+	used := t.budget.used.Add(total - t.held)
+	if t.held = total; used > t.budget.limit {
+		t.release()
+		t.gate.refused.Add(1)
+		return errOverloaded
+	}
+	return nil
+}
+
+func (t *ticket) release() {
+	t.budget.used.Add(-t.held)
+	t.held = 0
+}
+
+type meteredBody struct {
+	io.ReadCloser
+	ticket *ticket
+}
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.ticket.held == 0 {
+		b.ticket.controller.SetReadDeadline(time.Now().Add(transferTime))
+	}
+	n, err := b.ReadCloser.Read(p)
+	if refusal := b.ticket.grow(n); refusal != nil {
+		return 0, rpc.Error(refusal) // Connect sends its own errors on unchanged
+	}
+	return n, err
+}

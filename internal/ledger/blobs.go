@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/replica"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+const (
+	maxBlobsAsked = 32
+	// maxBlobsBytes leaves room in a message for the blobs' tags and lengths.
+	maxBlobsBytes = rpc.MaxMessageSize - 1024
+
+	// prepareAhead is how long before its close a job's share verifiers are made.
+	prepareAhead    = time.Minute
+	prepareInterval = 500 * time.Millisecond
+)
+
+func (n *node) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
+	if len(request.Hashes) > maxBlobsAsked {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask for at most %d blobs at a time", maxBlobsAsked)
+	}
+	response, size := new(api.GetBlobsResponse), 0
+	for _, hash := range request.Hashes {
+		if len(hash) != sha256.Size {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
+		}
+		blob, err := n.blob(ctx, replica.Hash(hash))
+		if err != nil {
+			return nil, err
+		}
+		if size += len(blob); size > maxBlobsBytes {
+			return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
+		}
+		if err := admission.Reserve(ctx, len(blob)); err != nil {
+			return nil, err
+		}
+		response.Blobs = append(response.Blobs, blob)
+	}
+	return response, nil
+}
+
+// blob gives out only what the ledger's state names: not what is still being
+// verified, and not what is merely waiting to be deleted.
+func (n *node) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
+	return lookUp(ctx, n, func() ([]byte, bool, error) {
+		if kept, err := n.replica.Keeps(hash); err != nil {
+			return nil, true, err
+		} else if kept {
+			data, err := n.replica.GetBlob(ctx, hash)
+			return data, true, named(err)
+		}
+		if registry, err := n.state.Registry(hash[:]); registry != nil || err != nil {
+			return registry, true, err
+		}
+		return nil, false, n.whyNoBlob(hash)
+	})
+}
+
+func (n *node) whyNoBlob(hash replica.Hash) error {
+	switch dropped, err := n.state.Dropped(hash[:]); {
+	case err != nil:
+		return err
+	case dropped:
+		return api.Refuse(api.Reason_REASON_GONE, "blob %x has outlived its retention", hash)
+	default:
+		return api.Refuse(api.Reason_REASON_NOT_FOUND, "the ledger names no blob %x", hash)
+	}
+}
+
+func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
+	record, err := n.jobAtLeast(ctx, request.Job, api.Stage_STAGE_VOTING)
+	if err != nil {
+		return nil, err
+	}
+	if err := reached(record, record.Keyed != nil, "key"); err != nil {
+		return nil, err
+	}
+	if n.state.Expired(record) {
+		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
+	}
+	committee := len(record.Drawn.Committee)
+	if len(request.Members) > committee {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d members", record.Id, committee)
+	}
+	slices, err := n.verifier.Slices(ctx, record)
+	if err != nil {
+		return nil, named(err)
+	}
+	response := new(api.GetSlicesResponse)
+	for _, member := range request.Members {
+		if member < 1 || member > uint32(committee) {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", record.Id, member)
+		}
+		response.Slices = append(response.Slices, slices[member-1])
+	}
+	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
+}
+
+// prepareCloses sums the dealings of the jobs that will soon close, one job at a
+// time, so that at the close there is nothing left to do but check the shares.
+// Every replica does, since a share may come to any.
+func (n *node) prepareCloses(ctx context.Context) {
+	prepared := map[uint64]bool{}
+	every(ctx, prepareInterval, func() {
+		n.verifier.DropIdle()
+		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
+		still := map[uint64]bool{}
+		for _, open := range n.state.Hub().AllOpen() {
+			record := open.Job
+			if record.Stage != api.Stage_STAGE_VOTING || record.Spec().ClosesMs > soon {
+				continue
+			}
+			// Once is enough: if the cache is too small for all, more would only churn it.
+			if still[record.Id] = prepared[record.Id]; !still[record.Id] && n.ready() == nil {
+				_, err := n.verifier.Slices(ctx, record)
+				still[record.Id] = err == nil
+			}
+		}
+		prepared = still
+	})
+}

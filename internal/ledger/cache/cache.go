@@ -1,0 +1,113 @@
+// Package cache keeps things that can be made again, within a budget of bytes.
+package cache
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+var errPanicked = errors.New("cache: the loader panicked")
+
+// A Cache drops the least recently used values first. It is safe for concurrent use.
+type Cache[K comparable, V any] struct {
+	budget int
+
+	mu      sync.Mutex
+	entries map[K]*entry[K, V]
+	byUse   list.List // of the loaded entries, the latest first
+	bytes   int
+}
+
+type entry[K comparable, V any] struct {
+	key    K
+	loaded chan struct{} // closed once value and err are set
+	value  V
+	err    error
+
+	size  int
+	used  time.Time
+	place *list.Element
+}
+
+// New returns a cache whose values' sizes add up to no more than budget.
+func New[K comparable, V any](budget int) *Cache[K, V] {
+	return &Cache[K, V]{budget: budget, entries: map[K]*entry[K, V]{}}
+}
+
+// Get returns the key's value. If there is none, the first caller loads it and
+// the others wait for that, so load should not depend on its caller's patience.
+// An error is not kept.
+func (c *Cache[K, V]) Get(ctx context.Context, key K, load func() (value V, size int, err error)) (V, error) {
+	e, isNew := c.find(key)
+	if isNew {
+		defer c.finish(e)
+		e.value, e.size, e.err = load()
+		return e.value, e.err
+	}
+	select {
+	case <-e.loaded:
+		return e.value, e.err
+	case <-ctx.Done():
+		var none V
+		return none, ctx.Err()
+	}
+}
+
+func (c *Cache[K, V]) find(key K) (e *entry[K, V], isNew bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e = c.entries[key]; e == nil {
+		e = &entry[K, V]{key: key, loaded: make(chan struct{}), err: errPanicked}
+		c.entries[key] = e
+		return e, true
+	}
+	if e.place != nil {
+		e.used = time.Now()
+		c.byUse.MoveToFront(e.place)
+	}
+	return e, false
+}
+
+func (c *Cache[K, V]) finish(e *entry[K, V]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	close(e.loaded)
+	if e.err != nil {
+		delete(c.entries, e.key)
+		return
+	}
+	e.used, e.place = time.Now(), c.byUse.PushFront(e)
+	c.bytes += e.size
+	for c.bytes > c.budget {
+		c.drop(c.byUse.Back().Value.(*entry[K, V]))
+	}
+}
+
+func (c *Cache[K, V]) drop(e *entry[K, V]) {
+	c.byUse.Remove(e.place)
+	delete(c.entries, e.key)
+	c.bytes -= e.size
+}
+
+// DropIdle drops the values that have not been used for the given time.
+func (c *Cache[K, V]) DropIdle(idle time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.byUse.Len() > 0 {
+		oldest := c.byUse.Back().Value.(*entry[K, V])
+		if time.Since(oldest.used) < idle {
+			return
+		}
+		c.drop(oldest)
+	}
+}
+
+// Bytes is the size of all that is kept.
+func (c *Cache[K, V]) Bytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}

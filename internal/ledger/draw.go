@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/job/jobpb"
+	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
+)
+
+const (
+	// drawRetry is how soon a new leader, or one whose draw failed, looks for undrawn jobs.
+	drawRetry   = 100 * time.Millisecond
+	drawTimeout = 5 * time.Second
+)
+
+// draw has the leader give each new job its beacon. The jobs go side by side, so
+// none waits for another's signature or drand round. A job that is given its
+// beacon twice, by an old leader and a new, comes to no harm: it has only one.
+func (n *node) draw(ctx context.Context) {
+	var drawing sync.Map // of the ids under way
+	var group sync.WaitGroup
+	defer group.Wait()
+	retry := time.NewTicker(drawRetry)
+	defer retry.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.state.Undrawn():
+		case <-retry.C:
+		}
+		if !n.leads() {
+			continue
+		}
+		for _, record := range n.state.AwaitingBeacon() {
+			if _, underWay := drawing.LoadOrStore(record.Id, nil); underWay {
+				continue
+			}
+			group.Go(func() {
+				defer drawing.Delete(record.Id)
+				if err := n.drawJob(ctx, record); err != nil && ctx.Err() == nil {
+					n.log.Warn("could not draw a committee; will try again", "job", record.Id, "error", err)
+				}
+			})
+		}
+	}
+}
+
+func (n *node) drawJob(ctx context.Context, record *api.Job) error {
+	beacon, err := n.beaconOf(ctx, record.Requested)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, drawTimeout)
+	defer cancel()
+	draw := &jobpb.Draw{Entries: []*jobpb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}
+	_, err = n.propose(ctx, &jobpb.Command{Kind: &jobpb.Command_Draw{Draw: draw}})
+	return err
+}
+
+// beaconOf returns the verified beacon of a committed request.
+func (n *node) beaconOf(ctx context.Context, requested *api.Requested) (beacon *api.Beacon, err error) {
+	err = n.pool.Do(ctx, workpool.Urgent, func() error {
+		beacon = n.secrets.beacon.Sign(requested)
+		return nil
+	})
+	return beacon, err
+}

@@ -1,0 +1,132 @@
+package merklelog
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// emptyRoot is RFC 6962's hash of a tree with no leaves.
+var emptyRoot = tlog.Hash(sha256.Sum256(nil))
+
+// A Tree is the log's first leaves, all of which must be in the database. It
+// remembers the hashes that it reads, so it suits one request and one goroutine.
+type Tree struct {
+	db     pebble.Reader
+	signer note.Signer
+	size   int64
+	hashes *hashReader
+}
+
+// At returns the tree of the given size. The signer's name is the log's origin.
+func At(db pebble.Reader, signer note.Signer, size uint64) *Tree {
+	return &Tree{db: db, signer: signer, size: int64(size), hashes: newHashReader(db)}
+}
+
+// Checkpoint returns the tree's signed checkpoint.
+func (t *Tree) Checkpoint() (string, error) {
+	root := emptyRoot
+	if t.size > 0 {
+		var err error
+		if root, err = tlog.TreeHash(t.size, t.hashes); err != nil {
+			return "", err
+		}
+	}
+	text := fmt.Sprintf("%s\n%d\n%s\n", t.signer.Name(), t.size, root)
+	signed, err := note.Sign(&note.Note{Text: text}, t.signer)
+	return string(signed), err
+}
+
+// Prove returns the given leaves with their paths, under the tree's checkpoint.
+func (t *Tree) Prove(indexes ...uint64) (*api.LogProof, error) {
+	checkpoint, err := t.Checkpoint()
+	if err != nil {
+		return nil, err
+	}
+	proof := &api.LogProof{Checkpoint: checkpoint}
+	for _, index := range indexes {
+		leaf, err := t.ProveLeaf(index)
+		if err != nil {
+			return nil, err
+		}
+		proof.Leaves = append(proof.Leaves, leaf)
+	}
+	return proof, nil
+}
+
+// ProveLeaf returns one leaf with its path.
+func (t *Tree) ProveLeaf(index uint64) (*api.LogProof_Leaf, error) {
+	path, err := tlog.ProveRecord(t.size, int64(index), t.hashes)
+	if err != nil {
+		return nil, err
+	}
+	data, err := Leaf(t.db, index)
+	if err != nil {
+		return nil, err
+	}
+	return &api.LogProof_Leaf{Index: index, Data: data, Path: byteSlices(path)}, nil
+}
+
+// Extends proves that the tree of an earlier size is a prefix of this one. The
+// proof is empty if that size is zero or no smaller than this tree's.
+func (t *Tree) Extends(earlier uint64) ([][]byte, error) {
+	if earlier == 0 || earlier >= uint64(t.size) {
+		return nil, nil
+	}
+	proof, err := tlog.ProveTree(t.size, int64(earlier), t.hashes)
+	return byteSlices(proof), err
+}
+
+func byteSlices(hashes []tlog.Hash) [][]byte {
+	slices := make([][]byte, len(hashes))
+	for i := range hashes {
+		slices[i] = hashes[i][:]
+	}
+	return slices
+}
+
+// hashReader reads stored hashes for package tlog, each at most once.
+type hashReader struct {
+	db   pebble.Reader
+	read map[int64]tlog.Hash
+}
+
+func newHashReader(db pebble.Reader) *hashReader {
+	return &hashReader{db: db, read: make(map[int64]tlog.Hash)}
+}
+
+func (r *hashReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		hash, ok := r.read[index]
+		if !ok {
+			level, n := tlog.SplitStoredHashIndex(index)
+			var err error
+			if hash, err = r.subtree(level, uint64(n)); err != nil {
+				return nil, err
+			}
+			r.read[index] = hash
+		}
+		hashes[i] = hash
+	}
+	return hashes, nil
+}
+
+// subtree returns the root of the n-th full subtree of 2^level leaves.
+func (r *hashReader) subtree(level int, n uint64) (tlog.Hash, error) {
+	lastLeaf := (n+1)<<level - 1
+	roots, closer, err := r.db.Get(key(HashPrefix, lastLeaf))
+	if err != nil {
+		return tlog.Hash{}, fmt.Errorf("reading the hashes of leaf %d: %w", lastLeaf, err)
+	}
+	defer closer.Close()
+	if len(roots) < (level+1)*tlog.HashSize {
+		return tlog.Hash{}, fmt.Errorf("the hashes of leaf %d are damaged", lastLeaf)
+	}
+	return tlog.Hash(roots[level*tlog.HashSize:]), nil
+}

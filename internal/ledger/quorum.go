@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/job"
+	"github.com/quorumglass/quorumglass/internal/job/jobpb"
+	"github.com/quorumglass/quorumglass/internal/replica"
+)
+
+const (
+	// barrierTimeout bounds a read on a replica that cannot keep up.
+	barrierTimeout = 5 * time.Second
+
+	// A replica that takes longer than touchTimeout to catch up is out of touch.
+	// That is more than an election takes, so watches last through one.
+	touchTimeout  = 2 * time.Second
+	touchInterval = 250 * time.Millisecond
+	touchRetry    = 20 * time.Millisecond
+)
+
+var errOutOfTouch = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is out of touch with a quorum")
+
+// named gives the replica's errors their names. Any without one is sent as Unavailable.
+func named(err error) error {
+	switch {
+	case errors.Is(err, replica.ErrOverloaded):
+		return api.Refuse(api.Reason_REASON_OVERLOADED, "%v", err)
+	case errors.Is(err, replica.ErrTooLarge):
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "%v", err)
+	default:
+		return err
+	}
+}
+
+// barrier makes the reads that follow it linearizable.
+func (n *node) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	return named(n.replica.Barrier(ctx))
+}
+
+// lookUp answers from this replica's own state if that answer is sure, being of
+// something that can never change. Otherwise it catches up, and looks again.
+func lookUp[T any](ctx context.Context, n *node, look func() (answer T, sure bool, err error)) (T, error) {
+	if n.replica.Status().Open {
+		if answer, sure, err := look(); sure {
+			return answer, err
+		}
+	}
+	if err := n.barrier(ctx); err != nil {
+		var none T
+		return none, err
+	}
+	answer, _, err := look()
+	return answer, err
+}
+
+// propose commits a verified command. The result has the rules' verdict.
+func (n *node) propose(ctx context.Context, command *jobpb.Command) (job.Result, error) {
+	data, err := proto.Marshal(command)
+	if err != nil {
+		return job.Result{}, err
+	}
+	result, err := n.replica.Propose(ctx, data)
+	if err != nil {
+		return job.Result{}, named(err)
+	}
+	return result.(job.Result), nil
+}
+
+func (n *node) leads() bool {
+	status := n.replica.Status()
+	return status.Open && status.Leader == status.Self
+}
+
+// keepInTouch ends the watches of a replica that is cut off or far behind. They
+// would otherwise go on getting keepalives, and no news.
+func (n *node) keepInTouch(ctx context.Context) {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, touchTimeout)
+		err := n.replica.Barrier(attempt)
+		cancel()
+		n.inTouch.Store(err == nil)
+		pause := touchInterval
+		if err != nil {
+			n.state.Hub().EndAll(errOutOfTouch)
+			pause = touchRetry
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// ready returns nil while the replica can serve.
+func (n *node) ready() error {
+	if status := n.replica.Status(); !status.Open {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is not open: %s", status.Waiting)
+	}
+	if !n.inTouch.Load() {
+		return errOutOfTouch
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// maxScanned bounds the jobs that one call passes over, so a page of a list may
+// be short, or empty, and yet not the last.
+const maxScanned = 10_000
+
+var errUnloaded = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is stopping, or taking a snapshot from a peer")
+
+// read lends out the database, which the replica may close at any other time.
+func read[T any](s *State, f func(db pebble.Reader) (T, error)) (T, error) {
+	s.dbMu.RLock()
+	defer s.dbMu.RUnlock()
+	if s.db == nil {
+		var none T
+		return none, errUnloaded
+	}
+	return f(s.db)
+}
+
+func (s *State) get(key []byte) ([]byte, error) {
+	return read(s, func(db pebble.Reader) ([]byte, error) { return get(db, key) })
+}
+
+// Job returns a job, open or final, or refuses with NotFound.
+func (s *State) Job(id uint64) (*api.Job, error) {
+	return read(s, func(db pebble.Reader) (*api.Job, error) { return s.job(db, id) })
+}
+
+func (s *State) job(db pebble.Reader, id uint64) (*api.Job, error) {
+	if open := s.hub.Open(id).Job; open != nil {
+		return open, nil
+	}
+	record, err := getMessage[api.Job](db, jobs.at(id))
+	if record == nil && err == nil {
+		err = api.Refuse(api.Reason_REASON_NOT_FOUND, "there is no job %d", id)
+	}
+	return record, err
+}
+
+// Key returns a job's public key, or nil if the record shows none.
+func (s *State) Key(record *api.Job) ([]byte, error) {
+	if record.Keyed == nil {
+		return nil, nil
+	}
+	return s.get(jobKeys.at(record.Id))
+}
+
+// Total returns a job's committed ciphertext, or nil if the record shows none.
+// A running sum is never given out: nobody may be tempted to decrypt it.
+func (s *State) Total(record *api.Job) ([]byte, error) {
+	if record.Closed == nil {
+		return nil, nil
+	}
+	if total := s.hub.Open(record.Id).Total; total != nil {
+		return total, nil
+	}
+	return s.get(sums.at(record.Id))
+}
+
+// Serials returns who has voted, or nil if the record's stage is not Voting.
+func (s *State) Serials(record *api.Job) ([]byte, error) {
+	if record.Stage != api.Stage_STAGE_VOTING {
+		return nil, nil
+	}
+	return s.get(serials.at(record.Id))
+}
+
+// Registry returns the encoded registry with this hash, or nil.
+func (s *State) Registry(hash []byte) ([]byte, error) { return s.get(registry.key(hash)) }
+
+// Dropped reports whether something with this hash, if not kept now, once was.
+func (s *State) Dropped(hash []byte) (bool, error) {
+	value, err := s.get(dropped.key(hash))
+	return value != nil, err
+}
+
+// ListOperators returns a page of the operators that have not left.
+func (s *State) ListOperators(page []byte, limit int) (*api.ListOperatorsResponse, error) {
+	return read(s, func(db pebble.Reader) (*api.ListOperatorsResponse, error) {
+		list := new(api.ListOperatorsResponse)
+		return list, scan(db, operators.key(page), operators.end(), func(_, value []byte) error {
+			operator, err := decode[api.Operator](value)
+			switch {
+			case err != nil || operator.Left:
+				return err
+			case len(list.Operators) == limit:
+				list.Next = operator.Identity
+				return errStop
+			}
+			list.Operators = append(list.Operators, operator)
+			return nil
+		})
+	})
+}
+
+// ListJobs returns a page of jobs, which ends at limit or once it exceeds
+// maxBytes. The request's keys must be empty or whole.
+func (s *State) ListJobs(request *api.ListJobsRequest, limit, maxBytes int) (*api.ListJobsResponse, error) {
+	from, to := jobIndexRange(request)
+	return read(s, func(db pebble.Reader) (*api.ListJobsResponse, error) {
+		list := new(api.ListJobsResponse)
+		scanned := 0
+		return list, scanBack(db, from, to, func(key, _ []byte) error {
+			id := lastNumber(key)
+			if scanned++; len(list.Jobs) == limit || maxBytes <= 0 || scanned > maxScanned {
+				list.Next = id + 1
+				return errStop
+			}
+			record, err := s.job(db, id)
+			if err == nil && listed(record, request) {
+				list.Jobs = append(list.Jobs, record)
+				maxBytes -= proto.Size(record)
+			}
+			return err
+		})
+	})
+}
+
+// jobIndexRange picks the index that should be shortest.
+func jobIndexRange(request *api.ListJobsRequest) (from, to []byte) {
+	index, name := jobs, []byte(nil)
+	switch {
+	case request.OpenOnly:
+		index = openJobs
+	case len(request.Operator) > 0:
+		index, name = byOperator, request.Operator
+	case len(request.Requester) > 0:
+		index, name = byRequester, request.Requester
+	}
+	before := request.Before
+	if before == 0 {
+		before = math.MaxUint64
+	}
+	return index.key(name, 0), index.key(name, before)
+}
+
+func listed(record *api.Job, request *api.ListJobsRequest) bool {
+	switch {
+	case request.OpenOnly && record.Stage.Final():
+		return false
+	case len(request.Operator) > 0 && record.MemberNumber(request.Operator) == 0:
+		return false
+	default:
+		return len(request.Requester) == 0 || slices.Equal(record.Requested.Requester, request.Requester)
+	}
+}
+
+// FinalBetween returns the ids of the jobs that became final after one revision
+// and no later than another. With an operator, it returns only that one's jobs.
+func (s *State) FinalBetween(after, through uint64, operator []byte) ([]uint64, error) {
+	if after >= through {
+		return nil, nil
+	}
+	return read(s, func(db pebble.Reader) (ids []uint64, err error) {
+		err = scan(db, finalJobs.at(after+1), finalJobs.at(through+1), func(key, _ []byte) error {
+			id := lastNumber(key)
+			if len(operator) > 0 {
+				if seat, err := get(db, byOperator.key(operator, id)); seat == nil {
+					return err
+				}
+			}
+			ids = append(ids, id)
+			return nil
+		})
+		return ids, err
+	})
+}

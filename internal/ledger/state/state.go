@@ -1,0 +1,239 @@
+// Package state is the ledger's replicated state machine. It runs the rules of
+// package job on committed entries, stores what they change together with the
+// Merkle log, and answers questions about the outcome.
+//
+// Memory holds the open jobs, accounts, operators and unexpired writes. History
+// is only on disk, and a restart reads none of it.
+package state
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/job"
+	"github.com/quorumglass/quorumglass/internal/job/jobpb"
+	"github.com/quorumglass/quorumglass/internal/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/ledger/watch"
+	"github.com/quorumglass/quorumglass/internal/replica"
+)
+
+// longSilence is a gap between entries that an idle ledger never shows, and nor
+// does an election.
+const longSilence = 3 * time.Second
+
+// State is a [replica.Application]. Its other methods are safe for concurrent
+// use. They tell of this replica only: for a linearizable read, put a barrier first.
+type State struct {
+	genesis *genesis.Genesis
+	signer  note.Signer
+	hub     *watch.Hub
+	summary atomic.Pointer[Summary]
+	undrawn chan struct{}
+
+	dbMu sync.RWMutex
+	db   *pebble.DB // nil while the replica has taken it away
+
+	// The rules run ahead of the database and the hub from Apply until Applied,
+	// which closes visible.
+	mu      sync.RWMutex
+	rules   *job.State
+	time    time.Time
+	visible chan struct{}
+
+	// Only the replica's calls touch these.
+	log       *merklelog.Appender
+	retention retention
+	next      Summary
+	changed   []watch.Update
+}
+
+// A Summary describes the state after the last entry that has been applied.
+type Summary struct {
+	watch.Position
+	job.Stats
+	appliedAt   time.Time // zero until this process applies an entry
+	steadySince time.Time
+}
+
+// SteadySince reports whether this replica has been applying entries, with no
+// long silence or outage, from the given time until now.
+func (s Summary) SteadySince(t time.Time) bool {
+	return time.Since(s.appliedAt) < longSilence && !s.steadySince.After(t)
+}
+
+// New returns a state that awaits Load. The signer signs its checkpoints.
+func New(g *genesis.Genesis, signer note.Signer) *State {
+	s := &State{genesis: g, signer: signer, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
+	s.summary.Store(new(Summary))
+	return s
+}
+
+// Hub has the open jobs, and takes watchers.
+func (s *State) Hub() *watch.Hub { return s.hub }
+
+// Summary never waits.
+func (s *State) Summary() Summary { return *s.summary.Load() }
+
+// Undrawn receives after a job has been requested.
+func (s *State) Undrawn() <-chan struct{} { return s.undrawn }
+
+// Apply implements [replica.Application]. Each result is a [job.Result].
+func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	steps, err := decodeEntries(entries)
+	if err != nil {
+		return nil, err
+	}
+	results, changes := s.run(steps)
+
+	w := &writer{tx: tx}
+	answers := make([]any, len(results))
+	for i, result := range results {
+		w.appendEvents(s.log, result)
+		answers[i] = result
+	}
+	w.saveChanges(changes)
+	last := steps[len(steps)-1]
+	w.set(revision.at(), appendNumbers(nil, last.Revision, uint64(last.Time.UnixMilli())))
+	s.retention.expire(w, last.Time)
+
+	for _, record := range changes.Jobs {
+		update, err := updateOf(tx, record.Job)
+		w.fail(err)
+		s.changed = append(s.changed, update)
+	}
+	s.summarize(steps)
+	return answers, w.err
+}
+
+func decodeEntries(entries []replica.Entry) ([]job.Entry, error) {
+	steps := make([]job.Entry, len(entries))
+	for i, entry := range entries {
+		steps[i] = job.Entry{Revision: entry.Index, Time: entry.Time, Outage: entry.Outage}
+		if len(entry.Command) == 0 {
+			continue
+		}
+		var err error
+		if steps[i].Command, err = decode[jobpb.Command](entry.Command); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+	}
+	return steps, nil
+}
+
+func (s *State) run(steps []job.Entry) ([]job.Result, job.Changes) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	results := make([]job.Result, len(steps))
+	for i, step := range steps {
+		results[i] = s.rules.Apply(step)
+		s.time = step.Time
+	}
+	s.visible = make(chan struct{})
+	return results, s.rules.TakeChanges()
+}
+
+// summarize prepares what Applied will publish.
+func (s *State) summarize(steps []job.Entry) {
+	now := time.Now()
+	steady := now.Sub(s.next.appliedAt) < longSilence
+	for _, step := range steps {
+		steady = steady && step.Outage < longSilence
+	}
+	if !steady {
+		s.next.steadySince = now
+	}
+	if s.next.Head.Size != s.log.Size() {
+		s.next.Head = s.log.Head()
+	}
+	s.next.Revision = steps[len(steps)-1].Revision
+	s.next.Stats = s.rules.Stats()
+	s.next.appliedAt = now
+}
+
+// Applied implements [replica.Application].
+func (s *State) Applied() {
+	if s.next.Revision == s.Summary().Revision {
+		return
+	}
+	s.hub.Publish(s.next.Position, s.changed)
+	s.summary.Store(new(s.next))
+	close(s.visible)
+	for _, update := range s.changed {
+		if update.Job.Stage == api.Stage_STAGE_DRAWING {
+			select {
+			case s.undrawn <- struct{}{}:
+			default:
+			}
+		}
+	}
+	s.changed = nil
+}
+
+// NextDeadline implements [replica.Application].
+func (s *State) NextDeadline() time.Time { return s.rules.NextDeadline() }
+
+// Check is the rules' own: it returns a refusal, or the outcome of a write that
+// is already done, or neither. When it returns, the other methods show a state
+// at least as recent as the one that it judged by.
+//
+// Since now is only an estimate, a command is not refused unless it also would
+// be at the last entry's time. A copy of a write that looks late may be on its
+// way with an earlier stamp, and then only the log can tell.
+func (s *State) Check(ctx context.Context, command *jobpb.Command, now time.Time) (*api.Outcome, error) {
+	outcome, visible, err := s.check(command, now)
+	select {
+	case <-visible:
+		return outcome, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *State) check(command *jobpb.Command, now time.Time) (*api.Outcome, <-chan struct{}, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	outcome, err := s.rules.Check(command, now)
+	if err != nil {
+		outcome, err = s.rules.Check(command, s.time)
+	}
+	return outcome, s.visible, err
+}
+
+// Balance returns what an account holds.
+func (s *State) Balance(account []byte) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Balance(account)
+}
+
+// Operator returns an operator, or nil, and the epochs that jobs may name.
+func (s *State) Operator(identity []byte) (*api.Operator, []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Operator(identity), s.rules.EpochsInUse(identity)
+}
+
+// Operators returns every operator that has not left, in no order.
+func (s *State) Operators() []*api.Operator {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Operators()
+}
+
+// AwaitingBeacon returns the jobs that are drawing, oldest first.
+func (s *State) AwaitingBeacon() []*api.Job {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.AwaitingBeacon()
+}

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/job"
+	"github.com/quorumglass/quorumglass/internal/job/jobpb"
+	"github.com/quorumglass/quorumglass/internal/write"
+)
+
+// writeTimeout bounds the work on one write, the wait for a processor included.
+const writeTimeout = 30 * time.Second
+
+func (n *node) Submit(ctx context.Context, request *api.SubmitRequest) (response *api.SubmitResponse, err error) {
+	began := time.Now()
+	w, err := write.Open(request.Write, n.network.ID)
+	defer func() { n.metrics.observe(actionName(w), began, err) }()
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAttachment(w, request.Attachment); err != nil {
+		return nil, err
+	}
+	if w.GetHeartbeat() != nil {
+		return &api.SubmitResponse{Outcome: new(api.Outcome)}, n.heartbeat(ctx, request.Write.Signer, w)
+	}
+
+	id := write.ID(request.Write)
+	opened := &jobpb.Write{Id: id[:], Signer: request.Write.Signer, Write: w}
+	// A retry joins the first attempt, which therefore outlives its own caller.
+	outcome, err, _ := n.inFlight.Do(string(id[:]), func() (any, error) {
+		ctx, cancel := context.WithTimeout(n.life, writeTimeout)
+		defer cancel()
+		return n.execute(ctx, opened, request.Attachment)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.SubmitResponse{Outcome: outcome.(*api.Outcome)}, nil
+}
+
+// epochKey returns the key that a write brings, or nil.
+func epochKey(w *api.Write) *api.EpochKey {
+	if register := w.GetRegister(); register != nil {
+		return register.Key
+	}
+	return w.GetRotate().GetKey()
+}
+
+// checkAttachment ties the attachment to the signature, through its hash.
+func checkAttachment(w *api.Write, attachment []byte) error {
+	var want []byte
+	switch {
+	case w.GetDeal() != nil:
+		want = w.GetDeal().Hash
+	case w.GetGiveShare() != nil:
+		want = w.GetGiveShare().ProofHash
+	case epochKey(w) != nil:
+		want = epochKey(w).Hash
+	case len(attachment) > 0:
+		return api.Refuse(api.Reason_REASON_MALFORMED, "this kind of write takes no attachment")
+	default:
+		return nil
+	}
+	if hash := sha256.Sum256(attachment); !bytes.Equal(hash[:], want) {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the attachment does not have the hash that the write names")
+	}
+	return nil
+}
+
+func (n *node) execute(ctx context.Context, w *jobpb.Write, attachment []byte) (*api.Outcome, error) {
+	if w.Write.GetDeal() != nil || w.Write.GetGiveShare() != nil {
+		return n.contribute(ctx, w, attachment)
+	}
+	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
+		return outcome, err
+	}
+	if key := epochKey(w.Write); key != nil {
+		if err := n.verifier.EpochKey(key, attachment); err != nil {
+			return nil, err
+		}
+		if _, err := n.replica.PutBlob(ctx, attachment); err != nil {
+			return nil, named(err)
+		}
+	}
+	return n.commit(ctx, w)
+}
+
+func writeCommand(w *jobpb.Write) *jobpb.Command {
+	return &jobpb.Command{Kind: &jobpb.Command_Write{Write: w}}
+}
+
+// check returns the answer to a write that needs no entry in the log, or else
+// nil and nil. It catches up before it refuses.
+func (n *node) check(ctx context.Context, w *jobpb.Write) (*api.Outcome, error) {
+	return lookUp(ctx, n, func() (*api.Outcome, bool, error) {
+		outcome, err := n.state.Check(ctx, writeCommand(w), n.replica.Now())
+		if archived, ok := errors.AsType[*job.ArchivedError](err); ok {
+			outcome, err = n.answerFinal(archived.Job, w)
+			return outcome, true, err
+		}
+		return outcome, err == nil, err
+	})
+}
+
+// commit proposes a verified write, and returns the rules' answer.
+func (n *node) commit(ctx context.Context, w *jobpb.Write) (*api.Outcome, error) {
+	result, err := n.propose(ctx, writeCommand(w))
+	if err != nil {
+		return nil, err
+	}
+	if archived, ok := errors.AsType[*job.ArchivedError](result.Err); ok {
+		return n.answerFinal(archived.Job, w)
+	}
+	return result.Outcome, result.Err
+}
+
+func (n *node) answerFinal(id uint64, w *jobpb.Write) (*api.Outcome, error) {
+	record, err := n.state.Job(id)
+	if err != nil {
+		return nil, err
+	}
+	return job.AnswerFinal(record, w)
+}

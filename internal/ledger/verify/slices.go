@@ -1,0 +1,77 @@
+package verify
+
+import (
+	"context"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
+)
+
+// summed is what follows from a job's t dealings. It is derived here, and not in
+// the apply loop, because it is as large as a dealing and can be made again.
+type summed struct {
+	slices [][]byte
+	// verifiers has one for each member, unless the job was already final.
+	verifiers []*bfv.ShareVerifier
+}
+
+// Slices returns every member's part of a keyed job's summed dealings. It also
+// leaves the job's share verifiers ready, so call it before the close.
+func (v *Verifier) Slices(ctx context.Context, job *api.Job) ([][]byte, error) {
+	sum, err := v.summed(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	return sum.slices, nil
+}
+
+func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
+	return v.slices.Get(ctx, job.Id, func() (*summed, int, error) {
+		ctx, cancel := detach(ctx)
+		defer cancel()
+		jobContext, err := v.context(ctx, job)
+		if err != nil {
+			return nil, 0, err
+		}
+		class := workpool.Urgent
+		if job.Stage.Final() {
+			class = workpool.Bulk
+		}
+		// The dealings are read in the pool too, which bounds how many are in memory.
+		sum := new(summed)
+		err = v.pool.Do(ctx, class, func() (err error) {
+			sum.slices, err = v.sumDealings(ctx, job, jobContext.Params())
+			return err
+		})
+		if err == nil && !job.Stage.Final() {
+			sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
+		}
+		return sum, len(sum.slices) * jobContext.Params().SliceSize(), err
+	})
+}
+
+func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
+	dealings := make([][]byte, len(job.Keyed.Dealings))
+	for i, dealing := range job.Keyed.Dealings {
+		var err error
+		if dealings[i], err = v.blob(ctx, [32]byte(dealing.Hash)); err != nil {
+			return nil, err
+		}
+	}
+	return params.SumSlices(dealings)
+}
+
+func (v *Verifier) shareVerifiers(ctx context.Context, job *api.Job, jobContext *bfv.Job, slices [][]byte) ([]*bfv.ShareVerifier, error) {
+	keys, err := v.committeeKeys(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	verifiers := make([]*bfv.ShareVerifier, len(keys))
+	for i, key := range keys {
+		if verifiers[i], err = jobContext.NewShareVerifier(bfv.Digest(job.Keyed.KeyDigest), i+1, key, slices[i]); err != nil {
+			return nil, err
+		}
+	}
+	return verifiers, nil
+}
