@@ -49,28 +49,15 @@ func (n *node) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api
 // verified, and not what is merely waiting to be deleted.
 func (n *node) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
 	return lookUp(ctx, n, func() ([]byte, bool, error) {
-		if kept, err := n.replica.Keeps(hash); err != nil {
-			return nil, true, err
-		} else if kept {
-			data, err := n.replica.GetBlob(ctx, hash)
-			return data, true, named(err)
+		if err := n.state.Retains(hash[:]); err != nil {
+			return nil, false, err
 		}
-		if registry, err := n.state.Registry(hash[:]); registry != nil || err != nil {
-			return registry, true, err
+		data, err := n.state.Registry(hash[:])
+		if data == nil && err == nil {
+			data, err = n.replica.GetBlob(ctx, hash)
 		}
-		return nil, false, n.whyNoBlob(hash)
+		return data, true, named(err)
 	})
-}
-
-func (n *node) whyNoBlob(hash replica.Hash) error {
-	switch dropped, err := n.state.Dropped(hash[:]); {
-	case err != nil:
-		return err
-	case dropped:
-		return api.Refuse(api.Reason_REASON_GONE, "blob %x has outlived its retention", hash)
-	default:
-		return api.Refuse(api.Reason_REASON_NOT_FOUND, "the ledger names no blob %x", hash)
-	}
 }
 
 func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {

@@ -78,10 +78,19 @@ func (s *State) Serials(record *api.Job) ([]byte, error) {
 // Registry returns the encoded registry with this hash, or nil.
 func (s *State) Registry(hash []byte) ([]byte, error) { return s.get(registry.key(hash)) }
 
-// Dropped reports whether something with this hash, if not kept now, once was.
-func (s *State) Dropped(hash []byte) (bool, error) {
-	value, err := s.get(dropped.key(hash))
-	return value != nil, err
+// Retains returns nil if the state names a blob or registry with this hash, and
+// otherwise refuses with Gone or NotFound.
+func (s *State) Retains(hash []byte) error {
+	switch count, err := s.get(references.key(hash)); {
+	case err != nil:
+		return err
+	case count == nil:
+		return api.Refuse(api.Reason_REASON_NOT_FOUND, "the ledger names no blob %x", hash)
+	case lastNumber(count) == 0:
+		return api.Refuse(api.Reason_REASON_GONE, "blob %x has outlived its retention", hash)
+	default:
+		return nil
+	}
 }
 
 // ListOperators returns a page of the operators that have not left.

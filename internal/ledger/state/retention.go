@@ -57,29 +57,28 @@ func (w *writer) dropBulk(id uint64) {
 	for _, hash := range job.Blobs(record) {
 		w.releaseBlob(hash)
 	}
-	w.releaseRegistry(record.Requested.RegistryHash)
+	if hash := record.Requested.RegistryHash; w.refer(hash, -1) == 0 {
+		w.delete(registry.key(hash))
+	}
+}
+
+// refer changes the count of references to a hash, and returns the new count.
+func (w *writer) refer(hash []byte, change int64) int64 {
+	stored, _, err := getNumber(w.tx, references.key(hash))
+	w.fail(err)
+	count := max(0, int64(stored)+change)
+	w.setNumber(references.key(hash), uint64(count))
+	return count
+}
+
+func (w *writer) keepBlob(hash [32]byte) {
+	w.refer(hash[:], +1)
+	w.fail(w.tx.KeepBlob(hash))
 }
 
 func (w *writer) releaseBlob(hash [32]byte) {
+	w.refer(hash[:], -1)
 	w.fail(w.tx.ReleaseBlob(hash))
-	w.set(dropped.key(hash[:]), nil)
-}
-
-func (w *writer) useRegistry(hash []byte) {
-	uses, _, err := getNumber(w.tx, registryUses.key(hash))
-	w.fail(err)
-	w.setNumber(registryUses.key(hash), uses+1)
-}
-
-func (w *writer) releaseRegistry(hash []byte) {
-	w.set(dropped.key(hash), nil)
-	uses, _, err := getNumber(w.tx, registryUses.key(hash))
-	if w.fail(err); uses > 1 {
-		w.setNumber(registryUses.key(hash), uses-1)
-		return
-	}
-	w.delete(registryUses.key(hash))
-	w.delete(registry.key(hash))
 }
 
 // Expired reports whether a job's bulky data has been dropped.

@@ -52,7 +52,7 @@ func (w *writer) index(event *api.Event, leaf uint64) {
 	case *api.Event_Requested:
 		w.set(openJobs.at(event.Job), nil)
 		w.set(byRequester.key(kind.Requested.Requester, event.Job), nil)
-		w.useRegistry(kind.Requested.RegistryHash)
+		w.refer(kind.Requested.RegistryHash, +1)
 	case *api.Event_Drawn:
 		for _, member := range kind.Drawn.Committee {
 			w.set(byOperator.key(member.Operator, event.Job), nil)
@@ -88,7 +88,7 @@ func (w *writer) saveChanges(changes job.Changes) {
 		w.saveRegistry(r)
 	}
 	for _, hash := range changes.Keep {
-		w.fail(w.tx.KeepBlob(hash))
+		w.keepBlob(hash)
 	}
 	for _, hash := range changes.Release {
 		w.releaseBlob(hash)

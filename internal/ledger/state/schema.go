@@ -33,8 +33,7 @@ const (
 	openJobs     table = 'o' // job →
 	finalJobs    table = 'f' // revision, job → the time at which it became final
 	retained     table = 'x' // → the first key of finalJobs whose bulky data is still kept
-	dropped      table = 'g' // hash → (it was once kept)
-	registryUses table = 'u' // hash → how many retained jobs name it
+	references   table = 'u' // hash of a blob or registry → its references, kept at zero too
 	byOperator   table = 'm' // identity, job →
 	byRequester  table = 'q' // account, job →
 	batchLeaves  table = 'b' // job, batch number → leaf index
