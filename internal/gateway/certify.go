@@ -15,7 +15,14 @@ const (
 	signTimeout = 10 * time.Second
 	// reviewEvery is how often a certification looks for slow members and new ones.
 	reviewEvery = 40 * time.Millisecond
+	// crowdedPatience is how long other members are tried once one has refused a
+	// batch for its quota, so that one liar cannot break up every batch.
+	crowdedPatience = time.Second
 )
+
+// errCrowded means that somebody has used up members' room for some of a batch's
+// ballots, by sending them in many other batches. Each alone will still be taken.
+var errCrowded = errors.New("members have no more room for this batch")
 
 // A certification is the gathering of one batch's signatures.
 type certification struct {
@@ -30,6 +37,7 @@ type certification struct {
 	awaited map[*seat]time.Time
 	replies chan reply
 	lastErr error
+	crowded bool
 }
 
 type reply struct {
@@ -59,7 +67,10 @@ func (c *committee) certify(ctx context.Context, request *api.CertifyRequest, ba
 	}
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
-	for len(x.signatures) < c.threshold {
+	for start := time.Now(); len(x.signatures) < c.threshold; {
+		if x.crowded && time.Since(start) > crowdedPatience {
+			return nil, errCrowded
+		}
 		if ctx.Err() != nil {
 			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "only %d of the %d members needed have signed the ballot (%v)",
 				len(x.signatures), c.threshold, x.lastErr)
@@ -111,6 +122,9 @@ func (x *certification) receive(ctx context.Context, r reply) {
 	case ctx.Err() == nil:
 		x.gateway.log.Debug("member did not sign", "job", x.job, "member", r.seat.number, "err", r.err)
 		x.lastErr = r.err
+		if refusal, ok := errors.AsType[*api.Refusal](r.err); ok && refusal.Reason == api.Reason_REASON_OVERLOADED {
+			x.crowded = x.crowded || len(refusal.Serials) > 0 && len(x.request.Ballots) > 1
+		}
 		x.failed(r.seat)
 		delete(x.engaged, r.seat)
 	}

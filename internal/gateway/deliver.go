@@ -43,6 +43,9 @@ func (l *lane) deliver(entries []*entry) {
 // another attempt, and finishes the others. A lone entry is always finished.
 func (l *lane) attempt(ctx context.Context, entries []*entry) (again []*entry) {
 	request, err := l.certify(ctx, entries)
+	if errors.Is(err, errCrowded) {
+		return entries
+	}
 	if err != nil {
 		l.finish(entries, nil, err)
 		return nil

@@ -112,7 +112,7 @@ func (m *membership) step(ctx context.Context, me *api.Operator) (time.Duration,
 		return 0, m.offerKey(ctx, me)
 	case me.Leaving && me.Address == m.config.Advertise:
 		m.markRegistered(me)
-		return minRecheck * 5, nil
+		return maxRecheck, nil // its last job's end, or a refused heartbeat, comes sooner
 	case me.Address != m.config.Advertise || me.Stake < m.config.Stake && !m.registered.Load():
 		register := &api.Register{Address: m.config.Advertise, Stake: max(me.Stake, m.config.Stake)}
 		_, err := m.write(ctx, &api.Write{Action: &api.Write_Register{Register: register}}, nil)

@@ -126,8 +126,8 @@ func (n *node) run(ctx context.Context) error {
 		}
 		if job.Stage.Final() {
 			membership.jobEnded()
-			repairer.jobEnded(job.Id)
 		}
+		repairer.jobChanged(job)
 	})
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -46,8 +46,13 @@ func newRepairer(n *node) *repairer {
 	return &repairer{node: n, peers: newPeers(n), wake: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob)}
 }
 
-func (r *repairer) jobEnded(job uint64) {
-	r.plan(job, min(between(settleDelay, 3*settleDelay), r.config.RepairEvery))
+func (r *repairer) jobChanged(job *api.Job) {
+	switch {
+	case job.Stage == api.Stage_STAGE_VOTING:
+		r.plan(job.Id, r.config.RepairEvery)
+	case job.Stage.Final():
+		r.plan(job.Id, min(between(settleDelay, 3*settleDelay), r.config.RepairEvery))
+	}
 }
 
 func (r *repairer) damageFound(job uint64) {
@@ -77,8 +82,8 @@ func (r *repairer) plan(job uint64, within time.Duration) {
 func (r *repairer) run(ctx context.Context) error {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	// The watch reports every job that ends from now on, so the ledger is asked
-	// for the rest only once.
+	// The watch reports every job from now on, so the ledger is asked for the
+	// earlier ones only once.
 	for pause := minRepairRetry; r.discover(ctx) != nil; pause = min(2*pause, r.config.RepairEvery) {
 		r.metrics.failures.WithLabelValues("Repair").Inc()
 		if err := sleep(ctx, pause); err != nil {
