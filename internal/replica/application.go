@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/internal/replica/store"
 )
 
 // The application owns every key whose first byte lies in
@@ -60,12 +62,18 @@ type Hash = [sha256.Size]byte
 // database with those writes on top. The replica commits and closes it.
 type Tx struct {
 	*pebble.Batch
+	kept []Hash
 }
 
 // KeepBlob adds a reference to a blob. While it has one, every replica keeps
 // the blob, and fetches it in the background if it has no copy.
-func (tx *Tx) KeepBlob(hash Hash) error { return errUnfinished }
+func (tx *Tx) KeepBlob(hash Hash) error {
+	tx.kept = append(tx.kept, hash)
+	return store.AddReferences(tx.Batch, hash, 1)
+}
 
 // ReleaseBlob takes away one reference that KeepBlob added. A blob with none is
 // deleted after Config.BlobGrace.
-func (tx *Tx) ReleaseBlob(hash Hash) error { return errUnfinished }
+func (tx *Tx) ReleaseBlob(hash Hash) error {
+	return store.AddReferences(tx.Batch, hash, -1)
+}

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,4 +51,26 @@ type Config struct {
 	FS vfs.FS
 	// WallClock defaults to time.Now.
 	WallClock func() time.Time
+}
+
+// withDefaults checks the Config, and also returns its place in Members.
+func (cfg Config) withDefaults() (_ Config, self int, err error) {
+	if n := len(cfg.Members); n != 1 && n != 3 && n != 5 {
+		return cfg, 0, fmt.Errorf("replica: a network has 1, 3 or 5 replicas, not %d", n)
+	}
+	self = slices.IndexFunc(cfg.Members, func(m Member) bool { return m.Identity.Equal(cfg.Identity) })
+	if self < 0 || len(cfg.Identity) != ed25519.PublicKeySize {
+		return cfg, 0, fmt.Errorf("replica: identity %x is not one of the network's replicas", cfg.Identity)
+	}
+	cfg.Address = cmp.Or(cfg.Address, cfg.Members[self].Address)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
+	cfg.BlobGrace = cmp.Or(cfg.BlobGrace, 10*time.Minute)
+	cfg.LogBytes = cmp.Or(cfg.LogBytes, 256<<20)
+	if cfg.FS == nil {
+		cfg.FS = vfs.Default
+	}
+	if cfg.WallClock == nil {
+		cfg.WallClock = time.Now
+	}
+	return cfg, self, nil
 }

@@ -1,22 +1,29 @@
 package replica
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/quorumglass/quorumglass/internal/replica/blob"
+	"github.com/quorumglass/quorumglass/internal/replica/core"
+	"github.com/quorumglass/quorumglass/internal/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/replica/store"
+)
 
 // Errors of a single call. The first three are worth a retry, here or on
 // another replica.
 var (
 	// ErrNotReady means that the replica is at the recovery gate, is installing
 	// a snapshot, or has stopped.
-	ErrNotReady = errors.New("replica: not ready")
+	ErrNotReady = core.ErrNotReady
 	// ErrNoLeader means that the replica has been out of touch with a majority
 	// for longer than an election takes.
-	ErrNoLeader = errors.New("replica: no leader")
+	ErrNoLeader = core.ErrNoLeader
 	// ErrOverloaded means that too much is pending. Nothing was done.
-	ErrOverloaded = errors.New("replica: overloaded")
+	ErrOverloaded = core.ErrOverloaded
 	// ErrTooLarge refuses a command above MaxCommandSize or a blob above MaxBlobSize.
 	ErrTooLarge = errors.New("replica: too large")
 	// ErrBlobNotFound means that no replica within reach has the blob.
-	ErrBlobNotFound = errors.New("replica: blob not found")
+	ErrBlobNotFound = blob.ErrNotFound
 )
 
 // Errors that keep a replica from starting, or stop it.
@@ -27,11 +34,9 @@ var (
 	// no peer to recover from.
 	ErrNotFounded = errors.New("replica: the data folder is blank and there is no peer to recover from")
 	// ErrWrongDisk means that the folder belongs to another network or member.
-	ErrWrongDisk = errors.New("replica: the data folder belongs to another network or replica")
+	ErrWrongDisk = store.ErrWrongDisk
 	// ErrDisk wraps a failed write or fsync, a full disk, or corruption.
-	ErrDisk = errors.New("replica: disk failure")
+	ErrDisk = store.ErrDisk
 	// ErrSuperseded means that another process has taken over this identity.
-	ErrSuperseded = errors.New("replica: another process has taken over this identity")
+	ErrSuperseded = peer.ErrSuperseded
 )
-
-var errUnfinished = errors.New("replica: not implemented yet")

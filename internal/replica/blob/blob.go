@@ -1,0 +1,164 @@
+// Package blob keeps bulky, immutable data on a majority of the replicas,
+// outside the replicated log, which then needs to carry only its hash.
+package blob
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/internal/replica/core"
+	"github.com/quorumglass/quorumglass/internal/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/replica/store"
+)
+
+// A Hash is the SHA-256 of a blob.
+type Hash = [sha256.Size]byte
+
+const (
+	// MaxSize bounds a blob.
+	MaxSize = 8 << 20
+	// maxPendingBytes bounds the blobs that are waiting for their majority.
+	maxPendingBytes = 256 << 20
+	putOverhead     = 1 << 10
+	putTimeout      = 10 * time.Second
+)
+
+// ErrNotFound means that no replica within reach has the blob.
+var ErrNotFound = errors.New("replica: blob not found")
+
+// Config connects a Store to the rest of its replica.
+type Config struct {
+	Disk    *store.Disk
+	Dir     string
+	DB      *pebble.DB // for the index
+	Network *peer.Network
+	Logger  *slog.Logger
+	Grace   time.Duration // between sweeps
+
+	// Open reports whether the replica is through the gate.
+	Open func() bool
+	// Barrier returns nil once Keeps and Kept are up to date.
+	Barrier func(context.Context) error
+	// Keeps and Kept say which blobs the replicated state refers to.
+	Keeps func(Hash) bool
+	Kept  func() iter.Seq[Hash]
+}
+
+// A Store is one replica's part in keeping blobs.
+type Store struct {
+	cfg     Config
+	files   *files
+	peers   []int
+	pushers []*pusher
+	pending atomic.Int64
+	repairs repairs
+}
+
+// Open reads the folder and adds the Store's requests to the Network.
+func Open(cfg Config) (*Store, error) {
+	files, err := openFiles(cfg.Disk, cfg.Dir, cfg.DB)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{cfg: cfg, files: files, peers: cfg.Network.Peers()}
+	for _, member := range s.peers {
+		s.pushers = append(s.pushers, newPusher(cfg.Network, member))
+	}
+	s.Rescan()
+	cfg.Network.Handle("POST", "blobs", s.servePush)
+	cfg.Network.Handle("GET", "blobs", s.serveList)
+	cfg.Network.Handle("GET", "blobs/{hash}", s.serveBlob)
+	return s, nil
+}
+
+// Run does the Store's background work until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	running.Go(func() { s.files.syncGroups(ctx.Done()) })
+	running.Go(func() { s.repairLoop(ctx) })
+	running.Go(func() { s.sweepLoop(ctx) })
+	for _, p := range s.pushers {
+		for range pushesInFlight {
+			running.Go(func() { p.run(ctx) })
+		}
+	}
+	running.Wait()
+}
+
+// Close must follow the end of Run and of every other call.
+func (s *Store) Close() { s.files.close() }
+
+// Put returns once data is durable here and on a majority. The other replicas
+// are sent it too, but are not waited for.
+func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
+	size := int64(len(data) + putOverhead)
+	defer s.pending.Add(-size)
+	if s.pending.Add(size) > maxPendingBytes {
+		return Hash{}, core.ErrOverloaded
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
+	defer cancel()
+
+	p := newPut(data, len(s.peers)/2)
+	defer p.settled.Store(true)
+	// The local copy comes first, so that a peer which acknowledges the blob and
+	// then loses its disk finds it in our list.
+	durable := s.files.add(p.hash, data)
+	for _, pusher := range s.pushers {
+		pusher.add(p)
+	}
+	if err := await(ctx, durable); err != nil {
+		return Hash{}, err
+	}
+	return p.hash, await(ctx, p.replicated)
+}
+
+// Get reads a blob from the disk or, failing that, from a peer.
+func (s *Store) Get(ctx context.Context, hash Hash) ([]byte, error) {
+	if data, err := s.readLocal(hash); err == nil {
+		return data, nil
+	}
+	return s.fetchAny(ctx, hash)
+}
+
+func (s *Store) readLocal(hash Hash) ([]byte, error) {
+	data, err := s.files.read(hash)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		s.cfg.Logger.Error("cannot read blob", "hash", hexOf(hash), "error", err)
+		s.Want([]Hash{hash})
+	}
+	return data, err
+}
+
+func (s *Store) sweepLoop(ctx context.Context) {
+	for {
+		// Many short waits, so that time spent paused counts for little.
+		for range 16 {
+			if sleep(ctx, s.cfg.Grace/16) != nil {
+				return
+			}
+		}
+		// A replica that lags does not know which blobs are wanted.
+		if s.cfg.Barrier(ctx) == nil {
+			s.files.sweep(ctx, s.cfg.Keeps)
+			s.Rescan()
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

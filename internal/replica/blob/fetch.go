@@ -1,0 +1,157 @@
+package blob
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/replica/peer"
+)
+
+const (
+	// hedgeAfter is how long one peer gets before the next is asked as well.
+	hedgeAfter      = 150 * time.Millisecond
+	fetchesInFlight = 16
+)
+
+func hexOf(hash Hash) string { return hex.EncodeToString(hash[:]) }
+
+func (s *Store) serveBlob(w http.ResponseWriter, r *http.Request) {
+	hash, err := hex.DecodeString(r.PathValue("hash"))
+	if err != nil || len(hash) != sha256.Size {
+		http.Error(w, "not a SHA-256 hash", http.StatusBadRequest)
+		return
+	}
+	data, err := s.readLocal(Hash(hash))
+	switch {
+	case errors.Is(err, ErrNotFound), errors.Is(err, errDamaged):
+		http.NotFound(w, r)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+	default:
+		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		w.Write(data)
+	}
+}
+
+// serveList sends the hash of every blob held, whether or not the log names it.
+func (s *Store) serveList(w http.ResponseWriter, r *http.Request) {
+	if err := await(r.Context(), s.files.flush()); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	for hash, at := range s.files.all() {
+		if !s.files.present(at) {
+			continue
+		}
+		if _, err := w.Write(hash[:]); err != nil {
+			return
+		}
+	}
+}
+
+func (s *Store) fetch(ctx context.Context, member int, hash Hash) ([]byte, error) {
+	body, err := s.cfg.Network.Do(ctx, member, "GET", "blobs/"+hexOf(hash), nil)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	if body.Size < 0 || body.Size > MaxSize {
+		return nil, fmt.Errorf("replica %d offered a blob of %d bytes", member, body.Size)
+	}
+	data := make([]byte, body.Size)
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(data) != hash {
+		return nil, fmt.Errorf("%w: replica %d's copy of blob %x is damaged", peer.ErrNotFound, member, hash)
+	}
+	return data, nil
+}
+
+// fetchAny asks the peers in turn, without waiting long for a slow one.
+func (s *Store) fetchAny(ctx context.Context, hash Hash) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		data []byte
+		err  error
+	}
+	answers := make(chan answer, len(s.peers))
+	unasked := rand.Perm(len(s.peers))
+	for unanswered := len(s.peers); unanswered > 0; {
+		var hedge <-chan time.Time
+		if len(unasked) > 0 {
+			member := s.peers[unasked[0]]
+			unasked, hedge = unasked[1:], time.After(hedgeAfter)
+			go func() {
+				data, err := s.fetch(ctx, member, hash)
+				answers <- answer{data, err}
+			}()
+		}
+		select {
+		case a := <-answers:
+			if a.err == nil {
+				return a.data, nil
+			}
+			unanswered--
+		case <-hedge:
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return nil, ErrNotFound
+}
+
+// CopyFrom makes durable here every blob that the given peers hold.
+func (s *Store) CopyFrom(ctx context.Context, members []int) error {
+	for _, member := range members {
+		if err := s.copyFrom(ctx, member); err != nil {
+			return fmt.Errorf("replica %d: %w", member, err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) copyFrom(ctx context.Context, member int) error {
+	fetches, ctx := errgroup.WithContext(ctx)
+	fetches.SetLimit(fetchesInFlight)
+	body, err := s.cfg.Network.Do(ctx, member, "GET", "blobs", nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	list := bufio.NewReader(body)
+	for {
+		var hash Hash
+		if _, err := io.ReadFull(list, hash[:]); err == io.EOF {
+			return fetches.Wait()
+		} else if err != nil {
+			return errors.Join(fetches.Wait(), err)
+		}
+		if s.files.has(hash) {
+			continue
+		}
+		fetches.Go(func() error {
+			data, err := s.fetch(ctx, member, hash)
+			if errors.Is(err, peer.ErrNotFound) {
+				return nil // swept or found damaged since it was listed
+			}
+			if err != nil {
+				return err
+			}
+			return await(ctx, s.files.add(hash, data))
+		})
+	}
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+)
+
+func (c *cluster) put(i int, data []byte) (hash Hash) {
+	c.t.Helper()
+	c.eventually("putting a blob", func() (err error) {
+		hash, err = c.processes[i].PutBlob(c.t.Context(), data)
+		return err
+	})
+	return hash
+}
+
+// holds asks a replica, as its peer would, for its own copy of a blob.
+func (c *cluster) holds(i int, hash Hash, want []byte) error {
+	asker := c.processes[(i+1)%len(c.processes)]
+	body, err := asker.network.Do(c.t.Context(), i, "GET", fmt.Sprintf("blobs/%x", hash), nil)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	got, err := io.ReadAll(body)
+	return errors.Join(err, unless(bytes.Equal(got, want), "wrong bytes"))
+}
+
+func TestBlobsOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	// No entry names this one, so only the gate can save it.
+	data := randomBytes(530_000)
+	hash := c.put(0, data)
+	c.start(2)
+	for i := range 3 {
+		c.check()
+		c.stop(i)
+		c.wipe(i)
+		c.start(i)
+	}
+	c.check()
+	for i := range 3 {
+		c.eventually("reading the blob", func() error { return c.holds(i, hash, data) })
+	}
+}
+
+func TestDamagedBlobIsRepaired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	data := randomBytes(100_000)
+	hash := c.put(1, data)
+	c.propose(1, verbKeep, hash[:])
+	c.check()
+	scribble(t, c.configs[1].Dir+"/blobs/*")
+	c.eventually("reading through a peer", func() error {
+		got, err := c.processes[1].GetBlob(t.Context(), hash)
+		if err == nil && !bytes.Equal(got, data) {
+			t.Fatal("GetBlob returned damaged bytes")
+		}
+		return err
+	})
+	c.eventually("repair", func() error { return c.holds(1, hash, data) })
+}
+
+func TestUnwantedBlobsAreCollected(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	kept := randomBytes(10_000)
+	keptHash := c.put(0, kept)
+	c.propose(0, verbKeep, keptHash[:])
+	c.propose(0, verbKeep, keptHash[:])
+	c.propose(0, verbRelease, keptHash[:])
+	released := c.put(0, randomBytes(500_000))
+	c.propose(0, verbKeep, released[:])
+	c.propose(0, verbRelease, released[:])
+	orphan := c.put(0, randomBytes(500_000))
+	c.stop(0)
+	c.configs[0].BlobGrace = 100 * time.Millisecond
+	c.start(0)
+
+	c.eventually("freeing the space", func() error {
+		files, err := os.ReadDir(c.configs[0].Dir + "/blobs")
+		var size int64
+		for _, file := range files {
+			if info, err := file.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return errors.Join(err, unless(size == int64(len(kept)), "%d bytes are left", size))
+	})
+	if got, err := c.processes[0].GetBlob(t.Context(), keptHash); err != nil || !bytes.Equal(got, kept) {
+		t.Errorf("the kept blob: %v", err)
+	}
+	for _, hash := range []Hash{released, orphan} {
+		if _, err := c.processes[0].GetBlob(t.Context(), hash); !errors.Is(err, ErrBlobNotFound) {
+			t.Errorf("an unwanted blob: %v", err)
+		}
+	}
+}
+
+func TestSizeLimits(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	follower := (c.leader() + 1) % 3
+	c.write(follower, 1, MaxCommandSize-1)
+	c.put(follower, randomBytes(MaxBlobSize))
+	c.put(follower, nil)
+	if _, err := c.processes[0].Propose(t.Context(), make([]byte, MaxCommandSize+1)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("Propose: %v", err)
+	}
+	if _, err := c.processes[0].PutBlob(t.Context(), make([]byte, MaxBlobSize+1)); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("PutBlob: %v", err)
+	}
+}

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// stuckAfter is how long a write may take before the replica stops leading.
+const stuckAfter = 5 * time.Second
+
+type pendingWrite struct {
+	issued time.Duration
+	first  uint64    // the index of its first entry, or zero
+	then   []Message // promises that may be made only once it is durable
+}
+
+type pendingApply struct {
+	Apply
+	bytes uint64
+	then  []*raftpb.Message
+}
+
+// write changes the Node's view at once, and asks for the disk to follow.
+func (n *Node) write(w Write) {
+	pending := pendingWrite{issued: n.now.Mono}
+	if w.Vote != nil {
+		n.vote, n.blank = *w.Vote, false
+	}
+	if len(w.Entries) > 0 {
+		n.log.append(w.Entries)
+		pending.first = w.Entries[0].GetIndex()
+	}
+	n.writes = append(n.writes, pending)
+	n.out.Writes = append(n.out.Writes, w)
+}
+
+// whenDurable delivers m once every write so far is durable.
+func (n *Node) whenDurable(m Message) {
+	if len(n.writes) == 0 {
+		n.deliver(m)
+		return
+	}
+	last := &n.writes[len(n.writes)-1]
+	last.then = append(last.then, m)
+}
+
+func (n *Node) deliver(m Message) {
+	if m.To == n.cfg.Self {
+		n.step(m.Raft)
+	} else {
+		n.out.Messages = append(n.out.Messages, m)
+	}
+}
+
+func (n *Node) diskStuck() bool {
+	return len(n.writes) > 0 && n.now.Mono-n.writes[0].issued > stuckAfter
+}
+
+// Written reports that the oldest count outstanding Writes are durable.
+func (n *Node) Written(count int) {
+	done := n.writes[:count]
+	n.writes = n.writes[count:]
+	for _, w := range done {
+		for _, m := range w.then {
+			n.deliver(m)
+		}
+	}
+	clear(done)
+
+	unwritten := n.log.last.Index + 1
+	for _, w := range n.writes {
+		if w.first != 0 {
+			unwritten = min(unwritten, w.first)
+		}
+	}
+	n.log.evict(n.cfg.CacheBytes, unwritten)
+	if n.gate != nil {
+		n.tickGate()
+	}
+}
+
+// handOut turns committed entries into an Apply.
+func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
+	pending := pendingApply{then: then}
+	for _, e := range committed {
+		pending.bytes += cost(e)
+		n.handed.Position = positionOf(e)
+		if len(e.Data) == 0 {
+			continue // raft's own first entry of a term
+		}
+		r, err := decodeRecord(e.Data)
+		if err != nil {
+			n.fail(err)
+			return
+		}
+		pending.Entries = append(pending.Entries, n.entryOf(e.GetIndex(), r))
+		if r.kind == kindMarker && n.leading != nil {
+			n.sendStatus(int(r.origin), r.id)
+		}
+	}
+	pending.Through = n.handed
+	n.applies = append(n.applies, pending)
+	n.out.Applies = append(n.out.Applies, pending.Apply)
+}
+
+// entryOf gives a committed record its ledger time. That depends on the log
+// alone, so it is the same on every replica, whatever leaders' clocks did.
+func (n *Node) entryOf(index uint64, r record) Entry {
+	previous := n.handed.Time
+	n.handed.Time = max(previous, r.stamp)
+	entry := Entry{Index: index, Time: time.Unix(0, n.handed.Time), Command: r.command}
+	if gap := time.Duration(n.handed.Time - previous); previous != 0 && gap >= minOutage {
+		entry.Outage = gap
+	}
+	if r.kind == kindCommand && r.origin == n.boot {
+		entry.Proposal = r.id
+	}
+	return entry
+}
+
+// Applied reports that the oldest count outstanding Applies are done, and gives
+// the application's next deadline, or the zero time.
+func (n *Node) Applied(count int, deadline time.Time) {
+	done := n.applies[:count]
+	n.applies = n.applies[count:]
+	n.deadline = deadline
+	var bytes uint64
+	for _, a := range done {
+		n.applied = a.Through
+		bytes += a.bytes
+		for _, e := range a.Entries {
+			n.proposals.remove(e.Proposal)
+		}
+		for _, m := range a.then {
+			n.step(m)
+		}
+	}
+	clear(done)
+	n.compact(bytes)
+}

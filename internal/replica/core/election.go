@@ -1,0 +1,101 @@
+package core
+
+import "time"
+
+// Raft's own election timer draws from crypto/rand, which no seed can replay,
+// and it counts time in which this process was not running against the leader.
+// So only a leader's engine is ever ticked, and followers use this timer.
+const (
+	heartbeatInterval   = 50 * time.Millisecond
+	quorumCheckInterval = 1500 * time.Millisecond
+
+	// After loyalty, a follower will vote for another. After patience, and its
+	// turn, it asks for votes itself.
+	loyalty  = 700 * time.Millisecond
+	patience = 800 * time.Millisecond
+	// turn separates the followers' campaigns by more than a round trip.
+	turn   = 120 * time.Millisecond
+	jitter = 30 * time.Millisecond
+	// giveUp is when callers are told that there is no leader.
+	giveUp = 2 * time.Second
+
+	// maxStep is the most silence that one Advance can add. A follower that is
+	// starved of CPU has likely not read its messages, and its leader may be
+	// starved too, so its timer slows down with it.
+	maxStep = 3 * tickInterval
+)
+
+type electionTimer struct {
+	silence       time.Duration // since a leader was last heard
+	campaignAt    time.Duration // the silence at which to campaign
+	nextHeartbeat time.Duration
+}
+
+func (n *Node) startElectionTimer() {
+	// If there is a leader, an early pre-vote does not disturb it.
+	n.election = electionTimer{campaignAt: n.turnAfter(-1)}
+}
+
+// turnAfter orders the members in a ring, starting after the given one.
+func (n *Node) turnAfter(member int) time.Duration {
+	rank := (n.cfg.Self - member - 1 + n.cfg.Members) % n.cfg.Members
+	return time.Duration(rank)*turn + n.upTo(jitter)
+}
+
+func (n *Node) upTo(d time.Duration) time.Duration {
+	return time.Duration(n.cfg.Rand.Int64N(int64(d)))
+}
+
+func (n *Node) heardLeader(leader int) {
+	n.election.silence = 0
+	n.election.campaignAt = patience + n.turnAfter(leader)
+}
+
+// Disconnected reports that a peer closed its connection, as happens at once
+// when its process dies. If it was the leader, the election need not wait.
+func (n *Node) Disconnected(peer int) {
+	if e := &n.election; peer == n.leader && e.silence < loyalty {
+		e.silence = loyalty
+		e.campaignAt = loyalty + 2*tickInterval + n.turnAfter(peer)
+	}
+}
+
+// postponeCampaign gives an election under way the time to finish. That time
+// grows while elections fail, in case the disks or the network are slow.
+func (n *Node) postponeCampaign() {
+	e := &n.election
+	wait := min(turn+e.silence/8, patience)
+	e.campaignAt = max(e.campaignAt, e.silence+wait+n.upTo(wait))
+}
+
+func (n *Node) tickElection(elapsed time.Duration) {
+	e := &n.election
+	if n.leading != nil {
+		n.heardLeader(n.cfg.Self)
+		// A leader whose disk hangs falls silent, so that it is replaced.
+		if n.now.Mono >= e.nextHeartbeat && !n.diskStuck() {
+			e.nextHeartbeat = n.now.Mono + heartbeatInterval
+			n.raft.Tick()
+		}
+		return
+	}
+	e.silence += min(elapsed, maxStep)
+	if e.silence >= loyalty && n.leader >= 0 {
+		_ = n.raft.ForgetLeader() // fails for no follower
+	}
+	if e.silence >= e.campaignAt && !n.diskStuck() {
+		n.postponeCampaign()
+		_ = n.raft.Campaign()
+	}
+}
+
+// unavailable says why no proposal or read can succeed for now, if that is so.
+func (n *Node) unavailable() error {
+	switch {
+	case n.gate != nil:
+		return ErrNotReady
+	case n.election.silence >= giveUp:
+		return ErrNoLeader
+	}
+	return nil
+}

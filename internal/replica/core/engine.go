@@ -1,0 +1,187 @@
+package core
+
+import (
+	"io"
+	stdlog "log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// inflightMessages and inflightFactor (times Config.MessageBytes) bound
+	// what the leader sends to a peer that does not acknowledge.
+	inflightMessages = 1024
+	inflightFactor   = 16
+	// applyFactor (times Config.MessageBytes) bounds the outstanding Applies.
+	applyFactor = 8
+)
+
+// quiet discards raft's narration, which is per message. Its panics stay.
+var quiet = &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)}
+
+// storage completes a log to a raft.Storage.
+type storage struct {
+	*log
+	initial *raftpb.HardState
+	voters  []uint64
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return s.initial, &raftpb.ConfState{Voters: s.voters}, nil
+}
+
+// Snapshot carries no data. It tells a follower where the log now begins, and
+// the follower fetches the state for itself; see receiveRaft.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	metadata := &raftpb.SnapshotMetadata{Term: new(s.base.Term), Index: new(s.base.Index)}
+	return &raftpb.Snapshot{Metadata: metadata}, nil
+}
+
+func (n *Node) startEngine() {
+	// The commit index is never stored: what was applied is a safe start.
+	initial := &raftpb.HardState{Term: new(n.vote.Term), Vote: new(n.vote.For), Commit: new(n.applied.Index)}
+	s := storage{log: n.log, initial: initial}
+	for member := range n.cfg.Members {
+		s.voters = append(s.voters, raftID(member))
+	}
+	engine, err := raft.NewRawNode(&raft.Config{
+		ID:                        raftID(n.cfg.Self),
+		Storage:                   s,
+		Applied:                   n.applied.Index,
+		HeartbeatTick:             1,
+		ElectionTick:              int(quorumCheckInterval / heartbeatInterval),
+		CheckQuorum:               true,
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             n.cfg.MessageBytes,
+		MaxCommittedSizePerReady:  applyFactor * n.cfg.MessageBytes,
+		MaxInflightMsgs:           inflightMessages,
+		MaxInflightBytes:          inflightFactor * n.cfg.MessageBytes,
+		Logger:                    quiet,
+	})
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	n.gate, n.raft = nil, engine
+	n.startElectionTimer()
+	n.cfg.Logger.Info("replica is open", "term", n.vote.Term, "last", n.log.last.Index, "applied", n.applied.Index)
+}
+
+// step gives raft a message, if it is running. Raft's errors here only say that
+// it ignored the message, which is the same as the network losing it.
+func (n *Node) step(m *raftpb.Message) {
+	if n.raft != nil {
+		_ = n.raft.Step(m)
+	}
+}
+
+func (n *Node) receiveRaft(from int, m *raftpb.Message) {
+	if n.raft == nil || m.GetFrom() != raftID(from) {
+		return
+	}
+	kind := m.GetType()
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+	if !fromLeader {
+		n.step(m)
+		return
+	}
+	if kind != raftpb.MsgApp {
+		n.drainEngine() // so that n.log is all that raft has
+	}
+	if m.GetTerm() >= n.vote.Term {
+		n.heardLeader(from)
+		if kind == raftpb.MsgHeartbeat && m.GetCommit() > n.log.last.Index {
+			n.fail(ErrForgotten)
+			return
+		}
+		if kind == raftpb.MsgSnap && n.lacks(m.GetSnapshot().GetMetadata()) {
+			n.catchUp(from, m.GetSnapshot().GetMetadata().GetIndex())
+			return
+		}
+	}
+	n.step(m)
+}
+
+// lacks reports whether a snapshot's last entry is missing here. If it is not,
+// raft needs only that news, and none of the snapshot's data.
+func (n *Node) lacks(snapshot *raftpb.SnapshotMetadata) bool {
+	if snapshot.GetIndex() <= n.handed.Index {
+		return false
+	}
+	held, err := n.log.contains(Position{snapshot.GetTerm(), snapshot.GetIndex()})
+	if err != nil {
+		n.fail(err)
+	}
+	return !held
+}
+
+// drainEngine carries out all that raft has asked for.
+func (n *Node) drainEngine() {
+	for n.raft != nil && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		// The append comes last in the list, but all else reads its effects.
+		for _, m := range ready.Messages {
+			if m.GetTo() == raft.LocalAppendThread {
+				n.persist(m)
+			}
+		}
+		if ready.SoftState != nil || ready.HardState != nil {
+			n.noteRole()
+		}
+		for _, m := range ready.Messages {
+			n.route(m)
+		}
+		for _, state := range ready.ReadStates {
+			n.confirmReads(state)
+		}
+	}
+}
+
+func (n *Node) persist(m *raftpb.Message) {
+	w := Write{Entries: m.Entries}
+	if vote := (Vote{m.GetTerm(), m.GetVote()}); vote.Term != 0 && vote != n.vote {
+		w.Vote = &vote
+		n.postponeCampaign()
+	}
+	if w.Vote != nil || len(w.Entries) > 0 {
+		n.write(w)
+	}
+	for _, response := range m.Responses {
+		n.whenDurable(Message{From: n.cfg.Self, To: memberOf(response.GetTo()), Raft: response})
+	}
+}
+
+func (n *Node) route(m *raftpb.Message) {
+	switch m.GetTo() {
+	case raft.LocalAppendThread:
+	case raft.LocalApplyThread:
+		n.handOut(m.Entries, m.Responses)
+	default:
+		n.deliver(Message{From: n.cfg.Self, To: memberOf(m.GetTo()), Raft: m})
+		if m.GetType() == raftpb.MsgSnap {
+			// It is only a notice, so let raft repeat it with each heartbeat.
+			n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		}
+	}
+}
+
+// noteRole follows a change of leader or of term.
+func (n *Node) noteRole() {
+	status := n.raft.BasicStatus()
+	term := status.GetTerm()
+	n.leader = memberOf(status.Lead)
+	if n.leader >= 0 && term != n.lastLed {
+		n.lastLed = term
+		n.elections++
+		n.cfg.Logger.Info("new leader", "leader", n.leader, "term", term)
+	}
+	switch {
+	case n.leader != n.cfg.Self:
+		n.leading = nil
+	case n.leading == nil || n.leading.term != term:
+		n.leading = newLeadership(term, n.now.Mono)
+	}
+}

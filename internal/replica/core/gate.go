@@ -1,0 +1,228 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
+)
+
+// The recovery gate. A starting replica cannot tell whether its disk is the one
+// it last wrote to, so it may have promised votes and entries that it no longer
+// knows of. Before raft is started it therefore learns a term and a log that
+// cover all such promises, copies that log and the blobs, and spends its vote.
+// docs/ledger.md argues why that is enough.
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// markerAfter is how long the members get to answer before the gate also
+	// tries to do without some.
+	markerAfter = 300 * time.Millisecond
+)
+
+type stage int
+
+const (
+	firstPoll stage = iota
+	secondPoll
+	copyingLog
+	needingSnapshot // until the outstanding Writes and Applies are done
+	fetchingSnapshot
+	fetchingBlobs
+	spendingVote
+)
+
+type gate struct {
+	stage   stage
+	waiting string
+	since   time.Duration // the last progress
+	retryAt time.Duration
+	request uint64 // the id of the current poll or log request
+	marker  uint64 // the id of this attempt's marker
+
+	first, answers []*peerpb.Status // the first poll's and the current one's, by member
+
+	// What the gate has learned.
+	term      uint64
+	target    Position // the log must be at least this up to date
+	source    int      // who has such a log
+	witnesses []int    // whose blobs must be copied
+
+	copyAfter  uint64
+	snapshotAt uint64
+	// lagging marks a replica that was open, and came back only for a snapshot.
+	lagging bool
+}
+
+// startGate begins an attempt, forgetting all that an earlier one learned.
+func (n *Node) startGate() {
+	n.gate = &gate{marker: n.cfg.Rand.Uint64(), waiting: "polling the other replicas"}
+	n.startPoll(firstPoll)
+	n.tickGate()
+}
+
+// restartGate is startGate after a pause, for when haste would not help.
+func (n *Node) restartGate(why string) {
+	n.gate = &gate{marker: n.cfg.Rand.Uint64(), waiting: why}
+	n.startPoll(firstPoll)
+	n.gate.retryAt += pollInterval
+}
+
+func (n *Node) enter(s stage) {
+	g := n.gate
+	g.stage, g.since, g.retryAt, g.request = s, n.now.Mono, n.now.Mono, n.cfg.Rand.Uint64()
+}
+
+func (n *Node) startPoll(s stage) {
+	n.enter(s)
+	n.gate.first, n.gate.answers = n.gate.answers, make([]*peerpb.Status, n.cfg.Members)
+}
+
+// tickGate does whatever the current stage is due or free to do.
+func (n *Node) tickGate() {
+	g := n.gate
+	switch g.stage {
+	case firstPoll, secondPoll:
+		if n.now.Mono >= g.retryAt {
+			g.retryAt = n.now.Mono + pollInterval
+			n.poll()
+		}
+	case copyingLog:
+		n.copyLog()
+	case needingSnapshot:
+		if len(n.writes) == 0 && len(n.applies) == 0 {
+			g.stage = fetchingSnapshot
+			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
+		}
+	case spendingVote:
+		if len(n.writes) == 0 {
+			n.startEngine()
+		}
+	}
+}
+
+func (n *Node) poll() {
+	g := n.gate
+	// Those who have answered are asked again, to see them open or restart.
+	request := &peerpb.StatusRequest{Id: g.request}
+	for peer := range n.peers {
+		n.send(peer, &peerpb.Control{Kind: &peerpb.Control_StatusRequest{StatusRequest: request}})
+	}
+	if n.now.Mono-g.since >= markerAfter {
+		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", n.silent())
+		if n.openAnswers() >= n.majority() {
+			marker := &peerpb.MarkerRequest{Id: g.marker}
+			for peer := range n.peers {
+				n.send(peer, &peerpb.Control{Kind: &peerpb.Control_MarkerRequest{MarkerRequest: marker}})
+			}
+		}
+	}
+	n.concludePoll() // a lone replica has nobody to wait for
+}
+
+func (n *Node) silent() (members []int) {
+	for peer := range n.peers {
+		if n.gate.answers[peer] == nil {
+			members = append(members, peer)
+		}
+	}
+	return members
+}
+
+func (n *Node) openAnswers() (count int) {
+	for _, answer := range n.gate.answers {
+		if answer.GetOpen() {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) status(id uint64) *peerpb.Status {
+	return &peerpb.Status{
+		Id:   id,
+		Boot: n.boot,
+		// Copied entries reach the disk before the term that they came with.
+		Term:  max(n.vote.Term, n.log.last.Term),
+		Last:  n.log.last.wire(),
+		Blank: n.blank,
+		Open:  n.gate == nil,
+	}
+}
+
+// sendStatus reports the log with its pending writes, once those are durable.
+// The disk's log at the time of asking would not do: a leader sends entries
+// before it has written them, and the asker may have acknowledged those.
+func (n *Node) sendStatus(to int, id uint64) {
+	status := &peerpb.Control{Kind: &peerpb.Control_Status{Status: n.status(id)}}
+	n.whenDurable(Message{From: n.cfg.Self, To: to, Control: status})
+}
+
+func (n *Node) receiveStatus(from int, status *peerpb.Status) {
+	g := n.gate
+	switch {
+	case g == nil || g.stage > secondPoll:
+	case status.GetId() == g.marker:
+		// A majority without us stored an entry made after we started, so the
+		// leader's term and log cover whatever we forgot.
+		if n.openAnswers() >= n.majority() {
+			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
+			n.startCopy()
+		}
+	case status.GetId() != g.request:
+	case g.stage == secondPoll && status.GetBoot() != g.first[from].GetBoot():
+		n.startGate()
+	default:
+		g.answers[from] = status
+		n.concludePoll()
+	}
+}
+
+// concludePoll moves on once every member has answered. One poll is not enough:
+// a member may store an entry just after answering, that entry may commit with
+// our forgotten acknowledgement, and the leader may lose its disk before it is
+// asked. Two polls that meet the same processes leave no such gap.
+func (n *Node) concludePoll() {
+	g := n.gate
+	if len(n.silent()) > 0 {
+		return
+	}
+	if g.stage == firstPoll {
+		n.startPoll(secondPoll)
+		n.tickGate()
+		return
+	}
+	g.answers[n.cfg.Self] = n.status(g.request)
+	blank := 0
+	for member, answer := range g.answers {
+		if answer.GetBlank() {
+			blank++
+		}
+		g.term = max(g.term, answer.GetTerm())
+		if last := position(answer.GetLast()); g.target.behind(last) {
+			g.target, g.source = last, member
+		}
+	}
+	if blank >= n.majority() {
+		n.restartGate(fmt.Sprintf("%d of %d disks are blank, so confirmed entries may be lost", blank, n.cfg.Members))
+		return
+	}
+	n.startCopy()
+}
+
+// BlobsCopied reports that Output.BlobsFrom was carried out.
+func (n *Node) BlobsCopied() { n.spendVote() }
+
+// spendVote records a vote for itself in any term in which this replica may
+// have voted and forgotten. Once that is durable, the gate opens.
+func (n *Node) spendVote() {
+	vote := n.vote
+	if term := max(n.gate.term, n.log.last.Term); term > vote.Term {
+		vote = Vote{Term: term}
+	}
+	if vote.For == 0 {
+		vote.For = raftID(n.cfg.Self)
+	}
+	n.enter(spendingVote)
+	n.write(Write{Vote: &vote})
+}

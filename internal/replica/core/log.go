@@ -1,0 +1,103 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverhead is charged for each entry on top of its data, so that limits in
+// bytes bound the number of entries too.
+const entryOverhead = 256
+
+func cost(e *raftpb.Entry) uint64 { return uint64(len(e.Data)) + entryOverhead }
+
+func positionOf(e *raftpb.Entry) Position { return Position{e.GetTerm(), e.GetIndex()} }
+
+// A log is the replica's log as it will be once the pending writes are done.
+// The newest entries, and always those not yet written, are held in memory.
+type log struct {
+	disk       LogReader
+	base, last Position
+	cache      []*raftpb.Entry // ends at last
+	cacheBytes uint64
+	compaction compaction
+}
+
+func newLog(cfg Config, disk State) *log {
+	return &log{disk: cfg.Disk, base: disk.Base, last: disk.Last, compaction: newCompaction(disk)}
+}
+
+func (l *log) firstCached() uint64 { return l.last.Index + 1 - uint64(len(l.cache)) }
+
+// append replaces everything from the first new entry's index on.
+func (l *log) append(entries []*raftpb.Entry) {
+	keep := max(entries[0].GetIndex(), l.firstCached()) - l.firstCached()
+	for _, e := range l.cache[keep:] {
+		l.cacheBytes -= cost(e)
+	}
+	for _, e := range entries {
+		l.cacheBytes += cost(e)
+	}
+	l.cache = append(l.cache[:keep], entries...)
+	l.last = positionOf(entries[len(entries)-1])
+}
+
+// evict trims the cache toward limit, keeping every entry from unwritten on.
+func (l *log) evict(limit, unwritten uint64) {
+	for l.cacheBytes > limit && l.firstCached() < unwritten {
+		l.cacheBytes -= cost(l.cache[0])
+		l.cache[0] = nil
+		l.cache = l.cache[1:]
+	}
+}
+
+// contains reports whether the log holds p, which must not precede its base.
+func (l *log) contains(p Position) (bool, error) {
+	if p.Index > l.last.Index {
+		return false, nil
+	}
+	term, err := l.Term(p.Index)
+	return term == p.Term, err
+}
+
+// The rest is as raft.Storage describes it.
+
+func (l *log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+func (l *log) LastIndex() (uint64, error)  { return l.last.Index, nil }
+
+func (l *log) Term(index uint64) (uint64, error) {
+	switch index {
+	case l.base.Index:
+		return l.base.Term, nil
+	case l.last.Index:
+		return l.last.Term, nil
+	}
+	entries, err := l.Entries(index, index+1, 0)
+	if err != nil {
+		return 0, err
+	}
+	return entries[0].GetTerm(), nil
+}
+
+func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	first := l.firstCached()
+	switch {
+	case lo <= l.base.Index:
+		return nil, raft.ErrCompacted
+	case hi > l.last.Index+1:
+		return nil, raft.ErrUnavailable
+	case lo < first:
+		return l.disk.Entries(lo, min(hi, first), maxBytes)
+	}
+	entries := l.cache[lo-first : hi-first]
+	var size uint64
+	for i, e := range entries {
+		if size += uint64(len(e.Data)); i > 0 && size > maxBytes {
+			entries = entries[:i]
+			break
+		}
+	}
+	return slices.Clone(entries), nil
+}

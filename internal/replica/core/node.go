@@ -1,0 +1,189 @@
+// Package core makes a replica's decisions: the recovery gate, the driving of
+// raft, ledger time, and when to compact. It does no I/O, reads no clock and
+// starts no goroutine, so its tests can run it under a simulated world.
+//
+// A driver calls [Node.Advance] with the time, then any of the other methods
+// with what has happened, and then [Node.Output] for what to do about it.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
+)
+
+// tickInterval is the longest that a driver should go without calling Advance.
+const tickInterval = 10 * time.Millisecond
+
+// Config is what stays fixed over a Node's life.
+type Config struct {
+	Self, Members int
+	Disk          LogReader
+	Rand          *rand.Rand // the only source of chance; fresh for each start
+	Logger        *slog.Logger
+	LogBytes      uint64 // how much applied log to keep for peers
+	CacheBytes    uint64 // how much of the log to keep in memory
+	MessageBytes  uint64 // how much of the log to put in one message
+}
+
+// A Node is one run of one replica. It is not safe for concurrent use.
+type Node struct {
+	cfg  Config
+	boot uint64
+	now  Instant
+	out  Output
+
+	blank   bool
+	vote    Vote
+	log     *log
+	writes  []pendingWrite
+	applies []pendingApply
+	handed  Progress // the end of the last Apply given out
+	applied Progress // the end of the last Apply reported
+
+	// Exactly one of these is set: the engine does not exist until the gate opens.
+	gate *gate
+	raft *raft.RawNode
+
+	leader    int
+	leading   *leadership // set while this node leads
+	election  electionTimer
+	elections uint64
+	lastLed   uint64 // the last term in which a leader was seen
+
+	clock     clock
+	deadline  time.Time
+	proposals proposals
+	reads     reads
+	nextScan  time.Duration
+}
+
+// New starts a Node at the gate. deadline is the application's next one.
+func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
+	n := &Node{
+		cfg:      cfg,
+		boot:     cfg.Rand.Uint64(),
+		now:      now,
+		blank:    disk.Blank,
+		vote:     disk.Vote,
+		log:      newLog(cfg, disk),
+		handed:   disk.Applied,
+		applied:  disk.Applied,
+		leader:   -1,
+		clock:    newClock(cfg.Members, disk.Applied.Time, now),
+		deadline: deadline,
+	}
+	n.startGate()
+	return n
+}
+
+// Advance tells the Node the time, and runs its timers.
+func (n *Node) Advance(now Instant) {
+	elapsed := now.Mono - n.now.Mono
+	n.now = now
+	n.tickClock()
+	if n.gate != nil {
+		n.tickGate()
+		return
+	}
+	n.tickElection(elapsed)
+	if now.Mono >= n.nextScan {
+		n.nextScan = now.Mono + tickInterval
+		n.scanProposals()
+		n.expireReads()
+	}
+}
+
+// Sleep says how soon the Node wants its next Advance if nothing else happens.
+func (n *Node) Sleep() time.Duration {
+	if wait, ok := n.untilDeadline(); ok && wait > 0 {
+		return min(wait, tickInterval)
+	}
+	return tickInterval
+}
+
+// Receive takes a message from another member.
+func (n *Node) Receive(m Message) {
+	if m.Raft != nil {
+		n.receiveRaft(m.From, m.Raft)
+		return
+	}
+	switch kind := m.Control.GetKind().(type) {
+	case *peerpb.Control_StatusRequest:
+		n.drainEngine()
+		n.sendStatus(m.From, kind.StatusRequest.GetId())
+	case *peerpb.Control_MarkerRequest:
+		n.acceptMarker(m.From, kind.MarkerRequest.GetId())
+	case *peerpb.Control_Status:
+		n.receiveStatus(m.From, kind.Status)
+	case *peerpb.Control_LogRequest:
+		n.sendLogChunk(m.From, kind.LogRequest)
+	case *peerpb.Control_LogChunk:
+		n.receiveLogChunk(kind.LogChunk)
+	case *peerpb.Control_Proposal:
+		n.acceptProposal(kind.Proposal)
+	case *peerpb.Control_Ping:
+		n.answerPing(m.From, kind.Ping)
+	case *peerpb.Control_Pong:
+		n.receivePong(m.From, kind.Pong)
+	}
+}
+
+// Output returns the work that has come up since the last call.
+func (n *Node) Output() Output {
+	n.drainEngine()
+	n.issueReads()
+	n.appendQueued()
+	n.drainEngine()
+	n.releaseReads()
+	out := n.out
+	n.out = Output{}
+	return out
+}
+
+// Status reports on the Node as of the last Output.
+func (n *Node) Status() Status {
+	status := Status{
+		Refusal:   n.unavailable(),
+		Leader:    n.leader,
+		Term:      n.vote.Term,
+		Committed: n.handed.Index,
+		Applied:   n.applied.Index,
+		Elections: n.elections,
+	}
+	if n.gate != nil {
+		status.Waiting = n.gate.waiting
+	} else {
+		status.Committed = n.raft.BasicStatus().GetCommit()
+	}
+	return status
+}
+
+func (n *Node) majority() int { return n.cfg.Members/2 + 1 }
+
+// peers yields every member but this one.
+func (n *Node) peers(yield func(int) bool) {
+	for member := range n.cfg.Members {
+		if member != n.cfg.Self && !yield(member) {
+			return
+		}
+	}
+}
+
+func (n *Node) send(to int, control *peerpb.Control) {
+	n.out.Messages = append(n.out.Messages, Message{From: n.cfg.Self, To: to, Control: control})
+}
+
+func (n *Node) fail(err error) {
+	if n.out.Fatal == nil {
+		n.out.Fatal = err
+	}
+}
+
+// Raft reserves the id zero.
+func raftID(member int) uint64 { return uint64(member + 1) }
+func memberOf(id uint64) int   { return int(id) - 1 }

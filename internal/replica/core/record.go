@@ -1,0 +1,48 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// A record is the data of a log entry.
+type record struct {
+	kind  byte
+	stamp int64 // the leader's estimate of ledger time, in Unix nanoseconds
+	// origin and id say who is waiting for it: for a command, the proposer's
+	// boot id and the proposal's id; for a marker, a member and its request.
+	origin, id uint64
+	command    []byte
+}
+
+const (
+	kindTick = 1 + iota
+	kindCommand
+	kindMarker
+
+	recordHeader = 1 + 3*8
+)
+
+var errRecord = errors.New("replica: the log holds an entry that this version cannot read")
+
+func (r record) encode() []byte {
+	data := make([]byte, 0, recordHeader+len(r.command))
+	data = append(data, r.kind)
+	data = binary.BigEndian.AppendUint64(data, uint64(r.stamp))
+	data = binary.BigEndian.AppendUint64(data, r.origin)
+	data = binary.BigEndian.AppendUint64(data, r.id)
+	return append(data, r.command...)
+}
+
+func decodeRecord(data []byte) (record, error) {
+	if len(data) < recordHeader || data[0] < kindTick || data[0] > kindMarker {
+		return record{}, errRecord
+	}
+	return record{
+		kind:    data[0],
+		stamp:   int64(binary.BigEndian.Uint64(data[1:])),
+		origin:  binary.BigEndian.Uint64(data[9:]),
+		id:      binary.BigEndian.Uint64(data[17:]),
+		command: data[recordHeader:],
+	}, nil
+}

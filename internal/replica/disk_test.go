@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// scribble overwrites the files that match a pattern with noise.
+func scribble(t *testing.T, pattern string) {
+	t.Helper()
+	names, _ := filepath.Glob(pattern)
+	if len(names) == 0 {
+		t.Fatalf("nothing matches %s", pattern)
+	}
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		if err == nil {
+			err = os.WriteFile(name, randomBytes(len(data)), 0o600)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestDiskFailureStopsTheReplica(t *testing.T) {
+	syncs := func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData }
+	writes := func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite }
+	for name, test := range map[string]struct {
+		hits   func(errorfs.Op) bool
+		folder string
+		err    error
+	}{
+		"full log":    {writes, "/db/", syscall.ENOSPC},
+		"full blobs":  {writes, "/blobs/", syscall.ENOSPC},
+		"fsync log":   {syncs, "/db/", syscall.EIO},
+		"fsync blobs": {syncs, "/blobs/", syscall.EIO},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var broken atomic.Bool
+			c := newCluster(t, 1, func(cfg *Config) {
+				cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if broken.Load() && test.hits(op) && strings.Contains(op.Path, test.folder) {
+						return test.err
+					}
+					return nil
+				}))
+			})
+			p := c.processes[0]
+			broken.Store(true)
+			confirmed := make(chan error, 1)
+			go func() {
+				_, err := p.PutBlob(t.Context(), []byte("blob"))
+				confirmed <- err
+			}()
+			<-p.done
+			if !errors.Is(p.err, ErrDisk) || !errors.Is(p.err, test.err) {
+				t.Errorf("the replica stopped with %v", p.err)
+			}
+			if _, err := p.Propose(t.Context(), []byte{verbCount}); !errors.Is(err, ErrNotReady) {
+				t.Errorf("after stopping, Propose returned %v", err)
+			}
+			select {
+			case err := <-confirmed:
+				if err == nil {
+					t.Error("a blob was confirmed on a broken disk")
+				}
+			case <-time.After(100 * time.Millisecond): // parked with the disk
+			}
+		})
+	}
+}
+
+// Every replica loses all that it has not synced, in the middle of writing.
+func TestPowerLoss(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		c := newCluster(t, size, smallLog, func(cfg *Config) { cfg.FS = vfs.NewCrashableMem() })
+		blobs := map[Hash][]byte{}
+		for round := range 4 {
+			c.write(round%size, 20, 5000)
+			data := randomBytes(50_000)
+			blobs[c.put(round%size, data)] = data
+			for i := range size {
+				c.configs[i].FS = c.configs[i].FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+			}
+			for i := range size {
+				c.stop(i)
+			}
+			for i := range size {
+				c.start(i)
+			}
+			c.check()
+			for hash, want := range blobs {
+				if got, err := c.processes[0].GetBlob(t.Context(), hash); err != nil || !bytes.Equal(got, want) {
+					t.Fatalf("a confirmed blob is lost: %v", err)
+				}
+			}
+		}
+	}
+}

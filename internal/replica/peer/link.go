@@ -1,0 +1,164 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// deadAfter ends a session whose peer has stopped reading, and with it
+	// everything that is queued for that peer or waiting on it.
+	deadAfter = 3 * time.Second
+	minRedial = 20 * time.Millisecond
+	maxRedial = 250 * time.Millisecond
+)
+
+var errSilent = errors.New("no answer for " + deadAfter.String())
+
+// A link is the outbound side of the connection to one peer.
+type link struct {
+	n       *Network
+	member  int
+	dialing atomic.Pointer[session] // the latest attempt
+	session atomic.Pointer[session] // nil unless the peer has accepted it
+	heard   chan struct{}           // the peer has just called us
+}
+
+// A session is one stream to one process, and the connection for bulky requests
+// that goes with it. Each has clients of its own, so that nothing waits behind
+// TCP's retransmissions on a connection that has been given up.
+type session struct {
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	address string
+	boot    string
+	outbox  *outbox
+	bulk    *http.Client
+}
+
+func newLink(n *Network, member int) *link {
+	return &link{n: n, member: member, heard: make(chan struct{}, 1)}
+}
+
+func (l *link) run(fail func(error)) {
+	log := l.n.cfg.Logger.With("replica", l.member)
+	failures, lastReport := 0, time.Time{}
+	for {
+		candidates := l.n.book.candidates(l.member)
+		address := candidates[failures%len(candidates)]
+		accepted, err := l.stream(address)
+		if l.n.ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, ErrSuperseded) {
+			fail(err)
+			return
+		}
+		if failures++; accepted {
+			failures = 0
+		}
+		if time.Since(lastReport) > 10*time.Second {
+			lastReport = time.Now()
+			log.Warn("cannot reach replica", "address", address, "error", err)
+		}
+		select {
+		case <-l.heard:
+			failures = 0
+		case <-time.After(min(minRedial*time.Duration(1+failures), maxRedial)):
+		case <-l.n.ctx.Done():
+			return
+		}
+	}
+}
+
+// called drops any session that is not with the process that has just called.
+func (l *link) called(boot, address string) {
+	if s := l.session.Load(); s != nil {
+		if s.boot == boot {
+			return
+		}
+		s.end(errors.New("it has restarted"))
+	} else if s := l.dialing.Load(); s != nil && s.address != address {
+		s.end(errors.New("it has moved"))
+	}
+	signal(l.heard)
+}
+
+// stream runs one session to its end.
+func (l *link) stream(address string) (accepted bool, err error) {
+	identity := l.n.cfg.Identities[l.member]
+	client := l.n.cfg.NewClient(identity)
+	s := &session{address: address}
+	s.ctx, s.end = context.WithCancelCause(l.n.ctx)
+	s.outbox = newOutbox(s.ctx)
+	l.dialing.Store(s)
+	defer hangUp(client)
+	defer s.end(nil)
+	watchdog := time.AfterFunc(deadAfter, func() { s.end(errSilent) })
+	defer watchdog.Stop()
+
+	request, err := l.n.request(s.ctx, address, "POST", "stream", s.outbox)
+	if err != nil {
+		return false, err
+	}
+	l.n.introduce(request.Header)
+	response, err := do(client, request)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	l.n.book.learn(l.member, response.Header.Values(addressesHeader))
+	s.boot, s.bulk = response.Header.Get(bootHeader), l.n.cfg.NewClient(identity)
+	defer hangUp(s.bulk)
+	l.session.Store(s)
+	defer l.session.Store(nil)
+
+	// The peer answers with a byte now and then, for as long as it is reading.
+	for receipts := make([]byte, 64); err == nil; watchdog.Reset(deadAfter) {
+		_, err = response.Body.Read(receipts)
+	}
+	s.end(err)
+	return true, context.Cause(s.ctx)
+}
+
+// hangUp closes a client's connections, once now and once after the cancelled
+// requests on them have had time to unwind.
+func hangUp(client *http.Client) {
+	client.CloseIdleConnections()
+	time.AfterFunc(time.Second, client.CloseIdleConnections)
+}
+
+func (n *Network) request(ctx context.Context, address, method, name string, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+Path+name, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set(networkHeader, n.id)
+	return request, nil
+}
+
+// ErrNotFound is a peer's answer that it does not have what was asked for.
+var ErrNotFound = errors.New("not found")
+
+// do turns any answer but 200 into an error.
+func do(client *http.Client, request *http.Request) (*http.Response, error) {
+	response, err := client.Do(request)
+	if err != nil || response.StatusCode == http.StatusOK {
+		return response, err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusNotFound:
+		return nil, ErrNotFound
+	case http.StatusConflict:
+		return nil, ErrSuperseded
+	}
+	reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
+	return nil, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+}

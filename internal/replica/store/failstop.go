@@ -1,0 +1,132 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDisk wraps a failed write or fsync, a full disk, or corruption.
+var ErrDisk = errors.New("replica: disk failure")
+
+// A Disk is a file system that stops at its first failure to write.
+//
+// After a failed fsync the kernel may have dropped the data and marked it
+// clean, so a retry can succeed without saving anything. Pebble, for its part,
+// retries some failures for ever and panics on others. So no such error is ever
+// returned: the goroutine that meets it is parked, and Failed is closed for the
+// process to report it and exit. The next start goes through the gate as usual.
+type Disk struct {
+	vfs.FS
+	once   sync.Once
+	err    error
+	failed chan struct{}
+}
+
+// NewDisk wraps a file system.
+func NewDisk(inner vfs.FS) *Disk { return &Disk{FS: inner, failed: make(chan struct{})} }
+
+// Failed is closed at the first failure.
+func (d *Disk) Failed() <-chan struct{} { return d.failed }
+
+// Err says what the failure was. It may be called once Failed is closed.
+func (d *Disk) Err() error { return d.err }
+
+// Check returns only if err is nil.
+func (d *Disk) Check(err error) {
+	if err == nil {
+		return
+	}
+	d.once.Do(func() {
+		d.err = fmt.Errorf("%w: %w", ErrDisk, err)
+		close(d.failed)
+	})
+	select {}
+}
+
+// Do runs f, and returns early if the disk fails, which may have parked f.
+func (d *Disk) Do(f func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	select {
+	case err := <-done:
+		return err
+	case <-d.failed:
+		return d.err
+	}
+}
+
+// SyncDir makes a folder's list of files durable.
+func (d *Disk) SyncDir(name string) {
+	dir, err := d.OpenDir(name)
+	d.Check(err)
+	d.Check(dir.Sync())
+	d.Check(dir.Close())
+}
+
+// MakeDir durably creates a folder, and any parents that it lacks.
+func (d *Disk) MakeDir(name string) error {
+	_, err := d.Stat(name)
+	parent := d.PathDir(name)
+	if !errors.Is(err, fs.ErrNotExist) || parent == name {
+		return err
+	}
+	if err := errors.Join(d.MakeDir(parent), d.MkdirAll(name, 0o700)); err != nil {
+		return err
+	}
+	d.SyncDir(parent)
+	return nil
+}
+
+// The rest wraps the methods of vfs.FS and vfs.File that write.
+
+func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.Create(name, category)
+	d.Check(err)
+	return file{f, d, name}, nil
+}
+
+func (d *Disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.FS.ReuseForWrite(old, name, category)
+	d.Check(err)
+	return file{f, d, name}, nil
+}
+
+func (d *Disk) OpenDir(name string) (vfs.File, error) {
+	f, err := d.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return file{f, d, name}, nil
+}
+
+func (d *Disk) Unwrap() vfs.FS { return d.FS }
+
+type file struct {
+	vfs.File
+	disk *Disk
+	name string
+}
+
+func (f file) check(doing string, err error) error {
+	if err != nil {
+		f.disk.Check(fmt.Errorf("%s %s: %w", doing, f.name, err))
+	}
+	return nil
+}
+
+func (f file) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.check("writing", err)
+}
+
+func (f file) Sync() error     { return f.check("syncing", f.File.Sync()) }
+func (f file) SyncData() error { return f.check("syncing", f.File.SyncData()) }
+
+func (f file) SyncTo(length int64) (bool, error) {
+	full, err := f.File.SyncTo(length)
+	return full, f.check("syncing", err)
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/replica/core"
+)
+
+// A snapshot is a stream of keys and values in order, each after its length,
+// ended by an empty key. The first pair is the progress.
+
+const (
+	snapshotBuffer = 256 << 10
+	maxFieldSize   = 256 << 20
+)
+
+var errSnapshot = errors.New("malformed snapshot")
+
+// WriteSnapshot streams the applied state as it is at the time of the call.
+func (s *Store) WriteSnapshot(w io.Writer) error {
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: progressKey, UpperBound: []byte{prefixEnd}})
+	if err != nil {
+		return err
+	}
+	defer iter.Close()
+	buffered := bufio.NewWriterSize(w, snapshotBuffer)
+	for iter.First(); iter.Valid(); iter.Next() {
+		value, err := iter.ValueAndErr()
+		if err := errors.Join(err, writeField(buffered, iter.Key()), writeField(buffered, value)); err != nil {
+			return err
+		}
+	}
+	if err := iter.Error(); err != nil {
+		return err
+	}
+	return errors.Join(writeField(buffered, nil), buffered.Flush())
+}
+
+// InstallSnapshot replaces the applied state and the log with a snapshot that
+// reaches index atLeast. The snapshot is spooled into a table file, which Pebble
+// takes in with one atomic step, so an error or a crash leaves the old state.
+func (s *Store) InstallSnapshot(r io.Reader, atLeast uint64) (core.Progress, error) {
+	disk, name := s.cfg.Disk, s.path(incomingName)
+	file, _ := disk.Create(name, vfs.WriteCategoryUnspecified)
+	// Writing back as it goes keeps the last fsync short.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	progress, err := spool(table, bufio.NewReaderSize(r, snapshotBuffer), atLeast)
+	if err := errors.Join(err, table.Close()); err != nil {
+		disk.Check(disk.RemoveAll(name))
+		return core.Progress{}, err
+	}
+	replaced := pebble.KeyRange{Start: []byte{prefixLog}, End: []byte{prefixEnd}}
+	_, err = s.db.IngestAndExcise(context.Background(), []string{name}, nil, nil, replaced)
+	s.check(err)
+	s.last = progress.Index
+	return progress, nil
+}
+
+func spool(table *sstable.Writer, r *bufio.Reader, atLeast uint64) (progress core.Progress, err error) {
+	var key, value []byte
+	for first := true; ; first = false {
+		if key, err = readField(r, key); err != nil {
+			return progress, err
+		}
+		if len(key) == 0 && !first {
+			return progress, nil
+		}
+		if value, err = readField(r, value); err != nil {
+			return progress, err
+		}
+		if first {
+			n, err := binary.Decode(value, binary.BigEndian, &progress)
+			if err != nil || n != len(value) || !bytes.Equal(key, progressKey) || progress.Index < atLeast {
+				return progress, fmt.Errorf("%w: it does not reach entry %d", errSnapshot, atLeast)
+			}
+			if err := table.Set(baseKey, encode(progress.Position)); err != nil {
+				return progress, err
+			}
+		}
+		if key[0] == prefixEnd {
+			return progress, fmt.Errorf("%w: key %x is out of range", errSnapshot, key)
+		}
+		// The table refuses keys that are out of order.
+		if err := table.Set(key, value); err != nil {
+			return progress, err
+		}
+	}
+}
+
+func writeField(w *bufio.Writer, field []byte) error {
+	w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(field)))) // errors stick
+	_, err := w.Write(field)
+	return err
+}
+
+func readField(r *bufio.Reader, buffer []byte) ([]byte, error) {
+	size, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errSnapshot, err)
+	}
+	if size > maxFieldSize {
+		return nil, fmt.Errorf("%w: a field of %d bytes", errSnapshot, size)
+	}
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	if _, err := io.ReadFull(r, buffer); err != nil {
+		return nil, fmt.Errorf("%w: %w", errSnapshot, err)
+	}
+	return buffer, nil
+}
