@@ -1,0 +1,4 @@
+// Package compare plays one poll with Quorumglass's cryptography and with
+// stock Lattigo. It has only tests and benchmarks: run.sh runs them beside
+// Belenios, and docs/comparison.md reads the result.
+package compare
