@@ -65,14 +65,15 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	if err := reached(record, record.Keyed != nil, "key"); err != nil {
-		return nil, err
-	}
-	if n.state.Expired(record) {
+	committee := len(record.Drawn.GetCommittee())
+	switch {
+	case record.Keyed == nil && record.Stage.Final():
+		return nil, api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no key", record.Id)
+	case record.Keyed == nil:
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", record.Id)
+	case n.state.Expired(record):
 		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
-	}
-	committee := len(record.Drawn.Committee)
-	if len(request.Members) > committee {
+	case len(request.Members) > committee:
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d members", record.Id, committee)
 	}
 	slices, err := n.verifier.Slices(ctx, record)

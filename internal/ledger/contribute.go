@@ -16,7 +16,7 @@ func (n *node) contribute(ctx context.Context, w *jobpb.Write, attachment []byte
 		if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 			return outcome, err
 		}
-		record, claim, err := n.claimOf(ctx, w)
+		record, claim, err := n.claimOf(w)
 		if err != nil {
 			return nil, err
 		}
@@ -33,46 +33,32 @@ func (n *node) contribute(ctx context.Context, w *jobpb.Write, attachment []byte
 	}
 }
 
-// claimOf finds the job and the seat for which a dealing or share is offered.
-// The rules have let it pass, but by an estimate of the time, so the job may yet
-// have to reach the stage.
-func (n *node) claimOf(ctx context.Context, w *jobpb.Write) (*api.Job, claim, error) {
+// claimOf describes a dealing or share that the rules have let pass, so that its
+// job has reached the stage and its signer is a member.
+func (n *node) claimOf(w *jobpb.Write) (*api.Job, claim, error) {
 	c := claim{round: round{w.Write.GetDeal().GetJob(), api.Stage_STAGE_KEYGEN}, operator: string(w.Signer)}
 	if share := w.Write.GetGiveShare(); share != nil {
 		c.round = round{share.Job, api.Stage_STAGE_DECRYPTING}
 	}
-	record, err := n.jobAtLeast(ctx, c.job, c.stage)
+	record, err := n.state.Job(c.job)
 	if err != nil {
 		return nil, c, err
 	}
-	if c.stage == api.Stage_STAGE_KEYGEN {
-		err = reached(record, record.Drawn != nil, "committee")
-		for _, dealing := range record.Dealings {
-			c.accepted = append(c.accepted, int(dealing.Member))
-		}
-	} else {
-		err = reached(record, record.Closed != nil, "total")
-		for _, share := range record.Shares {
-			c.accepted = append(c.accepted, int(share.Member))
-		}
-	}
 	c.threshold, c.member = int(record.Spec().Threshold), record.MemberNumber(w.Signer)
-	if err == nil && c.member == 0 {
-		err = api.Refuse(api.Reason_REASON_NOT_ALLOWED, "the signer is not on the committee of job %d", c.job)
+	if c.stage == api.Stage_STAGE_KEYGEN {
+		c.accepted = membersOf(record.Dealings)
+	} else {
+		c.accepted = membersOf(record.Shares)
 	}
-	return record, c, err
+	return record, c, nil
 }
 
-// reached refuses a request that needs a milestone which the job does not have.
-func reached(record *api.Job, has bool, what string) error {
-	switch {
-	case has:
-		return nil
-	case record.Stage.Final():
-		return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no %s", record.Id, what)
-	default:
-		return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no %s yet", record.Id, what)
+func membersOf[W interface{ GetMember() uint32 }](work []W) []int {
+	members := make([]int, len(work))
+	for i, w := range work {
+		members[i] = int(w.GetMember())
 	}
+	return members
 }
 
 func (n *node) verifyAndCommit(ctx context.Context, record *api.Job, c claim, w *jobpb.Write, attachment []byte) (*api.Outcome, error) {

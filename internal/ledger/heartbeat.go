@@ -12,7 +12,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/job/jobpb"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 	"github.com/quorumglass/quorumglass/internal/transport"
-	"github.com/quorumglass/quorumglass/internal/write"
 )
 
 const (
@@ -20,8 +19,6 @@ const (
 	presencePath = "/quorumglass.presence.v1/heard"
 	newsTimeout  = time.Second
 
-	// clockSlack covers the difference between two replicas' estimates of ledger time.
-	clockSlack = time.Second
 	// maxAwayAtOnce keeps a Presence command well below replica.MaxCommandSize.
 	maxAwayAtOnce = 10_000
 )
@@ -35,43 +32,23 @@ func (n *node) presenceInterval() time.Duration {
 	return min(time.Second, max(n.awayAfter()/10, 10*time.Millisecond))
 }
 
-// heartbeat costs a signature check and a map entry, unless the operator was away.
-func (n *node) heartbeat(ctx context.Context, signer []byte, w *api.Write) error {
+// heartbeat costs a map entry. The rules want it in the log only if the operator was away.
+func (n *node) heartbeat(ctx context.Context, w *jobpb.Write) (*api.Outcome, error) {
 	// A replica that is cut off could tell nobody, so the operator must try another.
 	if n.ready() != nil {
 		if err := n.barrier(ctx); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	now := n.replica.Now()
-	switch {
-	case w.ExpiresMs < now.UnixMilli():
-		return api.Refuse(api.Reason_REASON_EXPIRED, "the heartbeat has expired")
-	case w.ExpiresMs > now.Add(write.MaxHeartbeatLifetime+clockSlack).UnixMilli():
-		return api.Refuse(api.Reason_REASON_MALFORMED, "a heartbeat must expire within %v", write.MaxHeartbeatLifetime)
-	}
-	operator, err := lookUp(ctx, n, func() (*api.Operator, bool, error) {
-		operator, _ := n.state.Operator(signer)
-		if operator == nil || operator.Left {
-			return nil, false, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "the signer is not a registered operator")
-		}
-		return operator, true, nil
-	})
+	outcome, err := n.check(ctx, w)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.presence.Hear(signer, time.Now())
-	if operator.Away {
-		return n.proposePresence(ctx, &jobpb.Presence{Present: [][]byte{signer}})
+	n.presence.Hear(w.Signer, time.Now())
+	if outcome != nil {
+		return outcome, nil
 	}
-	return nil
-}
-
-func (n *node) proposePresence(ctx context.Context, presence *jobpb.Presence) error {
-	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-	defer cancel()
-	_, err := n.propose(ctx, &jobpb.Command{Kind: &jobpb.Command_Presence{Presence: presence}})
-	return err
+	return n.commit(ctx, w)
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is
@@ -146,9 +123,11 @@ func (n *node) markAway(ctx context.Context) {
 		if len(silent) == 0 || now.Sub(followedAt) < n.awayAfter()/2 || !n.state.Summary().SteadySince(cutoff) {
 			return
 		}
-		silent = silent[:min(len(silent), maxAwayAtOnce)]
-		if err := n.proposePresence(ctx, &jobpb.Presence{Away: silent}); err == nil {
-			n.log.Info("marked operators away", "count", len(silent))
+		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+		defer cancel()
+		presence := &jobpb.Presence{Away: silent[:min(len(silent), maxAwayAtOnce)]}
+		if _, err := n.propose(ctx, &jobpb.Command{Kind: &jobpb.Command_Presence{Presence: presence}}); err == nil {
+			n.log.Info("marked operators away", "count", len(presence.Away))
 		}
 	})
 }

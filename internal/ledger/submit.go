@@ -26,9 +26,6 @@ func (n *node) Submit(ctx context.Context, request *api.SubmitRequest) (response
 	if err := checkAttachment(w, request.Attachment); err != nil {
 		return nil, err
 	}
-	if w.GetHeartbeat() != nil {
-		return &api.SubmitResponse{Outcome: new(api.Outcome)}, n.heartbeat(ctx, request.Write.Signer, w)
-	}
 
 	id := write.ID(request.Write)
 	opened := &jobpb.Write{Id: id[:], Signer: request.Write.Signer, Write: w}
@@ -74,8 +71,11 @@ func checkAttachment(w *api.Write, attachment []byte) error {
 }
 
 func (n *node) execute(ctx context.Context, w *jobpb.Write, attachment []byte) (*api.Outcome, error) {
-	if w.Write.GetDeal() != nil || w.Write.GetGiveShare() != nil {
+	switch w.Write.Action.(type) {
+	case *api.Write_Deal, *api.Write_GiveShare:
 		return n.contribute(ctx, w, attachment)
+	case *api.Write_Heartbeat:
+		return n.heartbeat(ctx, w)
 	}
 	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 		return outcome, err
