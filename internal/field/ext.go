@@ -30,18 +30,6 @@ func (a *Ext) dot(x, y, z Element) Element {
 	return wide{}.addProduct(a[0], x).addProduct(a[1], y).addProduct(a[2], z).reduce()
 }
 
-// Pow returns a to the power n. Its time depends on n.
-func (a Ext) Pow(n int) Ext {
-	result := Ext{1}
-	for ; n > 0; n >>= 1 {
-		if n&1 == 1 {
-			result = result.Mul(a)
-		}
-		a = a.Mul(a)
-	}
-	return result
-}
-
 // Powers sets the columns of dst, which has three rows, to 1, a, a², …. The
 // inner products of a polynomial with those rows make up its value at a.
 func (a Ext) Powers(dst Matrix) {

@@ -42,8 +42,8 @@ func TestModulusSuitsTheScheme(t *testing.T) {
 }
 
 func TestExtensionIsTheFieldWithACubeRootOfTwo(t *testing.T) {
-	if got := (Ext{0, 1}).Pow(3); got != (Ext{2}) {
-		t.Errorf("θ³ = %v", got)
+	if theta := (Ext{0, 1}); theta.Mul(theta).Mul(theta) != (Ext{2}) {
+		t.Error("θ³ is not 2")
 	}
 	for _, v := range testVectors(9) {
 		a, b, c := Ext(v), Ext(v[3:]), Ext(v[6:])
@@ -55,8 +55,8 @@ func TestExtensionIsTheFieldWithACubeRootOfTwo(t *testing.T) {
 		}
 		powers := AsMatrix(randomVector(3*37), 37)
 		a.Powers(powers)
-		for n := range powers.Cols {
-			if (Ext{powers.Row(0)[n], powers.Row(1)[n], powers.Row(2)[n]}) != a.Pow(n) {
+		for n, want := 0, (Ext{1}); n < powers.Cols; n, want = n+1, want.Mul(a) {
+			if (Ext{powers.Row(0)[n], powers.Row(1)[n], powers.Row(2)[n]}) != want {
 				t.Fatalf("power %d of %v is wrong", n, a)
 			}
 		}

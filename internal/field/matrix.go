@@ -39,6 +39,18 @@ func checkRange(from, to, size int) {
 	}
 }
 
+// Transpose sets row i of dst to column i of m. The two must not overlap.
+func Transpose(dst, m Matrix) {
+	checkLengths(dst.Rows, m.Cols)
+	checkLengths(dst.Cols, m.Rows)
+	for i := range dst.Rows {
+		row := dst.Row(i)
+		for j := range row {
+			row[j] = m.data[j*m.stride+i]
+		}
+	}
+}
+
 // In the three products below dst must not overlap an operand, and the sums
 // have at most 1024 terms, but for those of Dots.
 

@@ -3,6 +3,7 @@ package field
 import (
 	"math/bits"
 	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -49,10 +50,9 @@ type Domain struct {
 // A transform is one direction of a Domain's NTT. dst and src may be the same vector.
 type transform func(dst, src []Element)
 
-// domains caches every Domain asked for. The profiles use a few dozen.
-var domains sync.Map // domainKey to *Domain
-
-type domainKey struct{ size, node int }
+// domains caches every Domain asked for; the profiles use a few dozen. Those of
+// one size have nodes below 2·maxNTT/size, and start at that index.
+var domains [4 * maxNTT / minNTT]atomic.Pointer[Domain]
 
 // Block returns the points index·size to (index+1)·size - 1 of the NTT of size total.
 func Block(total, size, index int) *Domain {
@@ -60,12 +60,12 @@ func Block(total, size, index int) *Domain {
 	if !powersOfTwo || size < minNTT || total > maxNTT || index < 0 || index >= total/size {
 		panic("field: no such NTT block")
 	}
-	key := domainKey{size, total/size + index}
-	d, ok := domains.Load(key)
-	if !ok {
-		d, _ = domains.LoadOrStore(key, newDomain(key.size, key.node))
+	node := total/size + index
+	slot := &domains[2*maxNTT/size+node]
+	if slot.Load() == nil {
+		slot.CompareAndSwap(nil, newDomain(size, node))
 	}
-	return d.(*Domain)
+	return slot.Load()
 }
 
 func newDomain(size, node int) *Domain {

@@ -69,21 +69,28 @@ func pack(dst []byte, v []Element) {
 // unpack reports whether all the elements are below Q.
 func unpack(dst []Element, src []byte) bool {
 	var excess uint64 // its top bit is set by any element that is too large
+	var bit uint
 	for i := range dst {
-		at, shift := uint(i)*Bits/8, uint(i)*Bits%8
 		var word uint64
-		if rest := src[at:]; len(rest) >= 8 {
-			word = binary.LittleEndian.Uint64(rest)
+		if at := bit / 8; at+8 <= uint(len(src)) {
+			word = binary.LittleEndian.Uint64(src[at : at+8])
 		} else {
-			var last [8]byte
-			copy(last[:], rest)
-			word = binary.LittleEndian.Uint64(last[:])
+			word = shortWord(src[at:])
 		}
-		x := word >> shift & elementMask
+		x := word >> (bit % 8) & elementMask
 		excess |= Q - 1 - x
 		dst[i] = x
+		bit += Bits
 	}
 	return excess>>63 == 0
+}
+
+// shortWord reads a little-endian number of fewer than 8 bytes.
+func shortWord(src []byte) (word uint64) {
+	for i, b := range src {
+		word |= uint64(b) << (8 * i)
+	}
+	return word
 }
 
 func sample(dst []Element, random []byte) int {

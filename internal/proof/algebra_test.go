@@ -35,5 +35,6 @@ func coordinates(target, a, b, c field.Ext) []field.Element {
 
 // minimalPolynomial returns the monic cubic over the base field that is zero at ζ.
 func minimalPolynomial(zeta field.Ext) []field.Element {
-	return append(coordinates(field.Ext{}.Sub(zeta.Pow(3)), field.Ext{1}, zeta, zeta.Pow(2)), 1)
+	square := zeta.Mul(zeta)
+	return append(coordinates(field.Ext{}.Sub(square.Mul(zeta)), field.Ext{1}, zeta, square), 1)
 }

@@ -209,7 +209,7 @@ func (f *forger) fitFolds() {
 		atZeta = atZeta.Mul(f.zeta.Sub(field.Ext{f.codePoint(j)}))
 	}
 	// vanishing times this quadratic is 1 at ζ.
-	quadratic := coordinates(field.Ext{1}, atZeta, atZeta.Mul(f.zeta), atZeta.Mul(f.zeta.Pow(2)))
+	quadratic := coordinates(field.Ext{1}, atZeta, atZeta.Mul(f.zeta), atZeta.Mul(f.zeta).Mul(f.zeta))
 	for d := range foldCount {
 		for k, coefficient := range quadratic {
 			field.ScaleAddVec(f.fold(d)[k:][:len(vanishing)], vanishing, field.Mul(coefficient, f.foldedShift(d)))

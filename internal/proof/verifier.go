@@ -127,6 +127,14 @@ func (v *verifier) foldEquations() {
 	})
 }
 
+// zetaTo returns ζ^n, for n below U.
+func (v *verifier) zetaTo(n int) (power field.Ext) {
+	for k := range power {
+		power[k] = v.powers.Row(k)[n]
+	}
+	return power
+}
+
 // atZeta evaluates a polynomial of at most U coefficients.
 func (v *verifier) atZeta(poly []field.Element) (value field.Ext) {
 	for k := range value {
@@ -155,11 +163,11 @@ func (v *verifier) checkTests() error {
 			defects[c] = defects[c].Add(defect.Scale(v.alpha.Row(c)[i]))
 		}
 	}
-	z := v.zeta.Pow(v.rowLen).Add(field.Ext{1})
+	z := v.zetaTo(v.rowLen).Add(field.Ext{1})
 	for c := range repetitions {
 		quotient := v.atZeta(v.test(c)).Sub(v.linear[c])
 		for m, shift := range v.maskShifts() {
-			quotient = quotient.Sub(v.zeta.Pow(shift).Mul(v.claim(v.maskRow(c, m))))
+			quotient = quotient.Sub(v.zetaTo(shift).Mul(v.claim(v.maskRow(c, m))))
 		}
 		if z.Mul(quotient) != defects[c] {
 			return errTrits
@@ -194,11 +202,7 @@ func (v *verifier) checkNonce() error {
 // out from the folds, so a false fold shows as a wrong root.
 func (v *verifier) checkColumns() error {
 	columns := v.scratch.Matrix(v.allRows(), v.queries)
-	for j := range v.queries {
-		for i, entry := range v.opened.Row(j) {
-			columns.Row(i)[j] = entry
-		}
-	}
+	field.Transpose(columns.RowRange(0, v.foldedRows()), v.opened)
 	masks, combined := columns.RowRange(v.foldedRows(), v.allRows()), v.scratch.Matrix(foldCount, v.queries)
 	field.Dots(masks, field.AsMatrix(v.folds, v.polyLen()), v.columnPowers())
 	field.Dots(combined, v.gamma, v.opened)
