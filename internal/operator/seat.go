@@ -3,6 +3,7 @@ package operator
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -165,10 +166,10 @@ func (s *seat) deal(now stage) error {
 		return err
 	}
 	var dealing []byte
-	var hash bfv.Digest
+	var hash [sha256.Size]byte
 	err = s.compute(now, schedule.Committee, "deal", func() (err error) {
 		dealing, err = s.job.Deal(s.member, keys)
-		hash = bfv.DealingDigest(dealing)
+		hash = sha256.Sum256(dealing)
 		return err
 	})
 	if err != nil {
