@@ -53,11 +53,7 @@ func (c *Client) Record(ctx context.Context, id uint64) (Record, error) {
 }
 
 func (c *Client) checkRecord(id uint64, record Record) error {
-	events, err := c.network.Events(record.Proof)
-	if err != nil {
-		return err
-	}
-	job, err := evidence.Assemble(id, events)
+	job, err := c.network.Record(id, record.Proof)
 	if err != nil {
 		return err
 	}

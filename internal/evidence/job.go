@@ -23,18 +23,24 @@ type Job struct {
 // Job rebuilds a job from the proof of its milestones, and checks that its
 // questions and committee are those of its job digest.
 func (n *Network) Job(id uint64, proof *api.LogProof) (*Job, error) {
-	events, err := n.Events(proof)
-	if err != nil {
-		return nil, err
-	}
-	record, err := Assemble(id, events)
+	record, err := n.Record(id, proof)
 	if err != nil {
 		return nil, err
 	}
 	return n.Bind(record)
 }
 
-// Bind checks the digests of an assembled record.
+// Record rebuilds a job's record from the proof of its milestones. Unlike
+// [Network.Job] it leaves the digests unchecked.
+func (n *Network) Record(id uint64, proof *api.LogProof) (*api.Job, error) {
+	events, err := n.Events(proof)
+	if err != nil {
+		return nil, err
+	}
+	return assemble(id, events)
+}
+
+// Bind checks the digests of a record.
 func (n *Network) Bind(record *api.Job) (*Job, error) {
 	if digest := n.RequestDigest(record.GetId(), record.GetRequested()); !bytes.Equal(digest[:], record.GetRequested().GetDigest()) {
 		return nil, fmt.Errorf("%w: the request of poll %d is not of this network", ErrWrongJob, record.GetId())
@@ -50,9 +56,9 @@ func (n *Network) Bind(record *api.Job) (*Job, error) {
 	return job, nil
 }
 
-// Assemble puts a job's milestones together, and checks that they come in an
+// assemble puts a job's milestones together, and checks that they come in an
 // order that a job can take with none left out.
-func Assemble(id uint64, events []Event) (*api.Job, error) {
+func assemble(id uint64, events []Event) (*api.Job, error) {
 	job := &api.Job{Id: id}
 	for i, event := range events {
 		if event.GetJob() != id || (i > 0 && event.Index <= events[i-1].Index) || !advance(job, event.Event) {

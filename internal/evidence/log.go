@@ -112,21 +112,13 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, leaf := range proof.GetLeaves() {
+	events := make([]Event, len(proof.GetLeaves()))
+	for i, leaf := range proof.GetLeaves() {
 		path, ok := hashes(leaf.GetPath())
 		if !ok || leaf.GetIndex() > math.MaxInt64 ||
 			tlog.CheckRecord(path, tree.N, tree.Hash, int64(leaf.GetIndex()), tlog.RecordHash(leaf.GetData())) != nil {
 			return nil, fmt.Errorf("%w: the inclusion proof of event %d does not hold", ErrNotInLog, leaf.GetIndex())
 		}
-	}
-	return UnprovenEvents(proof)
-}
-
-// UnprovenEvents decodes a proof's events and checks nothing. It is for an
-// auditor who has found a proof false and wants to say what was changed.
-func UnprovenEvents(proof *api.LogProof) ([]Event, error) {
-	events := make([]Event, len(proof.GetLeaves()))
-	for i, leaf := range proof.GetLeaves() {
 		events[i] = Event{Event: new(api.Event), Index: leaf.GetIndex()}
 		if err := proto.Unmarshal(leaf.GetData(), events[i].Event); err != nil {
 			return nil, fmt.Errorf("%w: leaf %d is not an event", ErrNotInLog, leaf.GetIndex())

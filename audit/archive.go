@@ -1,0 +1,160 @@
+package audit
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+// The layout of an archive, which docs/auditors.md describes for its readers.
+const (
+	genesisFile    = "genesis.json"
+	pollFile       = "poll.json"
+	proofFile      = "proof.json" // beside poll.json, and in each batch's folder
+	checkpointFile = "checkpoint.json"
+	registryFile   = "registry"
+	keyFile        = "key"
+	totalFile      = "total"
+	batchesDir     = "batches"
+
+	// An empty file with this suffix stands for one that could not be had. It
+	// tells a ballot that the network lost from one taken out of the archive.
+	unavailableSuffix = ".unavailable"
+)
+
+func operatorKeyFile(member uint32) string { return fmt.Sprintf("member-%02d.key", member) }
+func dealingFile(member uint32) string     { return fmt.Sprintf("member-%02d.dealing", member) }
+func sliceFile(member uint32) string       { return fmt.Sprintf("member-%02d.slice", member) }
+func shareProofFile(member uint32) string  { return fmt.Sprintf("member-%02d.share-proof", member) }
+func ballotFile(serial uint32) string      { return fmt.Sprintf("%d.ballot", serial) }
+func batchDir(number uint32) string        { return fmt.Sprintf("%06d", number) }
+
+// maxFolderSize is above the largest committee's dealings, and bounds the memory
+// that a hostile archive can take.
+const maxFolderSize = 96 << 20
+
+// A folder maps file names to contents.
+type folder map[string][]byte
+
+// put adds a file, or marks it unavailable if there is no data.
+func (f folder) put(name string, data []byte) {
+	if len(data) == 0 {
+		name += unavailableSuffix
+	}
+	f[name] = data
+}
+
+func (f folder) putJSON(name string, message proto.Message) error {
+	data, err := protojson.MarshalOptions{Multiline: true}.Marshal(message)
+	f[name] = data
+	return err
+}
+
+func (f folder) getJSON(name string, message proto.Message) error {
+	data, ok := f[name]
+	if !ok {
+		return fmt.Errorf("there is no %s", name)
+	}
+	if err := protojson.Unmarshal(data, message); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (f folder) names() []string { return slices.Sorted(maps.Keys(f)) }
+
+func (f folder) unavailable(dir string) (paths []string) {
+	for _, name := range f.names() {
+		if name, ok := strings.CutSuffix(name, unavailableSuffix); ok {
+			paths = append(paths, path.Join(dir, name))
+		}
+	}
+	return paths
+}
+
+// writeTo stores the files uncompressed, since nearly all their bytes are random.
+func (f folder) writeTo(archive *zip.Writer, dir string) error {
+	for _, name := range f.names() {
+		w, err := archive.CreateHeader(&zip.FileHeader{Name: path.Join(dir, name), Method: zip.Store})
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(f[name]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type archiveSource struct{ fs.FS }
+
+func (a archiveSource) record(context.Context) (folder, error) { return a.read(".", maxFolderSize) }
+
+func (a archiveSource) batches(ctx context.Context, found func(string, func() (folder, error))) error {
+	entries, err := fs.ReadDir(a, batchesDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // nobody voted
+	}
+	for _, entry := range entries {
+		if entry.IsDir() && ctx.Err() == nil {
+			found(entry.Name(), func() (folder, error) {
+				return a.read(path.Join(batchesDir, entry.Name()), rpc.MaxMessageSize)
+			})
+		}
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// read loads the files that are directly in dir, up to a total size.
+func (a archiveSource) read(dir string, budget int64) (folder, error) {
+	entries, err := fs.ReadDir(a, dir)
+	if err != nil {
+		return nil, err
+	}
+	files := folder{}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			continue
+		}
+		data, err := a.readFile(path.Join(dir, entry.Name()), budget)
+		if err != nil {
+			return nil, err
+		}
+		files[entry.Name()], budget = data, budget-int64(len(data))
+	}
+	return files, nil
+}
+
+func (a archiveSource) readFile(name string, limit int64) ([]byte, error) {
+	file, err := a.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() < 0 || info.Size() > limit {
+		return nil, fmt.Errorf("%s is too large to be part of a poll", name)
+	}
+	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	// A file that fails zip's checksum goes on to our own checks, which say more.
+	if _, err := data.ReadFrom(io.LimitReader(file, info.Size())); err != nil && !errors.Is(err, zip.ErrChecksum) {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return data.Bytes(), nil
+}

@@ -1,0 +1,170 @@
+// Package audit checks a finished poll, trusting only the network's genesis file.
+//
+// [Live] audits through gateways. [Export] saves all that an audit needs in one
+// zip archive, which [Archive] audits offline, for as long as someone keeps it.
+//
+// No audit can see a ballot that was never acknowledged, for which each voter
+// must look up their own receipt, or a credential that was issued wrongly.
+package audit
+
+import (
+	"archive/zip"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+// Depth is how much an audit takes on trust.
+type Depth int
+
+const (
+	// Full verifies every dealing, credential and ballot, and redoes both sums.
+	// It holds even if the whole committee and the ledger were corrupt.
+	Full Depth = iota
+	// Quick trusts the ledger to have summed valid dealings and ballots, and
+	// checks all else. Its cost does not grow with the number of ballots.
+	Quick
+)
+
+// Options are the settings of an audit. The zero value asks for a full one.
+type Options struct {
+	Depth Depth
+	// Progress, if set, is told how many of the poll's ballots are done. Calls
+	// never overlap.
+	Progress func(done, total int)
+}
+
+// Live audits a poll that is complete or has failed. An error means that the
+// audit could not be made; what it finds wrong is in the report.
+func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*Report, error) {
+	source, err := openLive(ctx, c, id, options.Depth)
+	if err != nil {
+		return nil, err
+	}
+	return examine(ctx, c.Genesis(), source, options)
+}
+
+// Archive audits an exported poll: a [*zip.Reader], or the folder into which the
+// archive was unpacked. The genesis must be the auditor's own, since an archive
+// can be forged whole, along with a network that vouches for it.
+func Archive(ctx context.Context, g *client.Genesis, archive fs.FS, options Options) (*Report, error) {
+	return examine(ctx, g, archiveSource{archive}, options)
+}
+
+// Export writes a finished poll to w as a zip archive, for audits at either
+// depth; options.Depth is not used. It returns the names of the parts that
+// could not be had, which the archive marks as unavailable.
+func Export(ctx context.Context, c *client.Client, id uint64, w io.Writer, options Options) (unavailable []string, err error) {
+	source, err := openLive(ctx, c, id, Full)
+	if err != nil {
+		return nil, err
+	}
+	record, err := source.record(ctx)
+	if err != nil {
+		return nil, err
+	}
+	archive := zip.NewWriter(w)
+	if err := record.writeTo(archive, "."); err != nil {
+		return nil, err
+	}
+	unavailable = record.unavailable(".")
+
+	var mu sync.Mutex
+	progress := progress{report: options.Progress, total: int(source.job.GetTurnout().GetBallots())}
+	err = eachBatch(ctx, source, func(name string, batch folder) error {
+		mu.Lock()
+		defer mu.Unlock()
+		dir := path.Join(batchesDir, name)
+		unavailable = append(unavailable, batch.unavailable(dir)...)
+		progress.add(len(batch) - 1) // all but its proof
+		return batch.writeTo(archive, dir)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return unavailable, archive.Close()
+}
+
+// A source holds a poll's files, as an archive lays them out.
+type source interface {
+	// record returns all but the batches.
+	record(ctx context.Context) (folder, error)
+	// batches calls found for each batch, with a function that loads it.
+	batches(ctx context.Context, found func(name string, load func() (folder, error))) error
+}
+
+// eachBatch loads and handles batches side by side. Memory follows the number
+// under way, at some megabytes each, and not the size of the poll.
+func eachBatch(ctx context.Context, s source, handle func(name string, batch folder) error) error {
+	const waitingForNetwork, most = 8, 48
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0)+waitingForNetwork, most))
+	listErr := s.batches(ctx, func(name string, load func() (folder, error)) {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			batch, err := load()
+			if err != nil {
+				return fmt.Errorf("batch %s: %w", name, err)
+			}
+			return handle(name, batch)
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return listErr
+}
+
+type progress struct {
+	report      func(done, total int)
+	done, total int
+}
+
+func (p *progress) add(n int) {
+	if p.done += n; p.report != nil {
+		p.report(min(p.done, p.total), p.total)
+	}
+}
+
+// examine runs every check that applies to the poll.
+func examine(ctx context.Context, g *client.Genesis, s source, options Options) (*Report, error) {
+	network, err := evidence.NewNetwork(g)
+	if err != nil {
+		return nil, err
+	}
+	files, err := s.record(ctx)
+	if err != nil {
+		return nil, err
+	}
+	e := &examination{genesis: g, network: network, files: files, depth: options.Depth}
+	if err := e.open(); err != nil {
+		return nil, err
+	}
+	e.run("log", e.checkLog)
+	e.run("rules", e.checkRules)
+	e.run("draw", e.checkDraw)
+	if options.Depth == Full && e.record.GetKeyed() != nil {
+		e.run("key", e.checkKey)
+		e.run("ballots", func(c *check) { err = e.checkBallots(ctx, c, s, options.Progress) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	if e.complete() {
+		e.run("shares", e.checkShares)
+		e.run("result", e.checkResult)
+	}
+	e.run("fee", e.checkFee)
+	return e.report, nil
+}

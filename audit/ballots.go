@@ -1,0 +1,211 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// A recount verifies a poll's batches, in any order, and adds them up.
+type recount struct {
+	*examination
+	// poll is nil if the key could not be had. Then no ballot can be verified.
+	poll *ballot.Poll
+
+	mu       sync.Mutex
+	check    *check
+	progress progress
+	sum      *bfv.Ciphertext
+	summed   int // how many batches are in sum
+	numbers  map[uint32]bool
+	serials  map[uint32]bool
+	ballots  uint32
+	weight   uint64
+	signed   []uint32
+}
+
+// A batchCount is what was found in one batch.
+type batchCount struct {
+	check
+	logged      *api.Batch // nil unless it is in the log
+	verified    []*ballot.Ballot
+	unavailable []uint32
+	sum         *bfv.Ciphertext // nil unless every ballot was verified
+}
+
+func (e *examination) checkBallots(ctx context.Context, c *check, s source, report func(done, total int)) (err error) {
+	if !e.bound(c) {
+		return nil
+	}
+	params := e.job.Crypto.Params()
+	r := &recount{
+		examination: e,
+		check:       c,
+		progress:    progress{report: report, total: int(e.record.GetFinal().GetTurnout().GetBallots())},
+		numbers:     map[uint32]bool{},
+		serials:     map[uint32]bool{},
+		signed:      make([]uint32, params.Members),
+	}
+	if key, ok := e.files[keyFile]; ok {
+		if r.poll, err = e.job.Poll(key); err != nil {
+			c.find(WrongKey, "%v", err)
+			return nil
+		}
+	}
+	if r.sum, err = bfv.NewCiphertext(params.Profile, params.Counters); err != nil {
+		return err
+	}
+	err = eachBatch(ctx, s, func(name string, files folder) error {
+		r.add(r.countBatch(name, files))
+		return nil
+	})
+	r.conclude()
+	return err
+}
+
+// loggedBatch returns the batch that a folder's proof shows.
+func (r *recount) loggedBatch(files folder) (*api.Batch, error) {
+	proof := new(api.LogProof)
+	if err := files.getJSON(proofFile, proof); err != nil {
+		return nil, err
+	}
+	events, err := r.network.Events(proof)
+	if err != nil {
+		return nil, err
+	}
+	if len(events) != 1 || events[0].GetBatch() == nil || events[0].GetJob() != r.record.GetId() {
+		return nil, errors.New("its proof is not of a batch of this poll")
+	}
+	return events[0].GetBatch(), nil
+}
+
+func (r *recount) countBatch(name string, files folder) *batchCount {
+	count := new(batchCount)
+	logged, err := r.loggedBatch(files)
+	if err != nil {
+		count.find(BallotAdded, "batch %q was never acknowledged: %v", name, err)
+		return count
+	}
+	count.logged = logged
+	if logged.GetTimeMs() > r.record.Spec().GetClosesMs() {
+		count.find(BallotAdded, "batch %d was taken after the closing time", logged.GetNumber())
+	}
+	batch, err := poll.VerifyCertificate(r.job.Crypto, r.record, logged.GetCertificate())
+	if err != nil {
+		count.find(WrongCertificate, "batch %d: %v", logged.GetNumber(), err)
+		return count
+	}
+	delete(files, proofFile)
+	for _, entry := range batch.Entries {
+		r.countBallot(count, entry, files)
+	}
+	for _, extra := range files.names() {
+		count.find(BallotAdded, "%q is in batch %d, whose certificate does not name it",
+			strings.TrimSuffix(extra, unavailableSuffix), logged.GetNumber())
+	}
+	if len(count.verified) == len(batch.Entries) {
+		redone, sum, err := r.poll.NewBatch(count.verified)
+		if count.sum = sum; err != nil || redone.SumDigest != batch.SumDigest {
+			count.find(WrongCertificate, "batch %d was signed with a sum that is not that of its ballots", logged.GetNumber())
+		}
+	}
+	return count
+}
+
+// countBallot verifies the ballot that an entry names, and takes it out of files.
+func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folder) {
+	name := ballotFile(entry.Serial)
+	data, present := files[name]
+	_, lost := files[name+unavailableSuffix]
+	delete(files, name)
+	delete(files, name+unavailableSuffix)
+	switch {
+	case !present && !lost:
+		count.find(BallotDropped, "serial %d was acknowledged in batch %d, and is not in the archive", entry.Serial, count.logged.GetNumber())
+		return
+	case !present || r.poll == nil:
+		count.unavailable = append(count.unavailable, entry.Serial)
+		return
+	}
+	verified, err := r.poll.Verify(data)
+	switch {
+	case err == nil && verified.Entry == entry:
+		count.verified = append(count.verified, verified)
+	case ballot.Digest(data) != entry.Digest:
+		count.find(BallotAltered, "serial %d is not the ballot that was acknowledged", entry.Serial)
+	case err != nil:
+		count.find(InvalidBallot, "serial %d: %v", entry.Serial, err)
+	default:
+		count.find(InvalidBallot, "serial %d was counted with a serial or weight that its credential does not give", entry.Serial)
+	}
+}
+
+func (r *recount) add(count *batchCount) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, finding := range count.findings {
+		r.check.find(finding.Fault, "%s", finding.Detail)
+	}
+	if count.logged == nil {
+		return
+	}
+	number, certificate := count.logged.GetNumber(), count.logged.GetCertificate()
+	if r.numbers[number] {
+		r.check.find(BallotAdded, "batch %d appears twice", number)
+		return
+	}
+	r.numbers[number] = true
+	for _, entry := range certificate.GetEntries() {
+		if r.serials[entry.GetSerial()] {
+			r.check.find(BallotAdded, "serial %d was counted twice", entry.GetSerial())
+		}
+		r.serials[entry.GetSerial()] = true
+		r.ballots, r.weight = r.ballots+1, r.weight+entry.GetWeight()
+	}
+	for _, signature := range certificate.GetSignatures() {
+		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
+			r.signed[member-1]++
+		}
+	}
+	if count.sum != nil {
+		r.sum.Add(count.sum)
+		r.summed++
+	}
+	r.report.Ballots += len(count.verified)
+	r.report.UnavailableSerials = append(r.report.UnavailableSerials, count.unavailable...)
+	r.progress.add(len(certificate.GetEntries()))
+}
+
+// conclude compares the recount with the record's turnout and total.
+func (r *recount) conclude() {
+	c, turnout, closed := r.check, r.record.GetFinal().GetTurnout(), r.record.GetClosed()
+	slices.Sort(r.report.UnavailableSerials)
+	if lost := len(r.report.UnavailableSerials); lost > 0 {
+		c.cannot("%d of %d ballots could not be had, so the total was not redone", lost, r.ballots)
+	}
+	switch batches := uint32(len(r.numbers)); {
+	case batches < turnout.GetBatches():
+		c.find(BallotDropped, "the record counts %d batches, and only %d are here", turnout.GetBatches(), batches)
+		return
+	case r.ballots > turnout.GetBallots():
+		c.find(BallotDropped, "the log acknowledges %d ballots, and only %d were counted", r.ballots, turnout.GetBallots())
+	case r.ballots < turnout.GetBallots():
+		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.ballots)
+	case r.weight != turnout.GetWeight():
+		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.weight, turnout.GetWeight())
+	case closed == nil:
+		c.show("%d ballots are valid; they were never decrypted", r.ballots)
+	case r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
+		c.find(WrongTotal, "the committed total is not the sum of the acknowledged ballots")
+	default:
+		c.show("%d valid ballots, each with its own credential, add up to the committed total", r.ballots)
+	}
+	r.examination.signed = r.signed
+}

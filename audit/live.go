@@ -1,0 +1,196 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+const (
+	// fetchTimeout is how long the network has to produce one part of a poll.
+	fetchTimeout = 30 * time.Second
+	maxFetching  = 8
+)
+
+// A liveSource fetches a poll's files through gateways. The client hands over
+// only what the log names, so a lying gateway can make a part unavailable but
+// cannot make a poll look faulty.
+type liveSource struct {
+	client  *client.Client
+	network *evidence.Network
+	depth   Depth
+	proven  client.Record
+	job     *api.Job
+}
+
+func openLive(ctx context.Context, c *client.Client, id uint64, depth Depth) (*liveSource, error) {
+	network, err := evidence.NewNetwork(c.Genesis())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	s := &liveSource{client: c, network: network, depth: depth}
+	if s.proven, err = c.Record(ctx, id); err != nil {
+		return nil, err
+	}
+	if s.job, err = network.Record(id, s.proven.Proof); err != nil {
+		return nil, err
+	}
+	return s, checkFinal(s.job)
+}
+
+func checkFinal(job *api.Job) error {
+	if !job.GetStage().Final() {
+		return api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d cannot be audited until it ends: it is in stage %s",
+			job.GetId(), job.GetStage().Name())
+	}
+	return nil
+}
+
+// fetch returns the zero value for a part that cannot be had, and an error only
+// if the whole audit has been called off.
+func fetch[T any](ctx context.Context, get func(context.Context) (T, error)) (part T, err error) {
+	limited, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	if got, err := get(limited); err == nil {
+		return got, nil
+	}
+	return part, ctx.Err()
+}
+
+func (s *liveSource) record(ctx context.Context) (folder, error) {
+	files := folder{genesisFile: s.client.Genesis().Marshal()}
+	if s.job.GetKeyed() != nil {
+		files.put(keyFile, s.proven.Key)
+	}
+	if s.job.GetClosed() != nil {
+		files.put(totalFile, s.proven.Total)
+	}
+	return files, errors.Join(
+		files.putJSON(pollFile, s.job),
+		files.putJSON(proofFile, s.proven.Proof),
+		s.addCheckpoint(ctx, files),
+		s.addBlobs(ctx, files),
+		s.addSlices(ctx, files),
+	)
+}
+
+func (s *liveSource) addCheckpoint(ctx context.Context, files folder) error {
+	latest, err := fetch(ctx, func(ctx context.Context) (*api.GetCheckpointResponse, error) {
+		return s.client.Checkpoint(ctx, s.proven.Proof.GetCheckpoint())
+	})
+	if latest == nil {
+		files.put(checkpointFile, nil)
+		return err
+	}
+	return files.putJSON(checkpointFile, latest)
+}
+
+// blobs maps the names of the files that this depth needs to their hashes.
+func (s *liveSource) blobs() map[string][]byte {
+	hashes := map[string][]byte{registryFile: s.job.GetRequested().GetRegistryHash()}
+	for _, share := range s.job.GetFinal().GetShares() {
+		hashes[shareProofFile(share.GetMember())] = share.GetProofHash()
+	}
+	for i, member := range s.job.GetDrawn().GetCommittee() {
+		_, gaveShare := hashes[shareProofFile(uint32(i+1))]
+		if gaveShare || (s.depth == Full && s.job.GetKeyed() != nil) {
+			hashes[operatorKeyFile(uint32(i+1))] = member.GetKey().GetHash()
+		}
+	}
+	if s.depth == Full {
+		for _, dealing := range s.job.GetKeyed().GetDealings() {
+			hashes[dealingFile(dealing.GetMember())] = dealing.GetHash()
+		}
+	}
+	return hashes
+}
+
+func (s *liveSource) addBlobs(ctx context.Context, files folder) error {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxFetching)
+	for name, hash := range s.blobs() {
+		group.Go(func() error {
+			data, err := fetch(ctx, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, hash) })
+			mu.Lock()
+			defer mu.Unlock()
+			files.put(name, data)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// addSlices stands in for the dealings, which a quick audit does not fetch.
+func (s *liveSource) addSlices(ctx context.Context, files folder) error {
+	var members []uint32
+	for _, share := range s.job.GetFinal().GetShares() {
+		members = append(members, share.GetMember())
+	}
+	if s.depth == Full || len(members) == 0 {
+		return nil
+	}
+	slices, err := fetch(ctx, func(ctx context.Context) ([][]byte, error) { return s.client.Slices(ctx, s.job.GetId(), members) })
+	for i, slice := range slices {
+		files.put(sliceFile(members[i]), slice)
+	}
+	return err
+}
+
+// batches reads on to the end of the list, whatever the turnout says: a batch
+// beyond it would be one that was acknowledged and not counted.
+func (s *liveSource) batches(ctx context.Context, found func(string, func() (folder, error))) error {
+	for next := uint32(0); ; {
+		proof, events, err := s.page(ctx, next)
+		if err != nil {
+			return err
+		}
+		if len(events) == 0 {
+			if next < s.job.GetTurnout().GetBatches() {
+				return api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway lists batch %d of poll %d", next, s.job.GetId())
+			}
+			return nil
+		}
+		for i, event := range events {
+			own := &api.LogProof{Checkpoint: proof.GetCheckpoint(), Leaves: proof.GetLeaves()[i : i+1]}
+			found(batchDir(next), func() (folder, error) { return s.batch(ctx, event.GetBatch(), own) })
+			next++
+		}
+	}
+}
+
+func (s *liveSource) page(ctx context.Context, from uint32) (*api.LogProof, []evidence.Event, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	proof, err := s.client.Batches(ctx, s.job.GetId(), from)
+	if err != nil || proof == nil {
+		return nil, nil, err
+	}
+	events, err := s.network.Events(proof)
+	return proof, events, err
+}
+
+func (s *liveSource) batch(ctx context.Context, batch *api.Batch, proof *api.LogProof) (folder, error) {
+	ballots, err := fetch(ctx, func(ctx context.Context) ([][]byte, error) { return s.client.Ballots(ctx, s.job.GetId(), batch) })
+	if err != nil {
+		return nil, err
+	}
+	entries := batch.GetCertificate().GetEntries()
+	if ballots == nil {
+		ballots = make([][]byte, len(entries))
+	}
+	files := folder{}
+	for i, entry := range entries {
+		files.put(ballotFile(entry.GetSerial()), ballots[i])
+	}
+	return files, files.putJSON(proofFile, proof)
+}

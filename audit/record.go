@@ -1,0 +1,195 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/beacon"
+	"github.com/quorumglass/quorumglass/internal/evidence"
+)
+
+// An examination is one audit under way.
+//
+// It examines the record as it is claimed, and checks apart from that that the
+// log holds the same. So a changed result is named as a wrong result, whether
+// it was changed in an archive or signed into the log by a corrupt ledger.
+type examination struct {
+	genesis *client.Genesis
+	network *evidence.Network
+	depth   Depth
+	files   folder
+	report  *Report
+
+	record *api.Job
+	// job is nil unless the record has a committee and matches its digests.
+	job *evidence.Job
+	// signed counts each member's batches. It is nil unless all have been seen.
+	signed []uint32
+}
+
+func (e *examination) open() error {
+	e.record = new(api.Job)
+	if err := e.files.getJSON(pollFile, e.record); err != nil {
+		return fmt.Errorf("not the archive of a poll: %w", err)
+	}
+	if theirs, err := client.ParseGenesis(e.files[genesisFile]); err == nil && theirs.ID() != e.network.ID {
+		return api.Refuse(api.Reason_REASON_WRONG_NETWORK, "the poll is of network %x, and the genesis file is of %x", theirs.ID(), e.network.ID)
+	}
+	e.report = &Report{
+		Job:                e.record,
+		Verdict:            OK,
+		Findings:           []Finding{},
+		UnavailableSerials: []uint32{},
+		Counts:             e.record.GetFinal().GetCounts(),
+	}
+	return checkFinal(e.record)
+}
+
+func (e *examination) run(name string, body func(*check)) {
+	c := new(check)
+	body(c)
+	e.report.add(name, c)
+}
+
+func (e *examination) complete() bool { return e.record.GetStage() == api.Stage_STAGE_COMPLETE }
+
+// file returns a file's contents, or notes that the check cannot do without it.
+func (e *examination) file(c *check, name string) ([]byte, bool) {
+	data, ok := e.files[name]
+	if !ok {
+		c.cannot("%s could not be had", name)
+	}
+	return data, ok
+}
+
+// blob is file for one that the record names by its hash.
+func (e *examination) blob(c *check, name string, hash []byte, fault Fault) ([]byte, bool) {
+	data, ok := e.file(c, name)
+	if sum := sha256.Sum256(data); ok && !bytes.Equal(sum[:], hash) {
+		c.find(fault, "%s is not the one that the record names", name)
+		return nil, false
+	}
+	return data, ok
+}
+
+// bound reports whether the record is sound enough to check proofs against.
+func (e *examination) bound(c *check) bool {
+	if e.job == nil {
+		c.cannot("it rests on the draw")
+	}
+	return e.job != nil
+}
+
+func (e *examination) checkLog(c *check) {
+	proof := new(api.LogProof)
+	if err := e.files.getJSON(proofFile, proof); err != nil {
+		c.find(NotInLog, "%v", err)
+		return
+	}
+	logged, err := e.network.Record(e.record.GetId(), proof)
+	if err != nil {
+		c.find(NotInLog, "%v", err)
+		return
+	}
+	if !proto.Equal(logged, e.record) {
+		c.find(NotInLog, "%s differs from the events in the signed log", pollFile)
+	}
+	if _, ok := e.file(c, checkpointFile); !ok {
+		return
+	}
+	latest := new(api.GetCheckpointResponse)
+	if err = e.files.getJSON(checkpointFile, latest); err == nil {
+		err = e.network.CheckExtension(proof.GetCheckpoint(), latest)
+	}
+	if err != nil {
+		c.find(NotInLog, "%v", err)
+	}
+	c.show("the poll's %d milestones are in the signed log", len(logged.GetLeaves()))
+}
+
+// checkRules checks what the ledger decided by counting and by its clock.
+func (e *examination) checkRules(c *check) {
+	spec, final, closed := e.record.Spec(), e.record.GetFinal(), e.record.GetClosed()
+	turnout := final.GetTurnout()
+	if turnout.GetWeight() > spec.GetMaxWeight() {
+		c.find(BrokenRule, "the ballots weigh %d, above the cap of %d", turnout.GetWeight(), spec.GetMaxWeight())
+	}
+	if closed != nil {
+		if closed.GetTimeMs() < spec.GetClosesMs() {
+			c.find(BrokenRule, "the poll was closed %d ms early", spec.GetClosesMs()-closed.GetTimeMs())
+		}
+		if !proto.Equal(closed.GetTurnout(), turnout) {
+			c.find(BrokenRule, "the turnout changed after the close")
+		}
+		if turnout.GetBallots() < spec.GetMinBallots() {
+			c.find(BrokenRule, "%d ballots went to be decrypted, and the minimum is %d", turnout.GetBallots(), spec.GetMinBallots())
+		}
+	}
+	switch failure := final.GetFailure(); {
+	case failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && turnout.GetBallots() >= max(spec.GetMinBallots(), 1):
+		c.find(BrokenRule, "the poll failed for too few ballots, yet had %d", turnout.GetBallots())
+	case failure == api.Failure_FAILURE_CANCELLED && turnout.GetBallots() > 0:
+		c.find(BrokenRule, "the poll was cancelled after %d ballots", turnout.GetBallots())
+	case final.GetTimeMs() < e.deadline(failure):
+		c.find(BrokenRule, "the poll failed as %s before its deadline", failure.Name())
+	case e.complete():
+		c.show("the poll closed on time, with enough ballots and within its cap")
+	default:
+		c.show("the poll failed as %s, which its record allows", failure.Name())
+	}
+}
+
+// deadline returns the earliest time at which the poll could fail in some way.
+func (e *examination) deadline(failure api.Failure) int64 {
+	spec := e.record.Spec()
+	switch failure {
+	case api.Failure_FAILURE_RANDOMNESS_TIMEOUT:
+		return min(e.record.GetRequested().GetTimeMs()+e.genesis.DrawWindowMs, spec.GetClosesMs())
+	case api.Failure_FAILURE_KEYGEN_TIMEOUT:
+		return min(e.record.GetDrawn().GetTimeMs()+spec.GetKeygenWindowMs(), spec.GetClosesMs())
+	case api.Failure_FAILURE_TOO_FEW_BALLOTS:
+		return spec.GetClosesMs()
+	case api.Failure_FAILURE_DECRYPTION_TIMEOUT:
+		return spec.GetClosesMs() + spec.GetDecryptWindowMs()
+	}
+	return 0
+}
+
+func (e *examination) checkDraw(c *check) {
+	e.repeatDraw(c)
+	job, err := e.network.Bind(e.record)
+	switch {
+	case err != nil:
+		c.find(WrongCommittee, "%v", err)
+	case job.Crypto == nil:
+		c.show("no committee was drawn")
+	default:
+		e.job = job
+		c.show("the beacon and the stakes give this committee of %d", len(e.record.GetDrawn().GetCommittee()))
+	}
+}
+
+func (e *examination) repeatDraw(c *check) {
+	source, err := beacon.NewSource(e.genesis)
+	if err != nil {
+		c.cannot("%v", err)
+		return
+	}
+	hash := e.record.GetRequested().GetRegistryHash()
+	var registry []byte
+	// An empty registry is no bytes at all, which looks like a file that was lost.
+	if empty := sha256.Sum256(nil); !bytes.Equal(hash, empty[:]) {
+		var ok bool
+		if registry, ok = e.blob(c, registryFile, hash, WrongCommittee); !ok {
+			return
+		}
+	}
+	if err := source.CheckDraw(e.record, registry); err != nil {
+		c.find(WrongCommittee, "%v", err)
+	}
+}
