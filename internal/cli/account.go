@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/durable"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+type keyView struct {
+	PublicKey hexBytes `json:"public_key"`
+}
+
+func (v keyView) writeText(w io.Writer) { fmt.Fprintln(w, v.PublicKey) }
+
+func keyCommand() *cobra.Command {
+	create := userCommand(&cobra.Command{
+		Use:   "new FILE",
+		Short: "Make a key, and print its public half, which names its account",
+		Args:  cobra.ExactArgs(1),
+	}, func(_ context.Context, s *session, args []string) error {
+		key, err := keyfile.Generate(args[0])
+		if err != nil {
+			return explainExisting(err, args[0])
+		}
+		return s.print(keyView{hexBytes(keyfile.Public(key))})
+	})
+	show := userCommand(&cobra.Command{
+		Use:   "show [FILE]",
+		Short: "Print a key's public half",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(_ context.Context, s *session, args []string) error {
+		if len(args) == 1 {
+			s.keyPath = args[0]
+		}
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		return s.print(keyView{hexBytes(keyfile.Public(key))})
+	})
+	return group("key", "Make and show the keys of accounts, registrars and operators", create, show)
+}
+
+// explainExisting rewords the refusal to replace a file that cannot be made again.
+func explainExisting(err error, path string) error {
+	if errors.Is(err, fs.ErrExist) {
+		return withHint(fmt.Errorf("%s exists already", path), "name another file, or move that one away")
+	}
+	return err
+}
+
+// publicKey returns the key that args name or, if they name none, the session's.
+func (s *session) publicKey(args []string) (ed25519.PublicKey, error) {
+	if len(args) == 0 {
+		key, err := s.key()
+		if err != nil {
+			return nil, err
+		}
+		return keyfile.Public(key), nil
+	}
+	key, err := keyfile.ParsePublic(args[0])
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return key, nil
+}
+
+type balanceView struct {
+	Account hexBytes `json:"account"`
+	Balance uint64   `json:"balance"`
+}
+
+func (v balanceView) writeText(w io.Writer) { fmt.Fprintln(w, v.Balance) }
+
+func balanceCommand() *cobra.Command {
+	return networkCommand(&cobra.Command{
+		Use:               "balance [ACCOUNT]",
+		Short:             "Print what an account holds; by default that of --key",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(ctx context.Context, s *session, c *client.Client, args []string) error {
+		account, err := s.publicKey(args)
+		if err != nil {
+			return err
+		}
+		balance, err := c.Balance(ctx, account)
+		if err != nil {
+			return err
+		}
+		return s.print(balanceView{hexBytes(account), balance})
+	})
+}
+
+type transferView struct {
+	To     hexBytes `json:"to"`
+	Amount uint64   `json:"amount"`
+}
+
+func (v transferView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Transferred %d to %s\n", v.Amount, v.To)
+}
+
+func transferCommand() *cobra.Command {
+	return networkCommand(&cobra.Command{
+		Use:               "transfer ACCOUNT AMOUNT",
+		Short:             "Pay an account from that of --key",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(ctx context.Context, s *session, c *client.Client, args []string) error {
+		to, err := s.publicKey(args)
+		if err != nil {
+			return err
+		}
+		amount, err := strconv.ParseUint(args[1], 10, 64)
+		if err != nil {
+			return usagef("%q is not an amount: want a whole number", args[1])
+		}
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		if err := c.Transfer(ctx, key, to, amount); err != nil {
+			return hintIfUnanswered(err, "the transfer may yet be made within five minutes; check the balance before you repeat it")
+		}
+		return s.print(transferView{hexBytes(to), amount})
+	})
+}
+
+type genesisView struct {
+	ID      hexBytes `json:"id"`
+	Name    string   `json:"name"`
+	Profile string   `json:"profile"`
+}
+
+func newGenesisView(g *client.Genesis) genesisView {
+	id := g.ID()
+	return genesisView{id[:], plain(g.Name), g.Profile}
+}
+
+func (v genesisView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Network %q, %s profile\n%s\n", v.Name, v.Profile, v.ID)
+}
+
+func genesisCommand() *cobra.Command {
+	show := userCommand(&cobra.Command{
+		Use:   "show",
+		Short: "Print the name and id of the network that --genesis founds",
+		Args:  cobra.NoArgs,
+	}, func(_ context.Context, s *session, _ []string) error {
+		g, err := s.genesis()
+		if err != nil {
+			return err
+		}
+		return s.print(newGenesisView(g))
+	})
+	fetch := userCommand(&cobra.Command{
+		Use:   "fetch [ID]",
+		Short: "Download a gateway's genesis file to the path in --genesis",
+		Long: `Download a gateway's genesis file to the path in --genesis. Everything else is
+checked against this file, so give the network's ID, from a source that you trust.`,
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, fetchGenesis)
+	return group("genesis", "Get and show the one file that you must trust", show, fetch)
+}
+
+func fetchGenesis(ctx context.Context, s *session, args []string) error {
+	if len(s.gateways) == 0 {
+		return errNoGateway
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	g, err := client.FetchGenesis(ctx, s.gateways[0])
+	if err != nil {
+		return err
+	}
+	fetched := newGenesisView(g)
+	if len(args) == 1 && args[0] != fetched.ID.String() {
+		return checkError{fmt.Errorf("the gateway offers network %s, not %s", fetched.ID, args[0])}
+	}
+	if err := durable.CreateFile(s.genesisPath, g.Marshal(), 0o644); err != nil {
+		return explainExisting(err, s.genesisPath)
+	}
+	if len(args) == 0 {
+		s.note("This is only the gateway's word. Compare the id with one from a source that you trust.")
+	}
+	return s.print(fetched)
+}

@@ -1,0 +1,205 @@
+package cli
+
+import (
+	"archive/zip"
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/durable"
+)
+
+func auditCommand() *cobra.Command {
+	var quick bool
+	cmd := &cobra.Command{
+		Use:   "audit POLL|ARCHIVE",
+		Short: "Check everything about a finished poll, live or from an archive",
+		Long: `Check a finished poll's log proofs, draw, key, ballots, shares, result and fee,
+trusting only the genesis file. Give a poll's number to audit it through gateways,
+or an archive from "quorumglass export", zipped or unpacked, to audit it offline.
+
+It exits with 0 if all holds, 6 if it finds a fault, and 4 if it finds none but
+could not get all that it needs.`,
+		Args: cobra.ExactArgs(1),
+	}
+	cmd.Flags().BoolVar(&quick, "quick", false, "trust the ledger's sums, and fetch no dealings or ballots")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		report, clear := s.progress("Verifying ballots")
+		options := audit.Options{Progress: report}
+		if quick {
+			options.Depth = audit.Quick
+		}
+		outcome, err := runAudit(ctx, s, args[0], options)
+		clear()
+		if err != nil {
+			return err
+		}
+		return s.printAudit(outcome, quick)
+	})
+}
+
+func runAudit(ctx context.Context, s *session, target string, options audit.Options) (*audit.Report, error) {
+	if id, err := parsePoll(target); err == nil {
+		c, err := s.connect()
+		if err != nil {
+			return nil, err
+		}
+		return audit.Live(ctx, c, id, options)
+	}
+	g, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(target); err == nil && info.IsDir() {
+		return audit.Archive(ctx, g, os.DirFS(target), options)
+	}
+	archive, err := zip.OpenReader(target)
+	if err != nil {
+		return nil, withHint(fmt.Errorf("cannot read the archive: %w", err), `give a poll's number, or a file from "quorumglass export"`)
+	}
+	defer archive.Close()
+	return audit.Archive(ctx, g, archive, options)
+}
+
+// printAudit returns an error unless the verdict is OK.
+func (s *session) printAudit(report *audit.Report, quick bool) error {
+	if err := s.print(auditView{summarize(report.Job), report, quick}); err != nil {
+		return err
+	}
+	switch report.Verdict {
+	case audit.Faulty:
+		var faults []string
+		for _, check := range report.Checks {
+			if check.Verdict == audit.Faulty {
+				faults = append(faults, check.Detail)
+			}
+		}
+		return checkError{fmt.Errorf("the audit found: %s", strings.Join(faults, ", "))}
+	case audit.Unavailable:
+		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the audit found no fault, but is incomplete"),
+			"try again when more members are up, or ask whether someone kept an archive")
+	}
+	return nil
+}
+
+type auditView struct {
+	Poll summary `json:"poll"`
+	*audit.Report
+	Quick bool `json:"quick"`
+}
+
+func (v auditView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Audit of poll %d: %s\n\n", v.Poll.Poll, v.Poll.Title)
+	table(w, func(w io.Writer) {
+		for _, check := range v.Checks {
+			fmt.Fprintf(w, "  %s\t%s\t%s\n", check.Name, check.Verdict, plain(check.Detail))
+		}
+	})
+	fmt.Fprintln(w)
+	for _, finding := range v.Findings {
+		fmt.Fprintf(w, "%s: %s\n", finding.Fault, plain(finding.Detail))
+	}
+	if len(v.UnavailableSerials) > 0 {
+		fmt.Fprintf(w, "Unavailable ballots, by serial: %s\n", ranges(v.UnavailableSerials))
+	}
+	if v.Verdict == audit.OK && v.Quick {
+		fmt.Fprintln(w, "The poll passes, if the ledger summed its dealings and ballots rightly.")
+	} else if v.Verdict == audit.OK {
+		fmt.Fprintln(w, "The poll passes.")
+	}
+}
+
+// ranges shortens a rising list: "0-3, 7".
+func ranges(serials []uint32) string {
+	var parts []string
+	for start := 0; start < len(serials); {
+		end := start
+		for end+1 < len(serials) && serials[end+1] == serials[end]+1 {
+			end++
+		}
+		part := fmt.Sprint(serials[start])
+		if end > start {
+			part += fmt.Sprintf("-%d", serials[end])
+		}
+		parts, start = append(parts, part), end+1
+	}
+	return strings.Join(parts, ", ")
+}
+
+type exportView struct {
+	Poll        uint64   `json:"poll"`
+	File        string   `json:"file"`
+	Unavailable []string `json:"unavailable,omitempty"`
+}
+
+func (v exportView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Saved poll %d in %s. Check it with: quorumglass audit %s\n", v.Poll, v.File, v.File)
+}
+
+func exportCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "export POLL",
+		Short: "Save all that an audit needs in one zip archive",
+		Long: `Save all that an audit needs in one zip archive, of about 55 KB for each ballot.
+The network keeps ballots only for its retention period; an archive lasts.`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completePolls,
+	}
+	cmd.Flags().StringVarP(&path, "output", "o", "", "the new `file` (default poll-N.zip)")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		id, err := parsePoll(args[0])
+		if err != nil {
+			return err
+		}
+		c, err := s.connect()
+		if err != nil {
+			return err
+		}
+		v := exportView{Poll: id, File: cmp.Or(path, fmt.Sprintf("poll-%d.zip", id))}
+		report, clear := s.progress("Fetching ballots")
+		err = streamToNewFile(v.File, func(w io.Writer) (err error) {
+			v.Unavailable, err = audit.Export(ctx, c, id, w, audit.Options{Progress: report})
+			return err
+		})
+		clear()
+		if err != nil {
+			return explainExisting(err, v.File)
+		}
+		if err := s.print(v); err != nil || len(v.Unavailable) == 0 {
+			return err
+		}
+		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the archive lacks %s", count(len(v.Unavailable), "part")),
+			"keep it, and export again to another file when more members are up")
+	})
+}
+
+// streamToNewFile never replaces a file, since an older archive may hold ballots
+// that the network no longer has. It leaves nothing behind if write fails.
+func streamToNewFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(file, 1<<20)
+	if err = write(buffered); err == nil {
+		err = errors.Join(buffered.Flush(), file.Sync(), durable.SyncDir(filepath.Dir(path)))
+	}
+	if closeErr := file.Close(); err == nil {
+		err = closeErr
+	}
+	if err != nil {
+		os.Remove(path)
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/durable"
+)
+
+// A challengeFile is a ballot that was opened instead of cast. It is JSON with
+// both fields in base64, as the voting page saves it too.
+type challengeFile struct {
+	Ballot  []byte `json:"ballot"`
+	Opening []byte `json:"opening"`
+}
+
+type challengeView struct {
+	Poll         uint64       `json:"poll"`
+	BallotDigest hexBytes     `json:"ballot_digest"`
+	Answers      []answerView `json:"answers"`
+	File         string       `json:"challenge_file,omitempty"`
+}
+
+func newChallengeView(id uint64, data []byte, answers []answerView) challengeView {
+	digest := client.BallotDigest(data)
+	return challengeView{Poll: id, BallotDigest: digest[:], Answers: answers}
+}
+
+func (v challengeView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Ballot %s of poll %d holds:\n", v.BallotDigest, v.Poll)
+	writeAnswers(w, v.Answers)
+	if v.File != "" {
+		fmt.Fprintf(w, "It was not cast. On another machine, run: quorumglass ballot check %s\n", v.File)
+	} else {
+		fmt.Fprintln(w, "Check that these are the answers and the digest that you saw. Then vote afresh: this ballot is no longer secret.")
+	}
+}
+
+func (b *booth) saveChallenge(ctx context.Context) error {
+	made, answers, err := b.make(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(challengeFile{made.Data, made.Challenge().Bytes()})
+	if err != nil {
+		return err
+	}
+	v := newChallengeView(b.pass.Job, made.Data, answers)
+	v.File = b.path(".challenge.json")
+	if err := durable.WriteFile(v.File, text, 0o600); err != nil {
+		return err
+	}
+	return b.print(v)
+}
+
+func ballotCommand() *cobra.Command {
+	check := networkCommand(&cobra.Command{
+		Use:   "check FILE",
+		Short: "Show what a challenged ballot holds",
+		Long: `Show what a challenged ballot holds, by encrypting its answers again under the key
+in the signed log. Run it on another machine than the one that made the ballot.`,
+		Args: cobra.ExactArgs(1),
+	}, checkChallenge)
+	return group("ballot", "Test whether a device encrypts what it is told to", check)
+}
+
+func checkChallenge(ctx context.Context, s *session, c *client.Client, args []string) error {
+	text, err := os.ReadFile(args[0])
+	if err != nil {
+		return err
+	}
+	var file challengeFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return fmt.Errorf("%s is not a challenged ballot: %w", args[0], err)
+	}
+	distrust := func(err error) error {
+		return withHint(checkError{err}, "do not vote with the device that made this ballot, and tell whoever runs the poll")
+	}
+	credential, err := ballot.Peek(file.Ballot)
+	if err != nil {
+		return distrust(err)
+	}
+	opening, err := client.ParseOpening(file.Opening)
+	if err != nil {
+		return distrust(err)
+	}
+	poll, err := c.Open(ctx, credential.Job)
+	if err != nil {
+		return err
+	}
+	answers, err := poll.CheckOpening(file.Ballot, opening)
+	if err != nil {
+		return distrust(err)
+	}
+	return s.print(newChallengeView(credential.Job, file.Ballot, newAnswerViews(newQuestionViews(poll.Job.Spec()), answers)))
+}

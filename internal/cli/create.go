@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+type creation struct {
+	plan   plan
+	issuer issuer
+	noWait bool
+}
+
+func createCommand() *cobra.Command {
+	var cr creation
+	cmd := &cobra.Command{
+		Use:   "create [FILE]",
+		Short: "Request a poll, and write its voters' credentials",
+		Long: `Request a poll, paid from the account of --key, write its voters' credentials and
+links to a CSV file, and wait until it is open.
+
+Flags describe a poll of one question. A YAML file can hold several, under
+"questions", each with text, options, and optionally min, max or score. Its other
+keys are named like the flags, which outrank them.`,
+		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
+  quorumglass poll create budget.yaml --roll members.csv`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	cmd.Flags().SortFlags = false
+	cr.plan.addFlags(cmd.Flags())
+	cr.issuer.addFlags(cmd.Flags())
+	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		if len(args) == 1 {
+			if err := cr.plan.load(args[0], cmd.Flags()); err != nil {
+				return err
+			}
+		}
+		return cr.run(ctx, s, cmd.Flags())
+	})
+}
+
+func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) error {
+	spec, voters, err := cr.prepare(s, flags)
+	if err != nil {
+		return err
+	}
+	key, err := s.key()
+	if err != nil {
+		return err
+	}
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	requestCtx, cancel := s.limit(ctx)
+	defer cancel()
+	id, err := c.Request(requestCtx, key, spec)
+	if err != nil {
+		return hintIfUnanswered(err, `the poll may exist all the same; look with "quorumglass poll list --mine" before you ask again`)
+	}
+	issued, err := cr.issuer.issue(s, c, id, 0, voters)
+	if err != nil {
+		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0"`, id, id)
+	}
+	created := createdView{issuedView: issued, Closes: ledgerTime(spec.GetClosesMs())}
+	if !cr.noWait {
+		openCtx, cancel := context.WithTimeout(ctx, cr.plan.KeyWindow+s.timeout)
+		defer cancel()
+		_, err = c.Open(openCtx, id)
+		created.Open = err == nil
+	}
+	if printErr := s.print(created); err == nil {
+		return printErr
+	}
+	return err
+}
+
+func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, []voter, error) {
+	questions, err := cr.plan.questions(flags)
+	if err != nil {
+		return nil, nil, err
+	}
+	voters, err := listVoters(cr.plan.Voters, cr.plan.Roll)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := cr.issuer.prepare(s); err != nil {
+		return nil, nil, err
+	}
+	spec, err := cr.plan.spec(questions, voters, keyfile.Public(cr.issuer.registrar))
+	return spec, voters, err
+}
+
+type createdView struct {
+	issuedView
+	Open   bool      `json:"open"`
+	Closes time.Time `json:"closes"`
+}
+
+func (v createdView) writeText(w io.Writer) {
+	if v.Open {
+		fmt.Fprintf(w, "Poll %d is open until %s.\n", v.Poll, localTime(v.Closes))
+	} else {
+		fmt.Fprintf(w, "Poll %d was requested.\n", v.Poll)
+	}
+	v.issuedView.writeText(w)
+}
+
+func cancelCommand() *cobra.Command {
+	return pollCommandWith(&cobra.Command{
+		Use:   "cancel POLL",
+		Short: "Cancel a poll that has no ballot yet, and get its fee back",
+	}, func(ctx context.Context, s *session, c *client.Client, id uint64) error {
+		key, err := s.key()
+		if err != nil {
+			return err
+		}
+		if err := c.Cancel(ctx, key, id); err != nil {
+			return err
+		}
+		return s.print(cancelledView{id})
+	})
+}
+
+type cancelledView struct {
+	Poll uint64 `json:"cancelled"`
+}
+
+func (v cancelledView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Poll %d is cancelled, and its fee refunded.\n", v.Poll)
+}

@@ -1,0 +1,263 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+const (
+	demoOperators = 14
+	demoWindow    = time.Minute
+	demoFee       = 1000
+)
+
+// A demo runs one poll on a network of its own, and tells what happens.
+type demo struct {
+	*session
+	host   string
+	port   int
+	voters int
+	voting time.Duration
+
+	network *devnet.Network
+	client  *client.Client
+	began   time.Time
+	saying  sync.Mutex
+}
+
+func demoCommand() *cobra.Command {
+	var d demo
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run a poll from request to audit on a network on this machine",
+		Long: `Start a network on this machine, run a poll with simulated voters, kill a member of
+its committee on the way, and print and audit the tally. On a terminal the network
+then stays up, with an open poll, until Ctrl-C. Nothing is left behind.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			d.session = &session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}
+			return d.run(cmd.Context())
+		},
+	}
+	cmd.Flags().StringVar(&d.host, "host", "127.0.0.1", "the gateways' `address`; give this machine's own to vote from a phone")
+	cmd.Flags().IntVar(&d.port, "port", 8080, "the first gateway's port, or the next free one")
+	cmd.Flags().IntVar(&d.voters, "voters", 100, "how many simulated voters")
+	cmd.Flags().DurationVar(&d.voting, "closes", 12*time.Second, "how long after its request the poll closes")
+	return cmd
+}
+
+func (d *demo) say(format string, args ...any) {
+	d.saying.Lock()
+	defer d.saying.Unlock()
+	fmt.Fprintf(d.out, "%5.1fs  %s\n", time.Since(d.began).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (d *demo) run(ctx context.Context) error {
+	d.began = time.Now()
+	dir, err := os.MkdirTemp("", "quorumglass-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if err := d.found(dir); err != nil {
+		return err
+	}
+	defer d.network.Stop()
+	d.say("Starting %d ledger replicas, %d gateways and %d operators, each a process of its own",
+		len(d.network.Ledgers), len(d.network.Gateways), len(d.network.Operators))
+	if err := d.network.Start(ctx); err != nil {
+		return err
+	}
+	if err := d.runPoll(ctx); err != nil {
+		return err
+	}
+	if !isTerminal(d.out) {
+		return nil
+	}
+	return d.play(ctx)
+}
+
+func (d *demo) found(dir string) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	// Only gateways need be reachable from a phone. Their ports come first.
+	const gateways, roomForGateways = 2, 20
+	public, private := devnet.FreePorts(d.host, d.port), devnet.FreePorts("127.0.0.1", d.port+roomForGateways)
+	d.network, err = devnet.New(devnet.Config{
+		Binary:   binary,
+		Dir:      dir,
+		Profile:  "standard",
+		Ledgers:  3,
+		Gateways: gateways,
+		Stakes:   devnet.EqualStakes(demoOperators),
+		Address: func(node *devnet.Node) (string, error) {
+			if node.Kind == devnet.Gateway {
+				return public(node)
+			}
+			return private(node)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	d.gateways = d.network.GatewayURLs()
+	d.client, err = client.New(client.Config{Genesis: d.network.Genesis, Gateways: d.gateways})
+	return err
+}
+
+// request asks for a poll of one question. The treasury is also its registrar.
+func (d *demo) request(ctx context.Context, voters int, voting time.Duration, text string, options ...string) (uint64, error) {
+	return d.client.Request(ctx, d.network.Treasury, &api.JobSpec{
+		Title:           text,
+		Questions:       []*api.Question{{Text: text, Options: options, Min: 1, Max: 1}},
+		Committee:       defaultCommittee,
+		Threshold:       majority(defaultCommittee),
+		Registrar:       keyfile.Public(d.network.Treasury),
+		MaxVoters:       uint32(voters),
+		MaxWeight:       uint64(voters),
+		MinBallots:      1,
+		ClosesMs:        time.Now().Add(voting).UnixMilli(),
+		KeygenWindowMs:  demoWindow.Milliseconds(),
+		DecryptWindowMs: demoWindow.Milliseconds(),
+		Fee:             demoFee,
+	})
+}
+
+func (d *demo) runPoll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, d.voting+3*demoWindow)
+	defer cancel()
+	id, err := d.request(ctx, d.voters, d.voting, "What should go on the old car park?",
+		"A public garden", "A library", "A covered market", "Leave it as it is")
+	if err != nil {
+		return err
+	}
+	d.say("Requested poll %d for %d voters, to close in %v", id, d.voters, d.voting)
+
+	var sent []uint64
+	work, workCtx := errgroup.WithContext(ctx)
+	work.Go(func() error { return d.narrate(workCtx, id) })
+	work.Go(func() (err error) {
+		sent, err = d.simulateVoters(workCtx, id)
+		return err
+	})
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	result, err := d.client.Result(ctx, id)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(result.Counts, sent) {
+		return checkError{fmt.Errorf("the tally is %v, and the voters' own count is %v", result.Counts, sent)}
+	}
+	d.say("The tally equals the simulated voters' own count\n")
+	newResultView(result).writeText(d.out)
+
+	report, err := audit.Live(ctx, d.client, id, audit.Options{})
+	if err != nil {
+		return err
+	}
+	io.WriteString(d.out, "\n")
+	return d.printAudit(report, false)
+}
+
+// narrate says when each stage begins, and when each quarter of the voters has voted.
+func (d *demo) narrate(ctx context.Context, id uint64) error {
+	var lastStage api.Stage
+	var lastQuarter int
+	for job, err := range d.client.Follow(ctx, id) {
+		if err != nil {
+			return err
+		}
+		stage, quarter := job.GetStage(), 4*int(job.GetTurnout().GetBallots())/d.voters
+		if stage != lastStage {
+			d.say("%-10s  %s", stage.Name(), announce(job))
+		} else if quarter != lastQuarter {
+			d.say("%-10s  %s", stage.Name(), describeProgress(job))
+		}
+		lastStage, lastQuarter = stage, quarter
+	}
+	return nil
+}
+
+func announce(job *api.Job) string {
+	n, t := job.Spec().GetCommittee(), job.Spec().GetThreshold()
+	switch job.GetStage() {
+	case api.Stage_STAGE_KEYGEN:
+		return fmt.Sprintf("%d members were drawn by stake; they deal a key that nobody will hold", n)
+	case api.Stage_STAGE_VOTING:
+		return fmt.Sprintf("%d proved dealings made the key; each ballot is encrypted to it, with a proof", t)
+	case api.Stage_STAGE_DECRYPTING:
+		return fmt.Sprintf("the sum of %s is fixed; any %d members can open that, and only that", count(job.GetTurnout().GetBallots(), "ballot"), t)
+	}
+	return describeProgress(job)
+}
+
+// simulateVoters spreads the ballots over most of the voting time, kills a
+// member halfway through, and returns the counts of the votes that got receipts.
+func (d *demo) simulateVoters(ctx context.Context, id uint64) ([]uint64, error) {
+	poll, err := d.client.Open(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	spec := poll.Job.Spec()
+	counts := make([]uint64, len(spec.GetQuestions()[0].GetOptions()))
+	gap := time.Until(time.UnixMilli(spec.GetClosesMs())) * 3 / 4 / time.Duration(d.voters)
+
+	var mu sync.Mutex
+	var voters errgroup.Group
+	voters.SetLimit(256)
+	start := time.Now()
+	for serial := 0; serial < d.voters && ctx.Err() == nil; serial++ {
+		time.Sleep(time.Until(start.Add(time.Duration(serial) * gap)))
+		if serial == d.voters/2 {
+			d.killDealer(poll.Job)
+		}
+		voters.Go(func() error {
+			choice := min(rand.IntN(len(counts)), rand.IntN(len(counts))) // the first options are liked best
+			err := d.vote(ctx, poll, serial, choice)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				counts[choice]++
+			} else if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+				return nil // a slow machine only lowers the turnout
+			}
+			return err
+		})
+	}
+	return counts, voters.Wait()
+}
+
+func (d *demo) vote(ctx context.Context, poll *client.Poll, serial, choice int) error {
+	pass := d.client.Issue(d.network.Treasury, poll.Job.GetId(), uint32(serial), 1)
+	ballot, err := poll.Make(pass, []client.Answer{{choice}})
+	if err == nil {
+		_, err = d.client.Cast(ctx, ballot.Data)
+	}
+	return err
+}
+
+func (d *demo) killDealer(job *api.Job) {
+	member := job.GetDealings()[0].GetMember()
+	node := d.network.Operator(job.GetDrawn().GetCommittee()[member-1].GetOperator())
+	node.Kill()
+	d.say("%-10s  killed member %d (%s), one of the dealers of the key", "Fault", member, node.Name)
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+)
+
+const (
+	exitError       = 1
+	exitUsage       = 2
+	exitRefused     = 3
+	exitUnavailable = 4
+	exitPollFailed  = 5
+	exitCheckFailed = 6
+	exitInterrupted = 130
+)
+
+const exitHelp = `Exit codes: 0 success; 1 an error on this machine; 2 a mistake in the command;
+3 refused; 4 unavailable, so try again; 5 the poll failed; 6 a check found
+something false.`
+
+// A usageError is a mistake in the command line.
+type usageError struct{ error }
+
+func (e usageError) Unwrap() error { return e.error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// A checkError says that a receipt, ballot or poll did not pass its check.
+type checkError struct{ error }
+
+// A hintedError also says what to do next.
+type hintedError struct {
+	error
+	hint string
+}
+
+func (e hintedError) Unwrap() error { return e.error }
+
+// withHint leaves nil as it is.
+func withHint(err error, format string, args ...any) error {
+	if err == nil {
+		return nil
+	}
+	return hintedError{err, fmt.Sprintf(format, args...)}
+}
+
+// hintIfUnanswered is withHint for a request whose fate is unknown.
+func hintIfUnanswered(err error, format string, args ...any) error {
+	if !api.ReasonOf(err).Retryable() {
+		return err
+	}
+	return withHint(err, format, args...)
+}
+
+var refusalHints = map[api.Reason]string{
+	api.Reason_REASON_UNAVAILABLE:        "check --gateway and your connection, and try again",
+	api.Reason_REASON_OVERLOADED:         "try again in a moment",
+	api.Reason_REASON_GONE:               "ask whether someone kept an archive of the poll",
+	api.Reason_REASON_WRONG_NETWORK:      "--genesis names the file of another network",
+	api.Reason_REASON_EXPIRED:            "check this machine's clock",
+	api.Reason_REASON_INSUFFICIENT_FUNDS: `"quorumglass balance" shows what the account holds; have someone transfer more to it`,
+	api.Reason_REASON_NOT_ALLOWED:        "check that --key names the right key",
+	api.Reason_REASON_TOO_EARLY:          `"quorumglass poll watch" follows a poll to its end`,
+	api.Reason_REASON_INELIGIBLE:         "check that the credential is whole and is for this network, or ask for a new one",
+	api.Reason_REASON_ALREADY_VOTED:      "only a credential's first ballot counts; if that was not yours, tell whoever runs the poll",
+}
+
+var failureHints = map[api.Failure]string{
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   "the randomness for the draw did not come in time",
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: "the network has too few operators for a committee of this size",
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:       "too few members helped to make the key in time",
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:      "it had fewer ballots than its minimum, so they were never decrypted",
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   "too few members gave their shares in time; treat the sum as disclosed, and do not repeat the poll with nearly the same voters",
+	api.Failure_FAILURE_CANCELLED:            "its requester cancelled it",
+	api.Failure_FAILURE_LEDGER_UNAVAILABLE:   "the ledger was down for one of its windows",
+}
+
+// A verdict is how a command's error is reported.
+type verdict struct {
+	Error  string `json:"error"`
+	Reason string `json:"reason,omitempty"`
+	Hint   string `json:"hint,omitempty"`
+	Code   int    `json:"exit_code"`
+}
+
+func judge(err error) verdict {
+	v := verdict{Error: plain(err.Error()), Code: exitError}
+	reason := api.ReasonOf(err)
+	failed, pollFailed := errors.AsType[*client.FailedError](err)
+	switch {
+	case errors.Is(err, context.Canceled):
+		v.Error, v.Code = "interrupted", exitInterrupted
+	case is[usageError](err):
+		v.Code = exitUsage
+	case is[checkError](err):
+		v.Code = exitCheckFailed
+	case errors.Is(err, client.ErrFalseAnswer):
+		v.Code, v.Hint = exitCheckFailed, "check that --genesis is this network's file; if it is, use another gateway"
+	case pollFailed:
+		failure := failed.Job.GetFinal().GetFailure()
+		v.Code, v.Reason, v.Hint = exitPollFailed, failure.Name(), failureHints[failure]+"; the fee was refunded"
+	case reason.Retryable(), reason == api.Reason_REASON_GONE:
+		v.Code, v.Reason, v.Hint = exitUnavailable, reason.Name(), refusalHints[reason]
+	case reason != api.Reason_REASON_UNSPECIFIED:
+		v.Code, v.Reason, v.Hint = exitRefused, reason.Name(), refusalHints[reason]
+	case errors.Is(err, context.DeadlineExceeded):
+		v.Code, v.Hint = exitUnavailable, "try again, with a longer --timeout"
+	}
+	if hinted, ok := errors.AsType[hintedError](err); ok {
+		v.Hint = hinted.hint
+	}
+	return v
+}
+
+func is[E error](err error) bool {
+	_, ok := errors.AsType[E](err)
+	return ok
+}
+
+func (v verdict) writeText(w io.Writer) {
+	fmt.Fprintln(w, "quorumglass: error:", v.Error)
+	if v.Hint != "" {
+		fmt.Fprintln(w, "quorumglass: hint:", v.Hint)
+	}
+}

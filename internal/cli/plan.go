@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+const (
+	// defaultCommittee with its majority of 6 is the smallest committee that
+	// keeps its ballots through the loss of three disks and in which no group
+	// below the threshold can refuse ballots.
+	defaultCommittee = 11
+	thresholdHelp    = "how many members it takes to decrypt (default a bare majority)"
+)
+
+func majority(committee uint32) uint32 { return committee/2 + 1 }
+
+// A plan is a poll as its requester writes it, in flags or in a YAML file whose
+// keys are the flags' names.
+type plan struct {
+	Title         string         `yaml:"title"`
+	Questions     []questionPlan `yaml:"questions"`
+	Closes        string         `yaml:"closes"`
+	Voters        uint32         `yaml:"voters"`
+	Roll          string         `yaml:"roll"`
+	Spare         uint32         `yaml:"spare"`
+	MaxWeight     uint64         `yaml:"max-weight"`
+	MinBallots    uint32         `yaml:"min-ballots"`
+	Committee     uint32         `yaml:"committee"`
+	Threshold     uint32         `yaml:"threshold"`
+	Fee           uint64         `yaml:"fee"`
+	KeyWindow     time.Duration  `yaml:"key-window"`
+	DecryptWindow time.Duration  `yaml:"decrypt-window"`
+
+	// flagged is the one question that flags can give.
+	flagged questionPlan
+}
+
+type questionPlan struct {
+	Text    string   `yaml:"text"`
+	Options []string `yaml:"options"`
+	// Min and Max are nil if unset, which is not the same as zero.
+	Min   *uint32 `yaml:"min"`
+	Max   *uint32 `yaml:"max"`
+	Score uint32  `yaml:"score"`
+}
+
+func (p *plan) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&p.Title, "title", "", "the poll's title")
+	flags.StringVar(&p.flagged.Text, "question", "", "the question (default the title)")
+	flags.StringArrayVar(&p.flagged.Options, "option", nil, "one of the question's options; repeat it for each")
+	p.flagged.Min = flags.Uint32("min", 1, "the fewest options that a voter picks; 0 allows a blank vote")
+	p.flagged.Max = flags.Uint32("max", 1, "the most options that a voter picks")
+	flags.Uint32Var(&p.flagged.Score, "score", 0, "have voters score every option from 0 to this, instead of picking")
+	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m, or 2030-05-01T18:00:00+02:00")
+	flags.Uint32Var(&p.Voters, "voters", 0, "how many credentials to issue, each of weight 1")
+	flags.StringVar(&p.Roll, "roll", "", "issue one for each line of this CSV `file` instead: name, and optionally weight")
+	flags.Uint32Var(&p.Spare, "spare", 0, "how many more credentials may be issued later")
+	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the credentials, with 1 for each spare)")
+	flags.Uint32Var(&p.MinBallots, "min-ballots", 3, "with fewer ballots than this the poll fails and is never decrypted")
+	flags.Uint32Var(&p.Committee, "committee", defaultCommittee, "how many members")
+	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
+	flags.Uint64Var(&p.Fee, "fee", 1000, "what the committee is paid; refunded if the poll fails")
+	flags.DurationVar(&p.KeyWindow, "key-window", time.Minute, "how long the committee has to make the key")
+	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 10*time.Minute, "how long after the close it has to decrypt")
+}
+
+// load reads a plan's file, and then puts back what flags gave, as they outrank it.
+func (p *plan) load(path string, flags *pflag.FlagSet) error {
+	given := map[string]string{}
+	flags.Visit(func(flag *pflag.Flag) {
+		if _, isList := flag.Value.(pflag.SliceValue); !isList {
+			given[flag.Name] = flag.Value.String()
+		}
+	})
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoder := yaml.NewDecoder(file)
+	decoder.KnownFields(true)
+	if err := decoder.Decode(p); err != nil {
+		if typeErr, ok := err.(*yaml.TypeError); ok {
+			return usagef("%s: %s", path, typeErr.Errors[0])
+		}
+		return usagef("%s: %v", path, err)
+	}
+	for name, value := range given {
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// questions returns the file's questions, or else the one from the flags.
+func (p *plan) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
+	plans := p.Questions
+	switch flagged := p.flagged; {
+	case len(plans) > 0 && len(flagged.Options) > 0:
+		return nil, usagef("give the questions either in the file or with --option, not both")
+	case len(plans) == 0 && len(flagged.Options) == 0:
+		return nil, usagef("the poll has no question: give --option for each choice, or a file")
+	case len(plans) == 0:
+		if !flags.Changed("min") {
+			flagged.Min = nil
+		}
+		if !flags.Changed("max") {
+			flagged.Max = nil
+		}
+		flagged.Text = cmp.Or(flagged.Text, p.Title)
+		plans = []questionPlan{flagged}
+	}
+	questions := make([]*api.Question, len(plans))
+	for i, plan := range plans {
+		questions[i] = plan.question()
+	}
+	return questions, nil
+}
+
+func (p questionPlan) question() *api.Question {
+	q := &api.Question{Text: p.Text, Options: p.Options, MaxScore: p.Score}
+	if p.Score == 0 {
+		q.Min, q.Max = 1, 1
+	}
+	if p.Min != nil {
+		q.Min, q.Max = *p.Min, max(q.Max, *p.Min)
+	}
+	if p.Max != nil {
+		q.Max = *p.Max
+	}
+	return q
+}
+
+// spec returns the request for a poll whose first credentials go to voters.
+func (p *plan) spec(questions []*api.Question, voters []voter, registrar []byte) (*api.JobSpec, error) {
+	closes, err := parseClosingTime(p.Closes)
+	if err != nil {
+		return nil, err
+	}
+	if len(voters) == 0 && p.Spare == 0 {
+		return nil, usagef("the poll has no voters: give --voters or --roll")
+	}
+	weight := uint64(p.Spare)
+	for _, v := range voters {
+		weight += uint64(v.weight)
+	}
+	return &api.JobSpec{
+		Title:           cmp.Or(p.Title, questions[0].GetText()),
+		Questions:       questions,
+		Committee:       p.Committee,
+		Threshold:       cmp.Or(p.Threshold, majority(p.Committee)),
+		Registrar:       registrar,
+		MaxVoters:       uint32(len(voters)) + p.Spare,
+		MaxWeight:       cmp.Or(p.MaxWeight, weight),
+		MinBallots:      p.MinBallots,
+		ClosesMs:        closes.UnixMilli(),
+		KeygenWindowMs:  p.KeyWindow.Milliseconds(),
+		DecryptWindowMs: p.DecryptWindow.Milliseconds(),
+		Fee:             p.Fee,
+	}, nil
+}
+
+func parseClosingTime(text string) (time.Time, error) {
+	if wait, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(wait), nil
+	}
+	closes, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return closes, usagef("%q is not a closing time: want the likes of 90m or 2030-05-01T18:00:00+02:00", text)
+	}
+	return closes, nil
+}

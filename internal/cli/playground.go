@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/skip2/go-qrcode"
+
+	"github.com/quorumglass/quorumglass/client"
+)
+
+const (
+	playVoters = 20
+	playVoting = 5 * time.Minute
+)
+
+// play keeps the demo's network up, with an open poll, until ctx ends.
+func (d *demo) play(ctx context.Context) error {
+	for _, node := range d.network.Operators {
+		if err := node.Start(); err != nil { // only the one that was killed is not running
+			return err
+		}
+	}
+	id, err := d.request(ctx, playVoters, playVoting, "Would you use this for your next vote?", "Yes", "No", "Maybe")
+	if err != nil {
+		return err
+	}
+	if err := d.invite(id); err != nil {
+		return err
+	}
+	result, err := fetchResult(ctx, d.session, d.client, id, true)
+	switch {
+	case ctx.Err() != nil:
+		return nil
+	case err != nil:
+		fmt.Fprintf(d.out, "\n%v\n", err)
+	default:
+		fmt.Fprintln(d.out)
+		newResultView(result).writeText(d.out)
+	}
+	fmt.Fprintln(d.out, "\nThe network stays up for polls of your own, until Ctrl-C.")
+	<-ctx.Done()
+	return nil
+}
+
+// invite prints a voting link and the commands to try. Serial 0 is the link's,
+// 1 is the command's, and the rest go to a file.
+func (d *demo) invite(id uint64) error {
+	pass := func(serial uint32) client.Pass { return d.client.Issue(d.network.Treasury, id, serial, 1) }
+	others, err := listVoters(playVoters-2, "")
+	if err != nil {
+		return err
+	}
+	issuer := issuer{registrar: d.network.Treasury, path: filepath.Join(d.network.Dir, "credentials.csv")}
+	if _, err := issuer.issue(d.session, d.client, id, 2, others); err != nil {
+		return err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	link := votingLink(d.gateways[0], pass(0))
+	code, err := qrcode.New(link, qrcode.Low)
+	if err != nil {
+		return err
+	}
+	// White on black whatever the terminal's colours: some cameras cannot read a negative.
+	fmt.Fprintf(d.out, "\n\x1b[97;40m%s\x1b[0m\n", code.ToSmallString(false))
+	fmt.Fprintf(d.out, "Poll %d is open for %.0f minutes. Vote in a browser:\n\n  %s\n\n", id, playVoting.Minutes(), link)
+	if d.host == "127.0.0.1" {
+		fmt.Fprintln(d.out, `For a phone, start again with "quorumglass demo --host" and this machine's address.`)
+	}
+	fmt.Fprintf(d.out, "More links are in %s, and the explorer is at %s.\n\n", issuer.path, d.gateways[0])
+	describeDevnet(d.out, d.network)
+	fmt.Fprintf(d.out, `  export PATH=%[1]s:$PATH
+  quorumglass vote %[2]s Yes
+  quorumglass poll show %[3]d
+  quorumglass results %[3]d --wait
+  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 5 --closes 2m
+
+Ctrl-C stops the network.
+`, filepath.Dir(binary), pass(1).Text(), id)
+	return nil
+}

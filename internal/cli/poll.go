@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+)
+
+func pollCommand() *cobra.Command {
+	return group("poll", "Create, follow and cancel polls",
+		createCommand(), issueCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
+}
+
+// pollCommandWith is networkCommand for a command whose one argument is a poll.
+func pollCommandWith(cmd *cobra.Command, run func(ctx context.Context, s *session, c *client.Client, id uint64) error) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(1), completePolls
+	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, args []string) error {
+		id, err := parsePoll(args[0])
+		if err != nil {
+			return err
+		}
+		return run(ctx, s, c, id)
+	})
+}
+
+// completePolls offers the shell the newest polls, if a gateway answers promptly.
+func completePolls(cmd *cobra.Command, args []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
+	const most, patience = 20, 2 * time.Second
+	var s session
+	applySettings(cmd.Flags()) // a bad setting is reported when the command runs
+	s.genesisPath, _ = cmd.Flags().GetString("genesis")
+	s.gateways, _ = cmd.Flags().GetStringSlice("gateway")
+	c, err := s.connect()
+	if err != nil || len(args) > 0 {
+		return nil, cobra.ShellCompDirectiveNoFileComp
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), patience)
+	defer cancel()
+	polls, _ := listPolls(ctx, c, &api.ListJobsRequest{Limit: most})
+	var completions []cobra.Completion
+	for _, p := range polls {
+		completions = append(completions, cobra.CompletionWithDesc(fmt.Sprint(p.Poll), p.Title))
+	}
+	return completions, cobra.ShellCompDirectiveNoFileComp | cobra.ShellCompDirectiveKeepOrder
+}
+
+func showCommand() *cobra.Command {
+	return pollCommandWith(&cobra.Command{
+		Use:   "show POLL",
+		Short: "Show a poll's questions, stage, committee and fee",
+	}, func(ctx context.Context, s *session, c *client.Client, id uint64) error {
+		job, err := c.Job(ctx, id)
+		if err != nil {
+			return err
+		}
+		return s.print(newPollView(job))
+	})
+}
+
+func listCommand() *cobra.Command {
+	filter := new(api.ListJobsRequest)
+	var mine bool
+	cmd := &cobra.Command{Use: "list", Short: "List polls, newest first", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&filter.OpenOnly, "open", false, "only polls that have not ended")
+	cmd.Flags().BoolVar(&mine, "mine", false, "only polls that --key requested")
+	cmd.Flags().BytesHexVar(&filter.Operator, "member", nil, "only polls with this `operator` on their committee")
+	cmd.Flags().Uint32Var(&filter.Limit, "limit", 20, "at most this many; 0 for all")
+	return networkCommand(cmd, func(ctx context.Context, s *session, c *client.Client, _ []string) (err error) {
+		if mine {
+			if filter.Requester, err = s.publicKey(nil); err != nil {
+				return err
+			}
+		}
+		polls, err := listPolls(ctx, c, filter)
+		if err != nil {
+			return err
+		}
+		return s.print(polls)
+	})
+}
+
+type listView []summary
+
+func listPolls(ctx context.Context, c *client.Client, filter *api.ListJobsRequest) (listView, error) {
+	polls := listView{}
+	for job, err := range c.Jobs(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		if polls = append(polls, summarize(job)); len(polls) == int(filter.GetLimit()) {
+			break
+		}
+	}
+	return polls, nil
+}
+
+func (polls listView) writeText(w io.Writer) {
+	table(w, func(w io.Writer) {
+		fmt.Fprintln(w, "POLL\tSTAGE\tBALLOTS\tCLOSES\tTITLE")
+		for _, p := range polls {
+			fmt.Fprintf(w, "%d\t%s\t%d/%d\t%s\t%s\n", p.Poll, p.state(), p.Ballots, p.Voters, localTime(p.Closes), p.Title)
+		}
+	})
+}
+
+func watchCommand() *cobra.Command {
+	return userCommand(&cobra.Command{
+		Use:               "watch [POLL]",
+		Short:             "Print a poll's progress until it ends, or that of all polls until Ctrl-C",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: completePolls,
+	}, func(ctx context.Context, s *session, args []string) error {
+		c, err := s.connect()
+		if err != nil {
+			return err
+		}
+		if len(args) == 0 {
+			return watch(ctx, s, c)
+		}
+		id, err := s.findPoll(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		return watch(ctx, s, c, id)
+	})
+}
+
+// findPoll makes sure, within the timeout, that a poll exists and can be
+// reached, before a command settles down to wait for it without one.
+func (s *session) findPoll(ctx context.Context, c *client.Client, text string) (uint64, error) {
+	id, err := parsePoll(text)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	_, err = c.Job(ctx, id)
+	return id, err
+}
+
+func watch(ctx context.Context, s *session, c *client.Client, ids ...uint64) error {
+	for job, err := range c.Follow(ctx, ids...) {
+		if err != nil {
+			return err
+		}
+		if err := s.print(progressView{time.Now().UTC(), summarize(job), describeProgress(job)}); err != nil {
+			return err
+		}
+		if len(ids) > 0 && job.GetStage() == api.Stage_STAGE_FAILED {
+			return &client.FailedError{Job: job}
+		}
+	}
+	return nil
+}
+
+type progressView struct {
+	Time time.Time `json:"time"`
+	summary
+	Progress string `json:"progress"`
+}
+
+func (v progressView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "%s  poll %d  %-10s  %s\n", v.Time.Local().Format("15:04:05.000"), v.Poll, v.Stage, v.Progress)
+}
+
+func describeProgress(job *api.Job) string {
+	spec := job.Spec()
+	switch job.GetStage() {
+	case api.Stage_STAGE_DRAWING:
+		return fmt.Sprintf("drawing a committee of %d", spec.GetCommittee())
+	case api.Stage_STAGE_KEYGEN:
+		return fmt.Sprintf("%d of %d dealings", len(job.GetDealings()), spec.GetThreshold())
+	case api.Stage_STAGE_VOTING:
+		return fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), spec.GetMaxVoters())
+	case api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_PUBLISHING:
+		return fmt.Sprintf("%d of %d shares", len(job.GetShares()), spec.GetThreshold())
+	case api.Stage_STAGE_COMPLETE:
+		wait := time.Duration(job.GetFinal().GetTimeMs()-spec.GetClosesMs()) * time.Millisecond
+		return fmt.Sprintf("%s tallied, %v after the close", count(job.GetTurnout().GetBallots(), "ballot"), wait)
+	}
+	return job.GetFinal().GetFailure().Name()
+}

@@ -1,0 +1,221 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A summary is a poll in one line.
+type summary struct {
+	Poll    uint64    `json:"poll"`
+	Title   string    `json:"title"`
+	Stage   string    `json:"stage"`
+	Failure string    `json:"failure,omitempty"`
+	Closes  time.Time `json:"closes"`
+	Voters  uint32    `json:"voters"`
+	Ballots uint32    `json:"ballots"`
+	Weight  uint64    `json:"weight"`
+}
+
+func summarize(job *api.Job) summary {
+	s := summary{
+		Poll:    job.GetId(),
+		Title:   plain(job.Spec().GetTitle()),
+		Stage:   job.GetStage().Name(),
+		Closes:  ledgerTime(job.Spec().GetClosesMs()),
+		Voters:  job.Spec().GetMaxVoters(),
+		Ballots: job.GetTurnout().GetBallots(),
+		Weight:  job.GetTurnout().GetWeight(),
+	}
+	if job.GetStage() == api.Stage_STAGE_FAILED {
+		s.Failure = job.GetFinal().GetFailure().Name()
+	}
+	return s
+}
+
+func (s summary) state() string {
+	if s.Failure != "" {
+		return s.Stage + " (" + s.Failure + ")"
+	}
+	return s.Stage
+}
+
+type pollView struct {
+	summary
+	Requester  hexBytes       `json:"requester"`
+	Registrar  hexBytes       `json:"registrar"`
+	Requested  time.Time      `json:"requested"`
+	Opened     time.Time      `json:"opened,omitzero"`
+	Ended      time.Time      `json:"ended,omitzero"`
+	Deadline   time.Time      `json:"deadline,omitzero"`
+	MinBallots uint32         `json:"min_ballots"`
+	Threshold  uint32         `json:"threshold"`
+	Fee        uint64         `json:"fee"`
+	Refund     uint64         `json:"refund"`
+	Questions  []questionView `json:"questions"`
+	Committee  []memberView   `json:"committee"`
+
+	explanation string
+}
+
+type questionView struct {
+	Text    string   `json:"text"`
+	Options []string `json:"options"`
+	Min     uint32   `json:"min"`
+	Max     uint32   `json:"max"`
+	Score   uint32   `json:"score,omitempty"`
+}
+
+type memberView struct {
+	Member   uint32   `json:"member"`
+	Operator hexBytes `json:"operator"`
+	Dealt    bool     `json:"dealt"`
+	Batches  uint32   `json:"batches_signed"`
+	Shared   bool     `json:"gave_share"`
+	Absent   bool     `json:"absent"`
+	Paid     uint64   `json:"paid"`
+}
+
+func newPollView(job *api.Job) pollView {
+	spec := job.Spec()
+	v := pollView{
+		summary:     summarize(job),
+		Requester:   job.GetRequested().GetRequester(),
+		Registrar:   spec.GetRegistrar(),
+		Requested:   ledgerTime(job.GetRequested().GetTimeMs()),
+		Opened:      ledgerTime(job.GetKeyed().GetTimeMs()),
+		Ended:       ledgerTime(job.GetFinal().GetTimeMs()),
+		Deadline:    ledgerTime(job.GetDeadlineMs()),
+		MinBallots:  spec.GetMinBallots(),
+		Threshold:   spec.GetThreshold(),
+		Fee:         spec.GetFee(),
+		Refund:      job.GetPayment().GetRefund(),
+		Questions:   newQuestionViews(spec),
+		Committee:   []memberView{},
+		explanation: describeProgress(job),
+	}
+	if v.Failure != "" {
+		v.explanation = failureHints[job.GetFinal().GetFailure()]
+	}
+	for i := range job.GetDrawn().GetCommittee() {
+		v.Committee = append(v.Committee, newMemberView(job, i))
+	}
+	return v
+}
+
+func newQuestionViews(spec *api.JobSpec) []questionView {
+	var views []questionView
+	for _, q := range spec.GetQuestions() {
+		v := questionView{Text: plain(q.GetText()), Min: q.GetMin(), Max: q.GetMax(), Score: q.GetMaxScore()}
+		for _, option := range q.GetOptions() {
+			v.Options = append(v.Options, plain(option))
+		}
+		views = append(views, v)
+	}
+	return views
+}
+
+func newMemberView(job *api.Job, index int) memberView {
+	member := uint32(index + 1)
+	v := memberView{
+		Member:   member,
+		Operator: job.GetDrawn().GetCommittee()[index].GetOperator(),
+		Dealt:    slices.ContainsFunc(job.GetDealings(), func(d *api.Dealing) bool { return d.GetMember() == member }),
+		Shared:   slices.ContainsFunc(job.GetShares(), func(s *api.Share) bool { return s.GetMember() == member }),
+		Absent:   slices.Contains(job.GetFinal().GetAbsent(), member),
+	}
+	if signed := job.GetBatchesSigned(); index < len(signed) {
+		v.Batches = signed[index]
+	}
+	for _, payout := range job.GetPayment().GetPayouts() {
+		if slices.Equal(payout.GetAccount(), v.Operator) {
+			v.Paid += payout.GetAmount()
+		}
+	}
+	return v
+}
+
+func (v pollView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Poll %d: %s\n\n", v.Poll, v.Title)
+	table(w, func(w io.Writer) {
+		fmt.Fprintf(w, "Stage\t%s: %s\n", v.state(), v.explanation)
+		for _, moment := range []struct {
+			name string
+			time time.Time
+		}{{"Requested", v.Requested}, {"Opened", v.Opened}, {"Closes", v.Closes}, {"Next deadline", v.Deadline}, {"Ended", v.Ended}} {
+			if !moment.time.IsZero() {
+				fmt.Fprintf(w, "%s\t%s\n", moment.name, localTime(moment.time))
+			}
+		}
+		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %d; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
+		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
+		fmt.Fprintf(w, "Requester\t%s\n", v.Requester)
+	})
+	writeQuestions(w, v.Questions)
+	if len(v.Committee) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\nCommittee, of which any %d can decrypt:\n", v.Threshold)
+	table(w, func(w io.Writer) {
+		fmt.Fprintln(w, "  MEMBER\tOPERATOR\tPAID\tWORK")
+		for _, m := range v.Committee {
+			fmt.Fprintf(w, "  %d\t%s\t%d\t%s\n", m.Member, m.Operator.short(), m.Paid, m.work())
+		}
+	})
+}
+
+func (v pollView) describeFee() string {
+	switch {
+	case v.Ended.IsZero():
+		return fmt.Sprintf("%d, held until the poll ends", v.Fee)
+	case v.Failure != "":
+		return fmt.Sprintf("%d, refunded", v.Refund)
+	}
+	return fmt.Sprintf("%d, paid to the committee", v.Fee)
+}
+
+func (m memberView) work() string {
+	var done []string
+	if m.Dealt {
+		done = append(done, "dealing")
+	}
+	if m.Batches > 0 {
+		done = append(done, count(m.Batches, "signature"))
+	}
+	if m.Shared {
+		done = append(done, "share")
+	}
+	if m.Absent {
+		done = append(done, "missed the deadline")
+	}
+	if len(done) == 0 {
+		return "-"
+	}
+	return strings.Join(done, ", ")
+}
+
+func writeQuestions(w io.Writer, questions []questionView) {
+	for _, q := range questions {
+		fmt.Fprintf(w, "\n%s (%s)\n", q.Text, q.rule())
+		for i, option := range q.Options {
+			fmt.Fprintf(w, "  %d. %s\n", i+1, option)
+		}
+	}
+}
+
+func (q questionView) rule() string {
+	switch {
+	case q.Score > 0:
+		return fmt.Sprintf("score each from 0 to %d", q.Score)
+	case q.Min == q.Max:
+		return fmt.Sprintf("pick %d", q.Max)
+	case q.Min == 0:
+		return fmt.Sprintf("pick at most %d", q.Max)
+	}
+	return fmt.Sprintf("pick %d to %d", q.Min, q.Max)
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/durable"
+)
+
+// A receipt's file holds an api.Receipt as JSON.
+const receiptExtension = ".receipt.json"
+
+func saveReceipt(path string, receipt *api.Receipt) error {
+	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(receipt)
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(text, '\n'), 0o644)
+}
+
+type receiptView struct {
+	Poll         uint64       `json:"poll"`
+	Serial       uint32       `json:"serial"`
+	BallotDigest hexBytes     `json:"ballot_digest"`
+	Batch        uint32       `json:"batch"`
+	Counted      time.Time    `json:"counted"`
+	Answers      []answerView `json:"answers,omitempty"`
+	File         string       `json:"receipt_file,omitempty"`
+}
+
+// newReceiptView checks the receipt, offline.
+func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error) {
+	batch, err := client.CheckReceipt(g, receipt)
+	if err != nil {
+		return receiptView{}, withHint(checkError{err}, "either the receipt was changed, or --genesis is the file of another network")
+	}
+	return receiptView{
+		Poll:         receipt.GetJob(),
+		Serial:       receipt.GetSerial(),
+		BallotDigest: receipt.GetBallotDigest(),
+		Batch:        batch.GetNumber(),
+		Counted:      ledgerTime(batch.GetTimeMs()),
+	}, nil
+}
+
+func (v receiptView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "The ballot with serial %d was counted in poll %d at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
+	writeAnswers(w, v.Answers)
+	fmt.Fprintf(w, "Its digest, %s, is in the signed log.\n", v.BallotDigest)
+	if v.File != "" {
+		fmt.Fprintf(w, "The receipt is in %s.\n", v.File)
+	}
+}
+
+func receiptCommand() *cobra.Command {
+	check := userCommand(&cobra.Command{
+		Use:   "check RECEIPT [BALLOT]",
+		Short: "Check offline that a receipt's ballot was counted",
+		Long: `Check, with nothing but the genesis file, that a receipt's ballot was counted. With
+a BALLOT file, also check that the receipt is for that very ballot.`,
+		Args: cobra.RangeArgs(1, 2),
+	}, checkReceipt)
+	get := networkCommand(&cobra.Command{
+		Use:               "get POLL SERIAL",
+		Short:             "Look up, check and save the receipt for a credential's serial",
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: completePolls,
+	}, getReceipt)
+	return group("receipt", "Check that a ballot was counted", check, get)
+}
+
+func checkReceipt(_ context.Context, s *session, args []string) error {
+	g, err := s.genesis()
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(args[0])
+	if err != nil {
+		return err
+	}
+	receipt := new(api.Receipt)
+	if err := protojson.Unmarshal(text, receipt); err != nil {
+		return fmt.Errorf("%s is not a receipt: %w", args[0], err)
+	}
+	v, err := newReceiptView(g, receipt)
+	if err != nil {
+		return err
+	}
+	if len(args) == 2 {
+		data, err := os.ReadFile(args[1])
+		if err != nil {
+			return err
+		}
+		if digest := client.BallotDigest(data); !bytes.Equal(digest[:], v.BallotDigest) {
+			return checkError{fmt.Errorf("the receipt is sound, but it is not for the ballot in %s", args[1])}
+		}
+	}
+	return s.print(v)
+}
+
+func getReceipt(ctx context.Context, s *session, c *client.Client, args []string) error {
+	id, err := parsePoll(args[0])
+	if err != nil {
+		return err
+	}
+	serial, err := strconv.ParseUint(args[1], 10, 32)
+	if err != nil {
+		return usagef("%q is not a serial: want a whole number", args[1])
+	}
+	receipt, err := c.Receipt(ctx, id, uint32(serial))
+	if err != nil {
+		return err
+	}
+	v, err := newReceiptView(c.Genesis(), receipt)
+	if err != nil {
+		return err
+	}
+	v.File = ballotName(id, v.Serial) + receiptExtension
+	if err := saveReceipt(v.File, receipt); err != nil {
+		return err
+	}
+	return s.print(v)
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+const jsonFlag = "json"
+
+// A session is one run of a command that a person types. All such commands take
+// the same settings, so that one environment or --config file suits them all.
+type session struct {
+	genesisPath, keyPath string
+	gateways             []string
+	timeout              time.Duration
+	json                 bool
+
+	// Results go to out. What is only for the person watching goes to notes.
+	out, notes io.Writer
+	in         io.Reader
+}
+
+// userCommand gives cmd the common settings, and makes it call run.
+func userCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, args []string) error) *cobra.Command {
+	s := new(session)
+	flags := cmd.Flags()
+	flags.StringVar(&s.genesisPath, "genesis", "genesis.json", "the network's genesis `file`")
+	flags.StringSliceVar(&s.gateways, "gateway", nil, "a gateway's `URL`; with two or more, none can mislead you alone")
+	flags.StringVar(&s.keyPath, "key", "", "your account's key `file`")
+	flags.DurationVar(&s.timeout, "timeout", time.Minute, "how long to keep trying to reach the network")
+	flags.BoolVar(&s.json, jsonFlag, false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		s.in, s.out, s.notes = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()
+		return run(cmd.Context(), s, args)
+	}
+	return cmd
+}
+
+// networkCommand is userCommand for a short talk with the network: run gets a
+// client, and a context that ends with the timeout.
+func networkCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, c *client.Client, args []string) error) *cobra.Command {
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		c, err := s.connect()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := s.limit(ctx)
+		defer cancel()
+		return run(ctx, s, c, args)
+	})
+}
+
+// group returns a command that only holds others.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   name,
+		Short: short,
+		Args:  cobra.NoArgs,
+		// Without a RunE, cobra would answer a misspelt command with help and success.
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
+}
+
+func (s *session) limit(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, s.timeout)
+}
+
+func (s *session) genesis() (*client.Genesis, error) {
+	g, err := client.LoadGenesis(s.genesisPath)
+	return g, withHint(err, `name the network's genesis file with --genesis, or get it with "quorumglass genesis fetch"`)
+}
+
+var errNoGateway = usageError{errors.New("no gateway was named: give --gateway URL, or set QUORUMGLASS_GATEWAY")}
+
+func (s *session) connect() (*client.Client, error) {
+	g, err := s.genesis()
+	if err != nil {
+		return nil, err
+	}
+	if len(s.gateways) == 0 {
+		return nil, errNoGateway
+	}
+	c, err := client.New(client.Config{Genesis: g, Gateways: s.gateways})
+	if err != nil {
+		return nil, usageError{err}
+	}
+	return c, nil
+}
+
+func (s *session) key() (ed25519.PrivateKey, error) {
+	if s.keyPath == "" {
+		return nil, usagef(`no key was named: give --key FILE, or make one with "quorumglass key new FILE"`)
+	}
+	return keyfile.Read(s.keyPath)
+}
+
+// A view is a command's result. Its fields are what --json prints.
+type view interface {
+	writeText(w io.Writer)
+}
+
+func (s *session) print(v view) error {
+	if s.json {
+		return writeJSON(s.out, v)
+	}
+	v.writeText(s.out)
+	return nil
+}
+
+// writeJSON writes one line, so that a stream of values can be read line by line.
+func writeJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(value)
+}
+
+func (s *session) note(format string, args ...any) { fmt.Fprintf(s.notes, format+"\n", args...) }
+
+func parsePoll(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || id == 0 {
+		return 0, usagef(`%q is not a poll's number; "quorumglass poll list" shows them`, text)
+	}
+	return id, nil
+}

@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/durable"
+)
+
+// A booth is one run of the vote command.
+type booth struct {
+	*session
+	dir       string
+	challenge bool
+
+	client *client.Client
+	pass   client.Pass
+	args   []string // the answers
+}
+
+func voteCommand() *cobra.Command {
+	var b booth
+	cmd := &cobra.Command{
+		Use:   "vote CREDENTIAL [ANSWER...]",
+		Short: "Encrypt a ballot, cast it, and keep its receipt",
+		Long: `Encrypt a ballot on this machine, cast it, and keep its receipt.
+
+CREDENTIAL is your credential or voting link, or "-" to read it from standard
+input, where other users of this machine cannot see it. Give one ANSWER for each
+question: an option's name or place, several with commas between, "none" for a
+blank vote, or a score for each option, such as 5,0,3. With no answers, the
+questions are shown.
+
+The encrypted ballot is saved before it is sent. If the answer is lost, run the
+command again: it sends that same ballot, and gets the same receipt.`,
+		Example: `  quorumglass vote qg1… Soup
+  quorumglass vote 'https://vote.example.org/vote#qg1…' 1,3 5,0,3`,
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	cmd.Flags().StringVar(&b.dir, "save-in", ".", "the `folder` for the ballot and its receipt")
+	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		b.session, b.args = s, args[1:]
+		if err := b.readPass(args[0]); err != nil {
+			return err
+		}
+		if b.client, err = s.connect(); err != nil {
+			return err
+		}
+		if err := durable.MkdirAll(b.dir); err != nil {
+			return err
+		}
+		ctx, cancel := s.limit(ctx)
+		defer cancel()
+		if b.challenge {
+			return b.saveChallenge(ctx)
+		}
+		return b.cast(ctx)
+	})
+}
+
+// readPass also takes a link's gateway, if no other was named.
+func (b *booth) readPass(text string) (err error) {
+	if text == "-" {
+		text, _ = bufio.NewReader(b.in).ReadString('\n')
+	}
+	text = strings.TrimSpace(text)
+	if gateway, credential, isLink := strings.Cut(text, votePath); isLink {
+		if text = credential; len(b.gateways) == 0 {
+			b.gateways = []string{gateway}
+		}
+	}
+	if b.pass, err = client.ParsePass(text); err != nil {
+		return withHint(usageError{err}, "copy the whole credential or link, and put quotes around a link")
+	}
+	return nil
+}
+
+func (b *booth) path(extension string) string {
+	return filepath.Join(b.dir, ballotName(b.pass.Job, b.pass.Serial)+extension)
+}
+
+func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
+
+func (b *booth) make(ctx context.Context) (*client.Ballot, []answerView, error) {
+	poll, err := b.client.Open(ctx, b.pass.Job)
+	if err != nil {
+		return nil, nil, err
+	}
+	questions := newQuestionViews(poll.Job.Spec())
+	if len(b.args) == 0 {
+		b.note("Poll %d: %s", b.pass.Job, plain(poll.Job.Spec().GetTitle()))
+		writeQuestions(b.notes, questions)
+		b.note("")
+	}
+	answers, err := parseAnswers(questions, b.args)
+	if err != nil {
+		return nil, nil, withHint(err, `nothing was cast; "quorumglass vote --help" says how to answer`)
+	}
+	made, err := poll.Make(b.pass, answers)
+	if errors.Is(err, client.ErrInvalidAnswer) {
+		return nil, nil, withHint(usageError{err}, `nothing was cast; "quorumglass poll show %d" shows the questions`, b.pass.Job)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	return made, newAnswerViews(questions, answers), nil
+}
+
+// keptBallot returns the ballot from an earlier run, or else makes and keeps one.
+func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
+	path := b.path(".ballot")
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		made, answers, err := b.make(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		return made.Data, answers, durable.CreateFile(path, made.Data, 0o600)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	if credential, err := ballot.Peek(data); err != nil || credential != b.pass.Credential {
+		return nil, nil, withHint(fmt.Errorf("%s was made with another credential", path), "name another folder with --save-in")
+	}
+	b.note("Sending %s again. It holds the answers that it was made with, not any given now.", path)
+	return data, nil, nil
+}
+
+func (b *booth) cast(ctx context.Context) error {
+	data, answers, err := b.keptBallot(ctx)
+	if err != nil {
+		return err
+	}
+	receipt, err := b.client.Cast(ctx, data)
+	if err != nil {
+		return hintIfUnanswered(err, "the ballot may have been counted; run the same command again to find out")
+	}
+	v, err := newReceiptView(b.client.Genesis(), receipt)
+	if err != nil {
+		return err
+	}
+	v.Answers, v.File = answers, b.path(receiptExtension)
+	if err := saveReceipt(v.File, receipt); err != nil {
+		return withHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
+	}
+	return b.print(v)
+}
