@@ -2,10 +2,13 @@
 # pinned in tools/go.mod.
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build test lint generate clean
+.PHONY: build demo test lint generate clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	bin/quorumglass demo
 
 test:
 	go test -timeout 30m ./...

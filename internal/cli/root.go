@@ -3,7 +3,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -16,25 +15,65 @@ func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	if err := newRoot().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "quorumglass: error:", err)
-		return 1
+
+	root := newRoot()
+	var ran bool
+	noteRun(root, &ran)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
 	}
-	return 0
+	if !ran {
+		err = withHint(usageError{err}, `see "%s --help"`, cmd.CommandPath())
+	}
+	v := judge(err)
+	if asJSON, _ := cmd.Flags().GetBool(jsonFlag); asJSON {
+		writeJSON(os.Stderr, v)
+	} else {
+		v.writeText(os.Stderr)
+	}
+	return v.Code
+}
+
+// noteRun makes every command set ran as it starts. Cobra has no other way to
+// tell its own complaints about the command line from a command's errors.
+func noteRun(cmd *cobra.Command, ran *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*ran = true
+			return run(cmd, args)
+		}
+	}
+	for _, child := range cmd.Commands() {
+		noteRun(child, ran)
+	}
 }
 
 func newRoot() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:   "quorumglass",
 		Short: "Polls over encrypted ballots, tallied by a committee of strangers",
-		Long: `Polls over encrypted ballots, tallied by a committee of strangers.
-
-` + settingsHelp,
+		Long: "Polls over encrypted ballots, tallied by a committee of strangers.\n\n" +
+			settingsHelp + "\n\n" + exitHelp,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applySettings(cmd.Flags()) },
 	}
 	root.PersistentFlags().String(configFlag, "", "read settings from this `file`")
-	root.AddCommand(foundCommand(), ledgerCommand(), operatorCommand(), gatewayCommand(), devnetCommand())
+	addSection(root, "Try it:", demoCommand(), devnetCommand())
+	addSection(root, "Run a poll:", pollCommand(), resultsCommand(), oddsCommand())
+	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
+	addSection(root, "Audit:", auditCommand(), exportCommand())
+	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
+	addSection(root, "Run a network:", foundCommand(), ledgerCommand(), withOperatorTools(operatorCommand()), gatewayCommand())
 	return root
+}
+
+func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = title
+		root.AddCommand(cmd)
+	}
 }
