@@ -1,9 +1,8 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
+	"net/http"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/drand"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/keyfile"
 	"github.com/quorumglass/quorumglass/internal/ledger"
@@ -18,9 +18,8 @@ import (
 
 func foundCommand() *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
-	var replicas, funds []string
+	var replicas, funds, relays []string
 	var retention time.Duration
-	var drandPath string
 	cmd := &cobra.Command{
 		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
 		Short: "Found a network: write its genesis file and its replicas' folders",
@@ -35,7 +34,7 @@ that would look just like the loss of everything.`,
 			if g.Accounts, err = parseFunds(funds); err != nil {
 				return err
 			}
-			if g.Drand, err = readDrand(drandPath); err != nil {
+			if g.Drand, err = drand.Describe(cmd.Context(), http.DefaultClient, relays); err != nil {
 				return err
 			}
 			if err := ledger.Found(args[0], g, replicas); err != nil {
@@ -53,7 +52,7 @@ that would look just like the loss of everything.`,
 	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
 	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
-	flags.StringVar(&drandPath, "drand", "", "draw with the drand chain that this JSON `file` describes")
+	flags.StringSliceVar(&relays, "drand", nil, "draw committees with the drand chain served at this `URL`; give several relays")
 	cmd.MarkFlagRequired("replica")
 	return cmd
 }
@@ -73,19 +72,4 @@ func parseFunds(funds []string) ([]genesis.Account, error) {
 		accounts = append(accounts, genesis.Account{Key: genesis.Hex(key), Balance: amount})
 	}
 	return accounts, nil
-}
-
-func readDrand(path string) (*genesis.Drand, error) {
-	if path == "" {
-		return nil, nil
-	}
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	chain := new(genesis.Drand)
-	if err := json.Unmarshal(text, chain); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return chain, nil
 }

@@ -31,6 +31,7 @@ const (
 
 // Describe asks each relay for its chain's public facts, on which all must
 // agree. A relay's URL is the one under which it serves /info and /public.
+// With no relay there is no chain, and the result is nil.
 func Describe(ctx context.Context, client *http.Client, relays []string) (*genesis.Drand, error) {
 	var chain *genesis.Drand
 	for _, relay := range relays {

@@ -63,6 +63,9 @@ func (n *node) drawJob(ctx context.Context, record *api.Job) error {
 
 // beaconOf returns the verified beacon of a committed request.
 func (n *node) beaconOf(ctx context.Context, requested *api.Requested) (beacon *api.Beacon, err error) {
+	if n.drand != nil {
+		return n.drand.Beacon(ctx, requested, n.replica.Now())
+	}
 	err = n.pool.Do(ctx, workpool.Urgent, func() error {
 		beacon = n.secrets.beacon.Sign(requested)
 		return nil

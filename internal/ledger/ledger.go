@@ -25,6 +25,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/drand"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/ledger/presence"
@@ -90,6 +91,7 @@ type node struct {
 	pool     *workpool.Pool
 	verifier *verify.Verifier
 	presence *presence.Tracker
+	drand    *drand.Fetcher // nil if the ledger signs its own beacons
 
 	inFlight  singleflight.Group
 	turnstile turnstile
@@ -147,6 +149,11 @@ func open(life context.Context, cfg Config) (*node, error) {
 		gate:     admission.NewGate(smallRequestBudget, largeRequestBudget),
 		pool:     workpool.New(runtime.GOMAXPROCS(0)),
 		presence: presence.NewTracker(),
+	}
+	if cfg.Genesis.Drand != nil {
+		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
+			return nil, err
+		}
 	}
 
 	settings := replicaConfig(cfg.Genesis, cfg.DataDir, secrets.identity)

@@ -117,7 +117,7 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 // A change to this answer would part every past job from its digest.
 func TestKnownRequestDigest(t *testing.T) {
 	got := fmt.Sprintf("%x", network.RequestDigest(1, &api.Requested{TimeMs: 2, Spec: newSpec()}))
-	if want := "KNOWN"; got != want {
+	if want := "6fd4601a5dc6956cdaaecd88fc15b85b2a926e940afc1799ac7abf1bf196899d"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
