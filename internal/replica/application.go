@@ -23,8 +23,13 @@ type Application interface {
 	// Load discards all that the application holds in memory and reads it again
 	// from db. It is called by Open, and again whenever a snapshot has replaced
 	// the application's keys. The application may read db from any goroutine
-	// until Run returns, but writes only through Apply.
+	// until Unload, but writes only through Apply.
 	Load(db *pebble.DB) error
+
+	// Unload returns once the application has stopped reading db. It is called
+	// before a snapshot replaces the keys, and before db is closed. A replica
+	// whose disk has failed does not close db, and does not call it.
+	Unload()
 
 	// Apply executes committed entries in order and returns one result for
 	// each, which Propose hands to the entry's proposer. What it writes to tx

@@ -97,6 +97,7 @@ func (b *notebook) obey(tx *Tx, verb byte, argument []byte) error {
 }
 
 func (b *notebook) Applied() {}
+func (b *notebook) Unload()  {}
 
 func (b *notebook) NextDeadline() time.Time { return locked(b, &b.deadline) }
 

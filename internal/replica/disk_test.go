@@ -35,7 +35,7 @@ func scribble(t *testing.T, pattern string) {
 
 func TestDiskFailureStopsTheReplica(t *testing.T) {
 	syncs := func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData }
-	writes := func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite }
+	writes := func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt }
 	for name, test := range map[string]struct {
 		hits   func(errorfs.Op) bool
 		folder string

@@ -110,6 +110,9 @@ func (r *Replica) open() (err error) {
 		Keeps:   r.store.Keeps,
 		Kept:    r.store.Kept,
 	})
+	if err != nil {
+		r.cfg.Application.Unload()
+	}
 	return err
 }
 
@@ -157,6 +160,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	go func() {
 		running.Wait()
 		r.calls.Lock() // for good
+		r.cfg.Application.Unload()
 		r.blobs.Close()
 		closed <- r.store.Close()
 	}()

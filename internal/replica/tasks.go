@@ -77,10 +77,12 @@ func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 		return l.fetchFailed(err)
 	}
 	defer body.Close()
-	at, err := r.store.InstallSnapshot(body, fetch.AtLeast)
+	at, err := r.store.ReceiveSnapshot(body, fetch.AtLeast)
 	if err != nil {
 		return l.fetchFailed(err)
 	}
+	r.cfg.Application.Unload()
+	r.store.InstallSnapshot(at)
 	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From, "index", at.Index)
 	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
 		return l.stopWith(fmt.Errorf("replica: loading a snapshot: %w", err))

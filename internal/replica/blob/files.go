@@ -95,7 +95,8 @@ func (f *files) add(hash Hash, data []byte) <-chan struct{} {
 	if f.active == nil || f.tail.offset >= segmentSize {
 		f.startSegment()
 	}
-	f.active.Write(data) // a failure stops the disk
+	// Write may scribble on data, and WriteAt may not. A failure stops the disk.
+	f.active.WriteAt(data, int64(f.tail.offset))
 	f.open.hashes = append(f.open.hashes, hash)
 	f.open.locations = append(f.open.locations, location{f.tail.segment, f.tail.offset, uint32(len(data)), crc})
 	f.tail.offset += uint32(len(data))
@@ -116,7 +117,7 @@ func (f *files) startSegment() {
 		f.open.sealed = append(f.open.sealed, f.active)
 	}
 	f.tail = location{segment: rand.Uint64()}
-	f.active, _ = f.disk.Create(f.path(f.tail.segment), vfs.WriteCategoryUnspecified)
+	f.active, _ = f.disk.OpenReadWrite(f.path(f.tail.segment), vfs.WriteCategoryUnspecified)
 	f.disk.SyncDir(f.dir)
 }
 

@@ -71,9 +71,12 @@ func (n *Node) Time() time.Time {
 }
 
 func (n *Node) tickClock() {
-	if n.now.Mono < n.clock.nextPing {
-		return
+	if n.now.Mono >= n.clock.nextPing {
+		n.ping()
 	}
+}
+
+func (n *Node) ping() {
 	n.clock.nextPing = n.now.Mono + pingInterval
 	n.clock.update(n.now, n.majority())
 	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}

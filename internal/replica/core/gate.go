@@ -103,6 +103,7 @@ func (n *Node) tickGate() {
 
 func (n *Node) poll() {
 	g := n.gate
+	n.ping() // so that every clock has been heard by the time the gate opens
 	// Those who have answered are asked again, to see them open or restart.
 	request := &peerpb.StatusRequest{Id: g.request}
 	for peer := range n.peers {

@@ -89,6 +89,12 @@ func (d *Disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return file{f, d, name}, nil
 }
 
+func (d *Disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.OpenReadWrite(name, category, options...)
+	d.Check(err)
+	return file{f, d, name}, nil
+}
+
 func (d *Disk) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := d.FS.ReuseForWrite(old, name, category)
 	d.Check(err)
@@ -120,6 +126,11 @@ func (f file) check(doing string, err error) error {
 
 func (f file) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
+	return n, f.check("writing", err)
+}
+
+func (f file) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
 	return n, f.check("writing", err)
 }
 

@@ -48,10 +48,9 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 	return errors.Join(writeField(buffered, nil), buffered.Flush())
 }
 
-// InstallSnapshot replaces the applied state and the log with a snapshot that
-// reaches index atLeast. The snapshot is spooled into a table file, which Pebble
-// takes in with one atomic step, so an error or a crash leaves the old state.
-func (s *Store) InstallSnapshot(r io.Reader, atLeast uint64) (core.Progress, error) {
+// ReceiveSnapshot spools a snapshot, which must reach index atLeast, into a table
+// file beside the database.
+func (s *Store) ReceiveSnapshot(r io.Reader, atLeast uint64) (core.Progress, error) {
 	disk, name := s.cfg.Disk, s.path(incomingName)
 	file, _ := disk.Create(name, vfs.WriteCategoryUnspecified)
 	// Writing back as it goes keeps the last fsync short.
@@ -62,11 +61,16 @@ func (s *Store) InstallSnapshot(r io.Reader, atLeast uint64) (core.Progress, err
 		disk.Check(disk.RemoveAll(name))
 		return core.Progress{}, err
 	}
-	replaced := pebble.KeyRange{Start: []byte{prefixLog}, End: []byte{prefixEnd}}
-	_, err = s.db.IngestAndExcise(context.Background(), []string{name}, nil, nil, replaced)
-	s.check(err)
-	s.last = progress.Index
 	return progress, nil
+}
+
+// InstallSnapshot replaces the applied state and the log with the snapshot just
+// received. Pebble takes the file in with one atomic, durable step.
+func (s *Store) InstallSnapshot(received core.Progress) {
+	replaced := pebble.KeyRange{Start: []byte{prefixLog}, End: []byte{prefixEnd}}
+	_, err := s.db.IngestAndExcise(context.Background(), []string{s.path(incomingName)}, nil, nil, replaced)
+	s.check(err)
+	s.last = received.Index
 }
 
 func spool(table *sstable.Writer, r *bufio.Reader, atLeast uint64) (progress core.Progress, err error) {
