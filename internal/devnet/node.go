@@ -130,6 +130,16 @@ func (n *Node) Crashed() error {
 	return n.crash
 }
 
+// TakeCrash is Crashed for a caller that expected the end, which is then forgotten.
+func (n *Node) TakeCrash() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reap(syscall.WNOHANG)
+	crash := n.crash
+	n.crash = nil
+	return crash
+}
+
 // PastCPU returns the CPU time of the node's processes that have ended.
 func (n *Node) PastCPU() time.Duration {
 	n.mu.Lock()
