@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/devnet"
 	"github.com/quorumglass/quorumglass/internal/operator/piecestore"
@@ -49,7 +48,7 @@ func TestCertify(t *testing.T) {
 	spoiled := slices.Clone(good)
 	spoiled[3], spoiled[40] = forge(3), forge(40)
 	_, stranger, _ := ed25519.GenerateKey(nil)
-	ineligible, err := p.Make(n.client.Issue(stranger, p.id, 7, 1), []client.Answer{{0}})
+	ineligible, _, err := p.Crypto().Make(n.client.Issue(stranger, p.id, 7, 1), []uint64{1, 0})
 	n.check(err)
 
 	tests := map[string]struct {
@@ -60,7 +59,7 @@ func TestCertify(t *testing.T) {
 	}{
 		"probe":        {p.id, nil, 0, nil},
 		"bad proofs":   {p.id, spoiled, api.Reason_REASON_BAD_PROOF, []uint32{3, 40}},
-		"ineligible":   {p.id, [][]byte{good[0], ineligible.Data}, api.Reason_REASON_INELIGIBLE, []uint32{7}},
+		"ineligible":   {p.id, [][]byte{good[0], ineligible}, api.Reason_REASON_INELIGIBLE, []uint32{7}},
 		"cut short":    {p.id, [][]byte{good[5][:500]}, api.Reason_REASON_MALFORMED, []uint32{5}},
 		"garbage":      {p.id, [][]byte{{1}}, api.Reason_REASON_MALFORMED, nil},
 		"serial twice": {p.id, [][]byte{good[1], good[1]}, api.Reason_REASON_MALFORMED, nil},

@@ -162,6 +162,7 @@ func (p *testPoll) vote(rounds, each int) {
 
 func (p *testPoll) expectTally() {
 	p.t.Helper()
+	p.eventually("the poll ended", func() bool { return p.job().Stage.Final() })
 	result, err := p.client.Result(p.ctx, p.id)
 	if p.check(err); !slices.Equal(result.Counts, []uint64{0, uint64(p.votes)}) {
 		p.t.Fatalf("%d votes were counted as %v", p.votes, result.Counts)
