@@ -1,0 +1,208 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// The refusals that a good ballot may get.
+const (
+	tooLate      = "TooLate"
+	alreadyVoted = "AlreadyVoted"
+)
+
+// receipts checks each answer that a voter got, and finds the acknowledged ballots.
+func (j *judge) receipts(p *Poll) {
+	var wrong, unfair offenders
+	for _, cast := range p.Casts {
+		if cast.Receipt == "" {
+			continue
+		}
+		first, seen := p.Acknowledged[cast.Serial]
+		switch {
+		case cast.Kind.Invalid() || cast.Kind == plan.Late:
+			wrong.add(fmt.Sprintf("%s ballots that were acknowledged", cast.Kind), cast.Serial)
+		case seen && first.Ballot != cast.Ballot:
+			wrong.add("voters with receipts for two different ballots", cast.Serial)
+		case seen && first.Receipt != cast.Receipt:
+			unfair.add("ballots that got another receipt when sent again", cast.Serial)
+		case !seen || cast.Answered < first.Answered:
+			p.Acknowledged[cast.Serial] = cast
+		}
+	}
+	for _, cast := range p.Casts {
+		if what := p.unfairAnswer(cast); what != "" {
+			unfair.add(what, cast.Serial)
+		}
+	}
+	j.violateAll(p, RightResult, &wrong)
+	j.violateAll(p, Receipts, &unfair)
+}
+
+// unfairAnswer describes what is wrong with a refusal, or with the lack of any answer.
+func (p *Poll) unfairAnswer(cast history.Cast) string {
+	counted, voted := p.Acknowledged[cast.Serial]
+	switch {
+	case cast.Receipt != "":
+		return ""
+	case cast.Refusal == "":
+		return fmt.Sprintf("%s ballots that got neither a receipt nor a named refusal (%.80s)", cast.Kind, cast.Error)
+	case cast.Kind.Invalid():
+		return ""
+	case voted && counted.Ballot == cast.Ballot:
+		return fmt.Sprintf("ballots that were acknowledged and also refused as %s", cast.Refusal)
+	case cast.Refusal == alreadyVoted && voted:
+		return ""
+	case cast.Refusal == tooLate && cast.Answered >= p.Closes-clockSpread:
+		return ""
+	}
+	return fmt.Sprintf("%s ballots that were wrongly refused as %s", cast.Kind, cast.Refusal)
+}
+
+// clockSpread is how far a voter's clock may lag the ledger's.
+const clockSpread = 0.25
+
+// owedReceipts checks that ballots sent in good time were acknowledged, and
+// notes how long each voter waited.
+func (j *judge) owedReceipts(p *Poll) {
+	able := intersection(j.quorum, j.anyOf(p.Group.Threshold, p.Record.Committee))
+	var lost offenders
+	for _, cast := range p.Casts {
+		if cast.Kind != plan.Valid {
+			continue
+		}
+		if counted, ok := p.Acknowledged[cast.Serial]; ok {
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, max(0, counted.Answered-cast.Scheduled)})
+			continue
+		}
+		if cast.Scheduled < p.Closes-lostAfter {
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, lostWait})
+		}
+		chance := Span{cast.Sent, p.Closes}
+		if unable := chance.length() - able.within(chance); chance.length() >= owedAfter && unable < owedAfter-tolerance {
+			lost.add("valid ballots that were sent in good time and never acknowledged", cast.Serial)
+		}
+	}
+	j.violateAll(p, Receipts, &lost)
+}
+
+// result checks promise 2.
+func (j *judge) result(p *Poll) {
+	j.covers(p)
+	switch {
+	case p.Tally == nil:
+		j.violateIn(p, RightResult, "is final, and the observer never came to hold its record")
+	case p.Tally.Error != "":
+		j.violateIn(p, RightResult, "could not be verified: %s", p.Tally.Error)
+	case p.Tally.Fingerprint != p.Record.Fingerprint:
+		j.violateIn(p, OneFinalState, "has one final record in the log, and another in the ledger's answers")
+	case p.Complete() && !slices.Equal(p.Tally.Counts, p.Record.Counts):
+		j.violateIn(p, RightResult, "has the result %v, and its shares give %v", p.Record.Counts, p.Tally.Counts)
+	}
+	if sum := p.sum(); p.Complete() && !slices.Equal(p.Record.Counts, sum) {
+		j.violateIn(p, RightResult, "has the tally %v, and its acknowledged votes add up to %v", p.Record.Counts, sum)
+	}
+}
+
+// covers compares the ballots that the ledger lists with those that voters hold
+// receipts for. The tally alone could hide a blank ballot, or two errors that cancel.
+func (j *judge) covers(p *Poll) {
+	if p.Record.Ballots != len(p.Acknowledged) {
+		j.violateIn(p, RightResult, "has a turnout of %d, and %d voters hold receipts", p.Record.Ballots, len(p.Acknowledged))
+	}
+	if p.counted == nil || len(p.counted.Serials) != len(p.counted.Ballots) {
+		j.violateIn(p, RightResult, "has no list of its counted ballots")
+		return
+	}
+	var wrong offenders
+	listed := map[int]bool{}
+	for i, serial := range p.counted.Serials {
+		if listed[serial] || p.Acknowledged[serial].Ballot != p.counted.Ballots[i] {
+			wrong.add("ballots in its sum that no voter has a receipt for", serial)
+		}
+		listed[serial] = true
+	}
+	for serial := range p.Acknowledged {
+		if !listed[serial] {
+			wrong.add("acknowledged ballots that are not in its sum", serial)
+		}
+	}
+	j.violateAll(p, RightResult, &wrong)
+}
+
+// sum adds the acknowledged votes. The API gives each option one counter, or in
+// a score question one for each score.
+func (p *Poll) sum() []uint64 {
+	question := p.Group.Question
+	perOption := 1
+	if question.Kind == workload.Score {
+		perOption = question.Max + 1
+	}
+	sum := make([]uint64, question.Options*perOption)
+	for _, cast := range p.Acknowledged {
+		for option, value := range cast.Answer {
+			counter := value
+			if question.Kind == workload.Score {
+				counter += option * perOption
+			}
+			if counter >= 0 && counter < len(sum) {
+				sum[counter]++
+			}
+		}
+	}
+	return sum
+}
+
+// audit checks that the ballots were kept, unless more disks were lost than
+// they are promised to survive.
+func (j *judge) audit(p *Poll) {
+	switch audit := p.Audit; {
+	case audit == nil:
+		if j.lastSighting-*p.Record.Ended < j.history.Run.Retention {
+			j.violateIn(p, KeptBallots, "was not audited")
+		}
+	case audit.Verdict == history.AuditOK:
+	case audit.Verdict != history.AuditUnavailable:
+		j.violateIn(p, KeptBallots, "has the audit verdict %q: %s", audit.Verdict, audit.Detail)
+	case audit.To-*p.Record.Ended < j.history.Run.Retention && j.disksLostAtOnce(p) <= survivable(p.Group.Threshold):
+		j.violateIn(p, KeptBallots, "lost no more than %d members' disks at once, and yet: %s", j.disksLostAtOnce(p), audit.Detail)
+	}
+}
+
+// survivable is how many members' disks a poll's ballots must outlive.
+func survivable(threshold int) int {
+	if threshold >= 6 {
+		return 3
+	}
+	return 0
+}
+
+// disksLostAtOnce is the most members whose pieces were missing together. A
+// wiped disk is missing until it has had time to be repaired, and one that is out
+// of reach is of no use to a repair or to the audit.
+func (j *judge) disksLostAtOnce(p *Poll) int {
+	if p.Record.Keyed == nil {
+		return 0
+	}
+	matters := spans{{p.Audit.From, p.Audit.To + tolerance}}
+	var missing []spans
+	for _, member := range p.Record.Committee {
+		var lost spans
+		for _, fault := range j.faults[member] {
+			if fault.Do.LosesData() && fault.From > *p.Record.Keyed {
+				lost = append(lost, Span{fault.From, j.live[member].firstStretch(spanOf(fault).To, repairWithin)})
+			}
+		}
+		matters = union(matters, lost)
+		missing = append(missing, union(lost, j.live[member].complement()))
+	}
+	most := 0
+	for len(intersection(matters, atLeast(most+1, missing...))) > 0 {
+		most++
+	}
+	return most
+}

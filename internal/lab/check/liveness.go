@@ -1,0 +1,133 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// liveness says who could have answered when, from the fault log alone. A node
+// is live unless it is dead, paused or cut off: a slow node is live, and so is a
+// restarted one from the moment that its process is started.
+type liveness struct {
+	faults map[string][]history.Fault // by node
+	live   map[string]spans
+
+	quorum      spans
+	ledgerWhole spans // no fault on any replica
+	someGateway spans
+}
+
+func spanOf(fault history.Fault) Span {
+	if fault.To == nil {
+		return Span{fault.From, forever}
+	}
+	return Span{fault.From, *fault.To}
+}
+
+func newLiveness(h *history.History) *liveness {
+	l := &liveness{faults: map[string][]history.Fault{}, live: map[string]spans{}}
+	for _, fault := range h.Faults {
+		for _, node := range fault.Nodes {
+			l.faults[node] = append(l.faults[node], fault)
+		}
+	}
+	byKind := map[string][]string{}
+	for _, node := range h.Run.Nodes {
+		byKind[node.Kind] = append(byKind[node.Kind], node.Name)
+		l.live[node.Name] = l.struck(node.Name, func(do workload.Action) bool { return do != workload.Slow }).complement()
+	}
+	var troubled []spans
+	for _, replica := range byKind[history.Ledger] {
+		troubled = append(troubled, l.struck(replica, func(workload.Action) bool { return true }))
+	}
+	l.ledgerWhole = union(troubled...).complement()
+	l.someGateway = l.anyOf(1, byKind[history.Gateway])
+	l.quorum = l.quorumOf(byKind[history.Ledger])
+	return l
+}
+
+// struck returns when a node was under a fault of the chosen kinds.
+func (l *liveness) struck(node string, chosen func(workload.Action) bool) spans {
+	var all spans
+	for _, fault := range l.faults[node] {
+		if chosen(fault.Do) {
+			all = append(all, spanOf(fault))
+		}
+	}
+	return union(all)
+}
+
+// anyOf returns when at least n of the nodes were live.
+func (l *liveness) anyOf(n int, nodes []string) spans {
+	sets := make([]spans, len(nodes))
+	for i, node := range nodes {
+		sets[i] = l.live[node]
+	}
+	return atLeast(n, sets...)
+}
+
+// quorumOf returns when a majority of replicas were live and allowed to vote. A
+// restarted replica is allowed again once it could reach all the others, or a
+// majority that is allowed: that is the ledger's documented recovery rule.
+func (l *liveness) quorumOf(replicas []string) spans {
+	moments := []float64{-forever}
+	restarts := map[float64][]string{}
+	for _, replica := range replicas {
+		for _, fault := range l.faults[replica] {
+			moments = append(moments, fault.From, spanOf(fault).To)
+			if fault.Do.EndsProcess() {
+				restarts[fault.From] = append(restarts[fault.From], replica)
+			}
+		}
+	}
+	moments = slices.Compact(slices.Sorted(slices.Values(append(moments, forever))))
+
+	majority := len(replicas)/2 + 1
+	recovering := map[string]bool{}
+	var quorum spans
+	for i, now := range moments[:len(moments)-1] {
+		for _, replica := range restarts[now] {
+			recovering[replica] = true
+		}
+		live := slices.DeleteFunc(slices.Clone(replicas), func(replica string) bool { return !l.live[replica].contains(now) })
+		voters := count(live, func(replica string) bool { return !recovering[replica] })
+		if voters >= majority || len(live) == len(replicas) {
+			for _, replica := range live {
+				recovering[replica] = false
+			}
+			quorum = append(quorum, Span{now, moments[i+1]})
+		}
+	}
+	return union(quorum)
+}
+
+// responsive reports whether the set holds enough of a window for an answer to
+// be owed in it.
+func responsive(set spans, window Span) bool {
+	return set.within(window) >= min(owedAfter, window.length())-tolerance
+}
+
+// members counts those that owed an answer in the window, and those that could
+// possibly have given one.
+func (l *liveness) members(committee []string, window Span) (owed, possible int) {
+	for _, member := range committee {
+		if responsive(intersection(l.live[member], l.quorum), window) {
+			owed++
+		}
+		if l.live[member].within(window) > 0 {
+			possible++
+		}
+	}
+	return owed, possible
+}
+
+func count[T any](items []T, chosen func(T) bool) (n int) {
+	for _, item := range items {
+		if chosen(item) {
+			n++
+		}
+	}
+	return n
+}

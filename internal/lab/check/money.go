@@ -1,0 +1,67 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+)
+
+// payment checks what the record says of the fee: promise 5 by the ledger's word.
+func (j *judge) payment(p *Poll) {
+	if p.Request == nil {
+		j.violateIn(p, FairRun, "ran, and its request is not in the history")
+		return
+	}
+	r, fee := p.Record, p.Request.Fee
+	var paid uint64
+	for _, payout := range r.Payouts {
+		paid += payout.Amount
+		if !slices.Contains(r.Committee, payout.Account) || payout.Amount > fee {
+			j.violateIn(p, FeeOnce, "paid %d to %s, who is owed no such thing", payout.Amount, payout.Account)
+		}
+	}
+	wantPaid, wantRefund := fee, uint64(0)
+	if !p.Complete() {
+		wantPaid, wantRefund = 0, fee
+	}
+	if paid != wantPaid || r.Refund != wantRefund {
+		j.violateIn(p, FeeOnce, "is %s with a fee of %d, of which %d was paid and %d refunded", r.Stage, fee, paid, r.Refund)
+	}
+}
+
+// balances checks that the money moved as the records say, and in no other way.
+func (j *judge) balances() {
+	var before, after map[string]uint64
+	for _, balances := range j.history.Balances {
+		if balances.Final {
+			after = balances.Accounts
+		} else {
+			before = balances.Accounts
+		}
+	}
+	if len(before) == 0 || len(after) == 0 {
+		j.violate(FeeOnce, "the history lacks the balances from before or after the polls")
+		return
+	}
+	want := maps.Clone(before)
+	for _, p := range j.Polls {
+		if p.Record == nil || p.Request == nil {
+			continue
+		}
+		want[p.Request.Account] -= j.history.Run.DrawCharge
+		if p.Record.Stage != history.Failed {
+			want[p.Request.Account] -= p.Request.Fee
+		}
+		for _, payout := range p.Record.Payouts {
+			want[payout.Account] += payout.Amount
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(want)) {
+		if got, asked := after[account]; !asked {
+			j.violate(FeeOnce, "the last balance of %s is not in the history", account)
+		} else if got != want[account] {
+			j.violate(FeeOnce, "%s has %d, and should have %d", account, got, want[account])
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+)
+
+// neverBegan judges a poll that the ledger never took.
+func (j *judge) neverBegan(p *Poll) {
+	switch {
+	case p.Request == nil:
+		j.violateIn(p, FairRun, "was never requested")
+	case p.Request.Job != 0: // promise 1 has dealt with it
+	case responsive(intersection(j.quorum, j.someGateway), Span{p.Request.Sent, p.Closes}):
+		j.violateIn(p, Timeliness, "could not be requested: %s", p.Request.Error)
+	default:
+		p.Excused = true
+	}
+}
+
+// A task is a stage that needs a threshold of members.
+type task struct {
+	name    string
+	window  Span
+	timeout string // the failure that it ends in
+	answers []history.Contribution
+}
+
+func (p *Poll) keyGen() task {
+	drawn := *p.Record.Drawn
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, keyGenTimeout, p.Record.Dealings}
+}
+
+func (p *Poll) decryption() task {
+	return task{"decryption", Span{p.Closes, p.Deadline()}, decryptionTimeout, p.Record.Shares}
+}
+
+// outcome checks promise 4: the poll went as far as its live members could take
+// it and no further, and if it failed, then for the right reason and on time.
+func (j *judge) outcome(p *Poll) {
+	r := p.Record
+	before := len(j.Violations)
+	if r.Drawn != nil && r.Keyed != nil {
+		j.finished(p, p.keyGen())
+	}
+	switch {
+	case r.Drawn == nil:
+		j.failedToDraw(p)
+	case r.Keyed == nil:
+		j.failedIn(p, p.keyGen())
+	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && r.Failure == tooFewBallots):
+		if r.Failure != tooFewBallots {
+			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
+		}
+		j.failedOnTime(p, p.Closes)
+	case !p.Complete():
+		j.failedIn(p, p.decryption())
+	default:
+		j.finished(p, p.decryption())
+		j.endedBy(p, p.Deadline())
+		p.WaitedForThreshold = j.waitedForThreshold(p)
+	}
+	if r.Closed != nil && *r.Closed < p.Closes-tolerance {
+		j.violateIn(p, Timeliness, "closed at %.3f s, before its closing time of %.3f s", *r.Closed, p.Closes)
+	}
+	p.Excused = !p.Complete() && len(j.Violations) == before
+}
+
+// finished checks a task that the ledger says was done.
+func (j *judge) finished(p *Poll, t task) {
+	if _, possible := j.members(p.Record.Committee, t.window); possible < p.Group.Threshold {
+		j.violateIn(p, Timeliness, "passed its %s window, in which only %d members were ever live", t.name, possible)
+	}
+	inTime := count(t.answers, func(answer history.Contribution) bool { return answer.At <= t.window.To+tolerance })
+	if inTime < p.Group.Threshold {
+		j.violateIn(p, Timeliness, "passed its %s window, in which only %d members answered", t.name, inTime)
+	}
+}
+
+func (j *judge) failedIn(p *Poll, t task) {
+	r := p.Record
+	if owed, _ := j.members(r.Committee, t.window); owed >= p.Group.Threshold {
+		j.violateIn(p, Timeliness, "failed as %s, though %d members were live in its %s window", r.Failure, owed, t.name)
+	}
+	switch {
+	case r.Failure == t.timeout:
+		j.namesTheAbsent(p, t)
+		if j.quorum.within(t.window) == 0 && t.window.length() > failWithin {
+			j.violateIn(p, Timeliness, "blames its members for a %s window in which the ledger had no quorum", t.name)
+		}
+	case r.Failure != ledgerUnavailable || j.ledgerWhole.covers(Span{t.window.From - failWithin, t.window.To}):
+		j.violateIn(p, Timeliness, "missed its %s window, and ended as %s %s", t.name, r.Stage, r.Failure)
+	case len(r.Absent) > 0:
+		j.violateIn(p, Timeliness, "blames %v for the ledger's outage", r.Absent)
+	}
+	j.failedOnTime(p, t.window.To)
+}
+
+func (j *judge) namesTheAbsent(p *Poll, t task) {
+	silent := slices.DeleteFunc(slices.Clone(p.Record.Committee), func(member string) bool {
+		return slices.ContainsFunc(t.answers, func(answer history.Contribution) bool { return answer.Member == member })
+	})
+	if !slices.Equal(slices.Sorted(slices.Values(silent)), slices.Sorted(slices.Values(p.Record.Absent))) {
+		j.violateIn(p, Timeliness, "names %v as absent, and those that did not answer are %v", p.Record.Absent, silent)
+	}
+}
+
+func (j *judge) failedToDraw(p *Poll) {
+	r := p.Record
+	window := Span{r.Requested, min(r.Requested+j.history.Run.DrawWindow, p.Closes)}
+	switch r.Failure {
+	case notEnoughOperators:
+		// An operator that was heard from in this time cannot have been marked away.
+		recent := Span{r.Requested - j.history.Run.AwayAfter - owedAfter, r.Requested}
+		present := count(j.history.Run.Nodes, func(node history.Node) bool {
+			return node.Kind == history.Operator && j.live[node.Name].covers(recent)
+		})
+		if present >= p.Group.Committee {
+			j.violateIn(p, Timeliness, "failed as %s, though %d operators were present", r.Failure, present)
+		}
+		j.endedBy(p, window.To)
+	case randomnessTimeout, ledgerUnavailable:
+		if responsive(j.quorum, window) {
+			j.violateIn(p, Timeliness, "failed as %s, though the ledger had a quorum to draw with", r.Failure)
+		}
+		j.failedOnTime(p, window.To)
+	default:
+		j.violateIn(p, Timeliness, "has no committee, and ended as %s %s", r.Stage, r.Failure)
+	}
+}
+
+func (j *judge) failedOnTime(p *Poll, deadline float64) {
+	if ended := *p.Record.Ended; ended < deadline-tolerance {
+		j.violateIn(p, Timeliness, "failed at %.3f s, before its deadline of %.3f s", ended, deadline)
+	}
+	j.endedBy(p, deadline)
+	// The ledger's own stamp could say anything, so see when it showed from outside.
+	limit := j.quorum.firstStretch(deadline, failWithin)
+	first := slices.IndexFunc(p.sightings, func(s history.Sighting) bool { return s.Record.Final() })
+	if seen := p.sightings[first].At; seen > limit {
+		j.violateIn(p, Timeliness, "was first seen to have failed at %.2f s; its deadline was %.2f s, and the limit %.2f s", seen, deadline, limit)
+	}
+}
+
+func (j *judge) endedBy(p *Poll, deadline float64) {
+	if ended, limit := *p.Record.Ended, j.quorum.firstStretch(deadline, failWithin); ended > limit {
+		j.violateIn(p, Timeliness, "ended at %.2f s; its deadline was %.2f s, and the limit %.2f s", ended, deadline, limit)
+	}
+}
+
+// waitedForThreshold reports whether, at some time after the close, the members
+// that had given a share and those that were live were too few between them.
+func (j *judge) waitedForThreshold(p *Poll) bool {
+	var useful []spans
+	for _, member := range p.Record.Committee {
+		set := j.live[member]
+		for _, share := range p.Record.Shares {
+			if share.Member == member {
+				set = union(set, spans{{share.At, forever}})
+			}
+		}
+		useful = append(useful, set)
+	}
+	lacking := atLeast(p.Group.Threshold, useful...).complement()
+	// A share can be stamped just after the fault that stopped its sender.
+	const inFlight = 0.25
+	return lacking.within(Span{p.Closes, *p.Record.Ended}) > inFlight
+}

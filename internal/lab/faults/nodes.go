@@ -1,0 +1,136 @@
+// Package faults strikes nodes as a plan says, and logs what it did.
+//
+// On several machines, each runs the whole plan and comes to the same targets. It
+// signals only its own nodes, and cuts the others off only from its own relay.
+package faults
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// A slow node runs for slowRun out of every slowPeriod.
+const (
+	slowPeriod = 200 * time.Millisecond
+	slowRun    = slowPeriod / 10
+)
+
+// Process is a node's process, over all of its restarts.
+type Process interface {
+	Start() error
+	// Kill returns once the process is gone.
+	Kill()
+	Signal(syscall.Signal)
+	// Pid is 0 while there is no process.
+	Pid() int
+}
+
+// Node is something to strike. Faults on it may overlap: it runs only while none
+// of them says otherwise.
+type Node struct {
+	Name, Kind, Address string
+	Identity            []byte
+	// Process is nil for a node on another machine.
+	Process Process
+	DataDir string
+
+	mu           sync.Mutex
+	dead, frozen int // how many faults keep it so
+}
+
+// begin puts a local node under a fault, other than a cut, and returns what ends
+// it. A rollback needs the folder to go back to.
+func (n *Node) begin(do workload.Action, oldData string) (end func() error, err error) {
+	switch {
+	case do.EndsProcess():
+		return n.revive, n.kill(do, oldData)
+	case do == workload.Pause:
+		n.freeze()
+		return func() error { n.thaw(); return nil }, nil
+	default:
+		return n.slow(), nil
+	}
+}
+
+func (n *Node) kill(do workload.Action, oldData string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.dead++
+	n.Process.Kill()
+	if !do.LosesData() {
+		return nil
+	}
+	// Deleting gigabytes takes a while, so the folder is only set aside here.
+	trash, err := os.MkdirTemp(filepath.Dir(n.DataDir), "lost-")
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(n.DataDir, filepath.Join(trash, "data")); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	go os.RemoveAll(trash)
+	if do == workload.Rollback {
+		return os.Rename(oldData, n.DataDir)
+	}
+	return os.Mkdir(n.DataDir, 0o700)
+}
+
+func (n *Node) revive() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.dead--; n.dead > 0 {
+		return nil
+	}
+	err := n.Process.Start()
+	if n.frozen > 0 {
+		n.Process.Signal(syscall.SIGSTOP)
+	}
+	return err
+}
+
+func (n *Node) freeze() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.frozen++; n.frozen == 1 {
+		n.Process.Signal(syscall.SIGSTOP)
+	}
+}
+
+func (n *Node) thaw() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.frozen--; n.frozen == 0 {
+		n.Process.Signal(syscall.SIGCONT)
+	}
+}
+
+func (n *Node) slow() (end func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var throttle sync.WaitGroup
+	sleep := func(d time.Duration) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(d):
+		}
+	}
+	throttle.Go(func() {
+		for ctx.Err() == nil {
+			n.freeze()
+			sleep(slowPeriod - slowRun)
+			n.thaw()
+			sleep(slowRun)
+		}
+	})
+	return func() error {
+		cancel()
+		throttle.Wait()
+		return nil
+	}
+}

@@ -1,0 +1,210 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/relay"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// noticeable is the shortest freeze for a snapshot that is logged as a pause.
+const noticeable = 20 * time.Millisecond
+
+var stages = map[workload.Stage]api.Stage{
+	workload.KeyGen:  api.Stage_STAGE_KEYGEN,
+	workload.Voting:  api.Stage_STAGE_VOTING,
+	workload.Decrypt: api.Stage_STAGE_DECRYPTING,
+}
+
+// play takes one strike from its preparations to its end.
+func (in *Injector) play(ctx context.Context, s *plan.Strike) {
+	f, err := in.deliver(ctx, s)
+	if err != nil {
+		if ctx.Err() != nil {
+			err = errors.New("the run ended first")
+		}
+		in.Log.Add(history.Event{Fault: &history.Fault{ID: s.ID, Do: s.Do, From: in.Log.Now(), Missed: err.Error()}})
+		return
+	}
+	ofOperators := s.Target.OfPoll() || s.Target == workload.Operators || s.Target == workload.BusiestOperator
+	if ofOperators && s.Do == workload.Kill && math.IsInf(s.Duration(), 1) {
+		return
+	}
+	in.Log.Sleep(ctx, f.record.From+s.Duration())
+	f.End()
+}
+
+func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error) {
+	var oldData map[*Node]string
+	if s.Do == workload.Rollback {
+		oldData = in.snapshots(ctx, s)
+		defer func() {
+			for _, unused := range oldData {
+				go os.RemoveAll(unused) // one that was used has been renamed
+			}
+		}()
+	}
+	var job uint64
+	if s.Target == workload.Combiner {
+		var err error
+		if job, err = in.holdPublishing(ctx, s.TargetPoll()); err != nil {
+			return nil, err
+		}
+		defer func() { in.complain(in.Relay.Release(relay.Hold{Job: job})) }()
+	}
+	due, err := in.awaitTime(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	nodes, waited, err := in.targets(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	if waited {
+		due = in.Log.Now()
+	}
+	f := in.begin(history.Fault{ID: s.ID, Do: s.Do, Due: due}, nodes, oldData)
+	if s.Target == workload.Combiner && s.Do != workload.Slow {
+		// A call that the combiner had already made must not do its work for it.
+		hold := relay.Hold{Job: job, Signer: string(nodes[0].Identity)}
+		in.complain(in.Relay.Hold(hold))
+		f.ends = append(f.ends, func() error { return in.Relay.Release(hold) })
+	}
+	return f, nil
+}
+
+// awaitTime waits until a strike is due, and returns that time.
+func (in *Injector) awaitTime(ctx context.Context, s *plan.Strike) (float64, error) {
+	due := s.Expected
+	if s.On != nil {
+		job, err := in.Tracker.Await(ctx, s.On.Poll, stages[s.On.Stage])
+		if err != nil {
+			return 0, err
+		}
+		if job.GetStage() == api.Stage_STAGE_FAILED {
+			return 0, errors.New("the poll failed first")
+		}
+		due = in.Log.Now() + float64(s.Repeat)*s.Every
+		if s.Repeat > 0 && due > s.RepeatsUntil(in.Plan.Workload) {
+			return 0, errors.New("the stage came too late for this repeat")
+		}
+	}
+	in.Log.Sleep(ctx, due)
+	return due, ctx.Err()
+}
+
+// holdPublishing keeps a poll's members from publishing, from its Voting stage on.
+func (in *Injector) holdPublishing(ctx context.Context, poll int) (id uint64, err error) {
+	job, err := in.Tracker.Await(ctx, poll, api.Stage_STAGE_VOTING)
+	if err != nil {
+		return 0, err
+	}
+	if in.Relay == nil {
+		return 0, errors.New("holding back a combiner needs the relay")
+	}
+	for _, member := range localOf(in.committee(job)) {
+		if err := in.Relay.Inspect(member.Name); err != nil {
+			return 0, err
+		}
+	}
+	return job.GetId(), in.Relay.Hold(relay.Hold{Job: job.GetId()})
+}
+
+// snapshots copies, age seconds ahead of a rollback, the data folder of every
+// local node that it may strike.
+func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]string {
+	if !in.Log.Sleep(ctx, max(0, s.Expected-s.Age)) {
+		return nil
+	}
+	copies := map[*Node]string{}
+	// One at a time, so that the copying never costs the ledger its quorum.
+	for _, node := range localOf(in.candidates(s)) {
+		dir, frozen, err := node.snapshot()
+		in.complain(err)
+		copies[node] = dir
+		if now := in.Log.Now(); frozen > noticeable {
+			in.Log.Add(history.Event{Fault: &history.Fault{Do: workload.Pause, Nodes: []string{node.Name}, From: now - frozen.Seconds(), To: &now}})
+		}
+	}
+	return copies
+}
+
+// candidates returns the nodes that a strike may come to choose.
+func (in *Injector) candidates(s *plan.Strike) []*Node {
+	switch s.Target {
+	case workload.Operators:
+		return draw(s, in.byKind[history.Operator], s.Size(in.Plan.Workload.Network))
+	case workload.BusiestOperator:
+		return in.byKind[history.Operator][:1]
+	case workload.Gateway:
+		return draw(s, in.byKind[history.Gateway], s.Size(in.Plan.Workload.Network))
+	case workload.Committee, workload.Combiner:
+		if job := in.Tracker.Job(s.TargetPoll()); job.GetDrawn() != nil {
+			return in.committee(job)
+		}
+		return in.byKind[history.Operator]
+	default:
+		return in.byKind[history.Ledger]
+	}
+}
+
+// targets chooses the nodes to strike, and reports whether it had to wait for
+// there to be any.
+func (in *Injector) targets(ctx context.Context, s *plan.Strike) (nodes []*Node, waited bool, err error) {
+	size := s.Size(in.Plan.Workload.Network)
+	switch s.Target {
+	case workload.Committee:
+		waited = in.Tracker.Job(s.TargetPoll()).GetDrawn() == nil
+		job, err := in.Tracker.Await(ctx, s.TargetPoll(), api.Stage_STAGE_KEYGEN)
+		if err == nil && job.GetStage().Final() {
+			err = errors.New("the poll had ended")
+		}
+		return draw(s, in.committee(job), size), waited, err
+	case workload.Combiner:
+		job, err := in.Tracker.AwaitShare(ctx, in.Tracker.Job(s.TargetPoll()).GetId())
+		if err != nil {
+			return nil, true, err
+		}
+		if job.GetStage().Final() {
+			return nil, true, errors.New("the poll had ended")
+		}
+		return in.committee(job)[job.GetShares()[0].GetMember()-1:][:1], true, nil
+	case workload.LedgerLeader, workload.LedgerFollower:
+		leader, waited, err := in.leader(ctx)
+		if s.Target == workload.LedgerLeader {
+			return []*Node{leader}, waited, err
+		}
+		followers := slices.DeleteFunc(slices.Clone(in.byKind[history.Ledger]), func(node *Node) bool { return node == leader })
+		return draw(s, followers, size), waited, err
+	default:
+		return in.candidates(s), false, nil
+	}
+}
+
+func (in *Injector) committee(job *api.Job) []*Node {
+	var members []*Node
+	for _, member := range job.GetDrawn().GetCommittee() {
+		node := in.byIdentity[string(member.GetOperator())]
+		if node == nil {
+			node = new(Node) // an operator that the lab did not start is out of its reach
+		}
+		members = append(members, node)
+	}
+	return members
+}
+
+func draw(s *plan.Strike, candidates []*Node, n int) []*Node {
+	var drawn []*Node
+	for _, i := range s.Draw(len(candidates), n) {
+		drawn = append(drawn, candidates[i])
+	}
+	return drawn
+}

@@ -1,0 +1,189 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// Log writes one part's history. It is safe for concurrent use.
+type Log struct {
+	Clock
+	Part string
+
+	mu     sync.Mutex
+	buffer *bufio.Writer
+	err    error
+}
+
+// NewLog begins a history with run.
+func NewLog(w io.Writer, run Run) *Log {
+	l := &Log{Clock: Clock{run.Start}, Part: run.Part, buffer: bufio.NewWriterSize(w, 1<<20)}
+	l.Add(Event{Run: &run})
+	return l
+}
+
+// Add appends an event. A failure is reported by Flush.
+func (l *Log) Add(event Event) {
+	line, err := json.Marshal(event)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err != nil {
+		l.err = err
+		return
+	}
+	l.buffer.Write(append(line, '\n')) // the buffer remembers an error
+}
+
+// Troublef records something that spoils the run.
+func (l *Log) Troublef(format string, args ...any) {
+	l.Add(Event{Trouble: &Trouble{At: l.Now(), What: fmt.Sprintf(format, args...)}})
+}
+
+// Finish marks the history as whole, and flushes it.
+func (l *Log) Finish() error {
+	l.Add(Event{End: &End{Part: l.Part, At: l.Now()}})
+	return l.Flush()
+}
+
+// Flush writes out what has been added.
+func (l *Log) Flush() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return errors.Join(l.err, l.buffer.Flush())
+}
+
+// History is the merged record of a run.
+type History struct {
+	Run Run
+	// Unfinished holds the parts that began and did not end.
+	Unfinished []string
+
+	Requests  []Request
+	Sightings []Sighting
+	Opened    []Opened
+	Tallies   []Tally
+	Casts     []Cast
+	Faults    []Fault
+	Counted   []Counted
+	Balances  []Balances
+	Audits    []Audit
+	Samples   []Sample
+	Usages    []Usage
+	Troubles  []Trouble
+}
+
+// Load reads and merges the histories and fault logs of one run.
+func Load(paths ...string) (*History, error) {
+	h := new(History)
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		err = h.read(file)
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if h.Run.Workload == nil {
+		return nil, errors.New("these files have no run line: none of them is a history")
+	}
+	for i := range h.Faults {
+		if err := h.resolve(&h.Faults[i]); err != nil {
+			return nil, err
+		}
+	}
+	return h, nil
+}
+
+func (h *History) read(r io.Reader) error {
+	decoder := json.NewDecoder(r)
+	decoder.DisallowUnknownFields()
+	for line := 1; decoder.More(); line++ {
+		var event Event
+		if err := decoder.Decode(&event); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+		if err := h.add(event); err != nil {
+			return fmt.Errorf("line %d: %w", line, err)
+		}
+	}
+	return nil
+}
+
+func (h *History) add(e Event) error {
+	if e.Run != nil {
+		return h.begin(*e.Run)
+	}
+	if e.End != nil {
+		h.Unfinished = slices.DeleteFunc(h.Unfinished, func(part string) bool { return part == e.End.Part })
+	}
+	collect(&h.Requests, e.Request)
+	collect(&h.Sightings, e.Sighting)
+	collect(&h.Opened, e.Opened)
+	collect(&h.Tallies, e.Tally)
+	collect(&h.Casts, e.Cast)
+	collect(&h.Faults, e.Fault)
+	collect(&h.Counted, e.Counted)
+	collect(&h.Balances, e.Balances)
+	collect(&h.Audits, e.Audit)
+	collect(&h.Samples, e.Sample)
+	collect(&h.Usages, e.Usage)
+	collect(&h.Troubles, e.Trouble)
+	return nil
+}
+
+func collect[T any](list *[]T, item *T) {
+	if item != nil {
+		*list = append(*list, *item)
+	}
+}
+
+func (h *History) begin(run Run) error {
+	switch {
+	case run.Workload == nil:
+		return errors.New("the run has no workload")
+	case h.Run.Workload == nil:
+		h.Run = run
+	case !run.Start.Equal(h.Run.Start) || !reflect.DeepEqual(run.Workload, h.Run.Workload):
+		return errors.New("this is the history of another run: its start or workload differs")
+	}
+	h.Unfinished = append(h.Unfinished, run.Part)
+	return run.Workload.Check()
+}
+
+// resolve puts a fault that was logged by other means in the lab's own terms:
+// nodes for hosts, and times from the start for Unix times.
+func (h *History) resolve(f *Fault) error {
+	if !slices.Contains(workload.Actions, f.Do) {
+		return fmt.Errorf("a fault does %q, which is none of %v", f.Do, workload.Actions)
+	}
+	for _, host := range f.Hosts {
+		before := len(f.Nodes)
+		for _, node := range h.Run.Nodes {
+			if node.Host == host {
+				f.Nodes = append(f.Nodes, node.Name)
+			}
+		}
+		if len(f.Nodes) == before {
+			return fmt.Errorf("a fault names the host %q, which has no nodes", host)
+		}
+	}
+	const earliestUnixTime = 1e9 // no run lasts thirty years
+	for _, t := range []*float64{&f.From, f.To} {
+		if t != nil && *t > earliestUnixTime {
+			*t -= float64(h.Run.Start.UnixMilli()) / 1000
+		}
+	}
+	return nil
+}

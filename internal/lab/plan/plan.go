@@ -1,0 +1,122 @@
+// Package plan turns a workload and its seed into particular polls, votes and
+// faults. It is pure: every machine that is given the same workload makes the
+// same plan, and so does the checker.
+package plan
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"math/rand/v2"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// topStake is the stake of the operator of rank 1. It is large so that rounding
+// does not bend the distribution.
+const topStake = 1_000_000_000
+
+// Plan is all that the seed decides.
+type Plan struct {
+	Workload *workload.Workload
+	Polls    []*Poll
+	Strikes  []*Strike
+}
+
+// Poll is one poll of a group.
+type Poll struct {
+	Index     int
+	Group     *workload.Group
+	Requested float64
+	Closes    float64
+	Voters    int
+	// Extras counts the submissions beyond each voter's own ballot.
+	Extras struct{ Resent, Double, Invalid, Late int }
+
+	seed uint64
+}
+
+// New makes the plan of a checked workload.
+func New(w *workload.Workload) *Plan {
+	p := &Plan{Workload: w}
+	for i := range w.Polls {
+		for rank := 1; rank <= w.Polls[i].Count; rank++ {
+			p.Polls = append(p.Polls, newPoll(w.Seed, len(p.Polls), &w.Polls[i], rank))
+		}
+	}
+	for i := range w.Faults {
+		p.Strikes = append(p.Strikes, p.strikesOf(i)...)
+	}
+	return p
+}
+
+// stream returns randomness of its own for each purpose, so that changing one
+// part of a workload leaves the draws of the others alone.
+func stream(seed uint64, purpose string, numbers ...int) *rand.Rand {
+	return rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, seed, purpose, numbers))))
+}
+
+func newPoll(seed uint64, index int, group *workload.Group, rank int) *Poll {
+	random := stream(seed, "poll", index)
+	size := float64(group.Ballots.Largest) / math.Pow(float64(rank), group.Ballots.Zipf)
+	p := &Poll{Index: index, Group: group, Voters: max(group.Ballots.Smallest, int(size)), seed: seed}
+
+	p.Requested = instant(random, group.Requested[0], group.Requested[1])
+	earliest, latest := group.Closes[0], group.Closes[1]
+	if earliest <= p.Requested {
+		// The two ranges overlap. Leave the committee its window if there is room.
+		earliest = min(p.Requested+group.Windows.KeyGen, latest)
+	}
+	p.Closes = instant(random, earliest, latest)
+
+	// Rounding at random keeps the shares right over many small polls.
+	extras := func(share float64) int { return int(share*float64(p.Voters) + random.Float64()) }
+	p.Extras.Resent = extras(group.Misbehaving.Resent)
+	p.Extras.Double = extras(group.Misbehaving.Double)
+	p.Extras.Invalid = extras(group.Misbehaving.Invalid)
+	p.Extras.Late = extras(group.Misbehaving.Late)
+	return p
+}
+
+// instant draws a time in whole milliseconds, which is all that the ledger keeps.
+func instant(random *rand.Rand, from, to float64) float64 {
+	return math.Round((from+random.Float64()*(to-from))*1000) / 1000
+}
+
+// Deadline is the time by which the poll must be final.
+func (p *Poll) Deadline() float64 { return p.Closes + p.Group.Windows.Decrypt }
+
+// Serials is the number of credentials that the poll needs. Invalid and late
+// submissions have their own, so that nothing but the check for which they are
+// meant can refuse them.
+func (p *Poll) Serials() int { return max(1, p.Voters+p.Extras.Invalid+p.Extras.Late) }
+
+// SubmissionCount is the length of Submissions.
+func (p *Poll) SubmissionCount() int {
+	return p.Voters + p.Extras.Resent + p.Extras.Double + p.Extras.Invalid + p.Extras.Late
+}
+
+// Stakes returns each operator's stake, the largest first.
+func (p *Plan) Stakes() []uint64 {
+	stakes := make([]uint64, p.Workload.Network.Operators)
+	for i := range stakes {
+		stakes[i] = max(1, uint64(math.Round(topStake/math.Pow(float64(i+1), p.Workload.Network.StakeZipf))))
+	}
+	return stakes
+}
+
+// LastClose is the latest closing time of any poll.
+func (p *Plan) LastClose() (last float64) {
+	for _, poll := range p.Polls {
+		last = max(last, poll.Closes)
+	}
+	return last
+}
+
+// LastDeadline is the time by which every poll must be final.
+func (p *Plan) LastDeadline() (last float64) {
+	for _, poll := range p.Polls {
+		last = max(last, poll.Deadline())
+	}
+	return last
+}

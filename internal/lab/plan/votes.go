@@ -1,0 +1,166 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// Kind says what is wrong with a submission, if anything.
+type Kind string
+
+const (
+	Valid  Kind = "valid"
+	Resent Kind = "resent" // a valid ballot's very bytes, again
+	Double Kind = "double" // another ballot by the same voter
+	Late   Kind = "late"   // a good ballot, first sent after the close
+
+	Illegal    Kind = "illegal"    // a signed, well-formed encryption of a vote that is not allowed
+	Garbage    Kind = "garbage"    // random bytes
+	Forged     Kind = "forged"     // a real voter's credential, without that voter's key
+	Ineligible Kind = "ineligible" // a credential from some other registrar
+)
+
+// invalidKinds is what the share of invalid submissions is drawn from.
+var invalidKinds = []Kind{Illegal, Illegal, Illegal, Garbage, Forged, Ineligible}
+
+// Invalid reports whether no poll could ever count a submission of this kind.
+func (k Kind) Invalid() bool { return slices.Contains(invalidKinds, k) }
+
+// Late ballots come in this span after the close. The lower end allows for
+// clocks on different machines.
+const (
+	soonestLate = 0.25
+	latestLate  = 2.0
+)
+
+// Submission is one thing that a voter sends.
+type Submission struct {
+	Kind   Kind
+	Serial int
+	// Answer is the picked options, or one score for each option.
+	Answer []int
+	// The submission is due after this fraction of the voting time, and then
+	// this many seconds more.
+	Fraction, Delay float64
+}
+
+// Time returns when the submission is due in a poll that is open from opens to closes.
+func (s Submission) Time(opens, closes float64) float64 {
+	return opens + s.Fraction*max(0, closes-opens) + s.Delay
+}
+
+// Submissions returns all that is sent to the poll. The first Voters of them are
+// the valid ballots, by serial.
+func (p *Poll) Submissions() []Submission {
+	random := stream(p.seed, "votes", p.Index)
+	crowd := newElectorate(random, p.Group.Question)
+	all := make([]Submission, 0, p.SubmissionCount())
+	for serial := range p.Voters {
+		all = append(all, Submission{Kind: Valid, Serial: serial, Answer: crowd.answer(), Fraction: arrive(random, p.Group.Arrival)})
+	}
+	for range p.Extras.Resent {
+		all = append(all, repeat(random, Resent, all[random.IntN(p.Voters)]))
+	}
+	for range p.Extras.Double {
+		double := repeat(random, Double, all[random.IntN(p.Voters)])
+		double.Answer = crowd.answer()
+		all = append(all, double)
+	}
+	for i := range p.Extras.Invalid {
+		invalid := Submission{Kind: invalidKinds[random.IntN(len(invalidKinds))], Serial: p.Voters + i, Answer: crowd.answer()}
+		invalid.Fraction = arrive(random, p.Group.Arrival)
+		if invalid.Kind == Forged {
+			// Just ahead of the victim's own ballot, which it must not displace.
+			victim := all[random.IntN(p.Voters)]
+			invalid.Serial, invalid.Fraction = victim.Serial, victim.Fraction*0.9999
+		}
+		all = append(all, invalid)
+	}
+	for i := range p.Extras.Late {
+		delay := soonestLate + random.Float64()*(latestLate-soonestLate)
+		all = append(all, Submission{Kind: Late, Serial: p.Voters + p.Extras.Invalid + i, Answer: crowd.answer(), Fraction: 1, Delay: delay})
+	}
+	return all
+}
+
+// repeat follows a voter's first ballot: racing it, later on, or after the close.
+func repeat(random *rand.Rand, kind Kind, first Submission) Submission {
+	next := first
+	next.Kind = kind
+	switch random.IntN(8) {
+	case 0, 1:
+		next.Delay = random.Float64() * 0.05
+	case 2:
+		next.Fraction, next.Delay = 1, soonestLate+random.Float64()
+	default:
+		next.Fraction += random.Float64() * (1 - first.Fraction)
+	}
+	return next
+}
+
+// arrive draws a fraction of the voting time.
+func arrive(random *rand.Rand, arrival workload.Arrival) float64 {
+	fraction := random.Float64()
+	if arrival == workload.Even {
+		return fraction
+	}
+	if random.IntN(2) == 0 {
+		fraction *= 0.1
+	} else {
+		fraction = 0.1 + 0.9*fraction
+	}
+	if arrival == workload.Surge {
+		return 1 - fraction
+	}
+	return fraction
+}
+
+// An electorate has favourites, so that a tally with its counters mixed up
+// does not look right by chance.
+type electorate struct {
+	random   *rand.Rand
+	question workload.Question
+	ranking  []int // the options, the best liked first
+}
+
+func newElectorate(random *rand.Rand, question workload.Question) electorate {
+	return electorate{random, question, random.Perm(question.Options)}
+}
+
+// lopsided draws a number below n, small ones far more often than large.
+func (e electorate) lopsided(n int) int {
+	u := e.random.Float64()
+	return int(u * u * float64(n))
+}
+
+func (e electorate) answer() []int {
+	switch e.question.Kind {
+	case workload.Approval:
+		return e.picks(e.random.IntN(e.question.Max + 1))
+	case workload.Score:
+		scores := make([]int, e.question.Options)
+		for rank, option := range e.ranking {
+			scores[option] = e.lopsided(e.question.Max + 1)
+			if 2*rank < len(e.ranking) {
+				scores[option] = e.question.Max - scores[option]
+			}
+		}
+		return scores
+	default:
+		return e.picks(1)
+	}
+}
+
+func (e electorate) picks(n int) []int {
+	left := slices.Clone(e.ranking)
+	picks := make([]int, n)
+	for i := range picks {
+		rank := e.lopsided(len(left))
+		picks[i] = left[rank]
+		left = slices.Delete(left, rank, rank+1)
+	}
+	slices.Sort(picks)
+	return picks
+}

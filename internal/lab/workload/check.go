@@ -1,0 +1,188 @@
+package workload
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits far beyond any machine's means, which keep a slip of the finger from
+// exhausting memory before it is reported.
+const (
+	maxNodes   = 100_000
+	maxPolls   = 1_000_000
+	maxVoters  = 100_000_000
+	maxRepeats = 100_000
+	maxSeconds = 30 * 24 * 3600
+)
+
+// Check reports the first thing that would keep the workload from being played.
+func (w *Workload) Check() error {
+	switch {
+	case w.Name == "":
+		return errors.New("it has no name")
+	case w.Profile != "standard" && w.Profile != "toy":
+		return fmt.Errorf("the profile is %q, not standard or toy", w.Profile)
+	case len(w.Polls) == 0:
+		return errors.New("it has no polls")
+	}
+	if err := w.Network.check(); err != nil {
+		return fmt.Errorf("network: %w", err)
+	}
+	for i, group := range w.Polls {
+		if err := group.check(); err != nil {
+			return fmt.Errorf("polls[%d]: %w", i, err)
+		}
+	}
+	for i, fault := range w.Faults {
+		if err := errors.Join(fault.checkTime(w), fault.checkAction(), fault.checkTarget(w)); err != nil {
+			return fmt.Errorf("faults[%d]: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func (n Network) check() error {
+	switch {
+	case n.Ledgers != 1 && n.Ledgers != 3 && n.Ledgers != 5:
+		return fmt.Errorf("ledgers is %d, not 1, 3 or 5", n.Ledgers)
+	case n.Gateways < 1 || n.Gateways > maxNodes || n.Operators < 1 || n.Operators > maxNodes:
+		return fmt.Errorf("gateways and operators must be from 1 to %d", maxNodes)
+	case n.StakeZipf < 0 || n.RoundTripMs < 0:
+		return errors.New("stake_zipf and round_trip_ms cannot be negative")
+	}
+	return nil
+}
+
+func (g Group) check() error {
+	bad := g.Misbehaving
+	shares := []float64{bad.Resent, bad.Double, bad.Invalid, bad.Late}
+	switch {
+	case g.Count < 1 || g.Count > maxPolls:
+		return fmt.Errorf("count must be from 1 to %d", maxPolls)
+	case g.Threshold < 1 || g.Threshold > g.Committee:
+		return fmt.Errorf("a committee of %d cannot have a threshold of %d", g.Committee, g.Threshold)
+	case g.MinBallots < 0:
+		return errors.New("min_ballots cannot be negative")
+	case !g.Requested.valid() || !g.Closes.valid():
+		return errors.New("requested and closes must each be [from, to], with 0 <= from <= to")
+	case g.Closes[1] <= g.Requested[1]:
+		return errors.New("a poll could be requested after the last closing time")
+	case g.Windows.KeyGen <= 0 || g.Windows.Decrypt <= 0 || max(g.Windows.KeyGen, g.Windows.Decrypt) > maxSeconds:
+		return errors.New("windows needs a positive keygen and decrypt")
+	case g.Ballots.Smallest < 0 || g.Ballots.Largest < 0 || g.Ballots.Zipf < 0:
+		return errors.New("ballots cannot hold a negative number")
+	case max(g.Ballots.Smallest, g.Ballots.Largest) > maxVoters:
+		return fmt.Errorf("a poll has at most %d voters", maxVoters)
+	case g.Arrival != Even && g.Arrival != Opening && g.Arrival != Surge:
+		return fmt.Errorf("arrival is %q, not even, opening or surge", g.Arrival)
+	case slices.Min(shares) < 0 || slices.Max(shares) > 100:
+		return errors.New("a misbehaving share must be from 0 to 100 times the voters")
+	}
+	return g.Question.check()
+}
+
+func (r Range) valid() bool { return len(r) == 2 && 0 <= r[0] && r[0] <= r[1] && r[1] <= maxSeconds }
+
+func (q Question) check() error {
+	switch {
+	case q.Kind != Single && q.Kind != Approval && q.Kind != Score:
+		return fmt.Errorf("the question's kind is %q, not single, approval or score", q.Kind)
+	case q.Options < 1:
+		return errors.New("the question has no options")
+	case q.Kind == Single && q.Max > 1:
+		return errors.New("a single choice takes no max")
+	case q.Kind == Approval && (q.Max < 1 || q.Max > q.Options):
+		return errors.New("an approval needs a max from 1 to its number of options")
+	case q.Kind == Score && q.Max < 1:
+		return errors.New("a score needs a max of at least 1")
+	}
+	return nil
+}
+
+func (f Fault) checkTime(w *Workload) error {
+	switch {
+	case (f.At == nil) == (f.On == nil):
+		return errors.New("it needs either at or on")
+	case f.At != nil && (*f.At < 0 || *f.At > maxSeconds):
+		return errors.New("at is out of range")
+	case f.On != nil && w.Group(f.On.Poll) == nil:
+		return fmt.Errorf("on names poll %d, and there are %d", f.On.Poll, w.PollCount())
+	case f.On != nil && f.On.Stage != KeyGen && f.On.Stage != Voting && f.On.Stage != Decrypt:
+		return fmt.Errorf("the stage is %q, not keygen, voting or decrypt", f.On.Stage)
+	case f.Every < 0 || (f.Until != nil && f.Every == 0):
+		return errors.New("a repeat needs a positive every")
+	case f.Every > 0 && f.RepeatsUntil(w)/f.Every > maxRepeats:
+		return fmt.Errorf("it repeats more than %d times", maxRepeats)
+	}
+	return nil
+}
+
+// RepeatsUntil is the last time at which a repeating fault may strike: its
+// until, or without one the last closing time.
+func (f Fault) RepeatsUntil(w *Workload) (until float64) {
+	if f.Until != nil {
+		return *f.Until
+	}
+	for _, group := range w.Polls {
+		until = max(until, group.Closes[1])
+	}
+	return until
+}
+
+func (f Fault) checkAction() error {
+	switch {
+	case !slices.Contains(Actions, f.Do):
+		return fmt.Errorf("do is %q, not one of %v", f.Do, Actions)
+	case f.For != nil && (*f.For < 0 || *f.For > maxSeconds):
+		return errors.New("for is out of range")
+	case (f.Do == Rollback) != (f.Age > 0) || f.Age < 0:
+		return errors.New("a rollback, and nothing else, needs a positive age")
+	}
+	return nil
+}
+
+// TargetPoll is the poll whose committee or combiner is struck. It defaults to
+// the poll that triggers the fault, and is -1 if there is neither.
+func (f Fault) TargetPoll() int {
+	switch {
+	case f.Poll != nil:
+		return *f.Poll
+	case f.On != nil:
+		return f.On.Poll
+	}
+	return -1
+}
+
+func (f Fault) checkTarget(w *Workload) error {
+	group := w.Group(f.TargetPoll())
+	switch {
+	case f.Target.OfPoll() && group == nil:
+		return fmt.Errorf("the target %s needs a poll from 0 to %d", f.Target, w.PollCount()-1)
+	case f.Share < 0 || f.Share > 1 || (f.Share > 0 && f.Target != Operators):
+		return errors.New("share is from 0 to 1, and only for the target operators")
+	case f.Target == Operators && (f.Count > 0) == (f.Share > 0):
+		return errors.New("the target operators needs either count or share")
+	case f.Target == Committee && f.Count == 0:
+		return errors.New("the target committee needs a count")
+	}
+	var most int
+	switch f.Target {
+	case Operators:
+		most = w.Network.Operators
+	case Committee:
+		most = group.Committee
+	case Gateway:
+		most = w.Network.Gateways
+	case LedgerFollower:
+		most = w.Network.Ledgers - 1
+	case BusiestOperator, Combiner, LedgerLeader, AllLedgers:
+		most = 1
+	default:
+		return fmt.Errorf("the target %q is unknown", f.Target)
+	}
+	if f.Count < 0 || max(f.Count, 1) > most {
+		return fmt.Errorf("the target %s has only %d to choose from", f.Target, most)
+	}
+	return nil
+}

@@ -1,0 +1,217 @@
+// Package workload reads the files that say what the lab plays: a network, its
+// polls and voters, and the faults that strike it. docs/lab.md describes the
+// format. Times are seconds from the moment every operator is registered.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// Workload is one workload file.
+type Workload struct {
+	Name    string  `json:"name"`
+	Seed    uint64  `json:"seed"`
+	Profile string  `json:"profile"`
+	Network Network `json:"network"`
+	Polls   []Group `json:"polls"`
+	Faults  []Fault `json:"faults,omitempty"`
+}
+
+// Network says which nodes run.
+type Network struct {
+	Ledgers   int `json:"ledgers"`
+	Gateways  int `json:"gateways"`
+	Operators int `json:"operators"`
+	// StakeZipf gives the operator of rank r a stake in proportion to 1/r^StakeZipf.
+	StakeZipf   float64 `json:"stake_zipf"`
+	RoundTripMs float64 `json:"round_trip_ms,omitempty"`
+}
+
+// Group is a number of like polls.
+type Group struct {
+	Count       int         `json:"count"`
+	Committee   int         `json:"committee"`
+	Threshold   int         `json:"threshold"`
+	MinBallots  int         `json:"min_ballots"`
+	Question    Question    `json:"question"`
+	Requested   Range       `json:"requested"`
+	Closes      Range       `json:"closes"`
+	Windows     Windows     `json:"windows"`
+	Ballots     Ballots     `json:"ballots"`
+	Arrival     Arrival     `json:"arrival"`
+	Misbehaving Misbehaving `json:"misbehaving,omitzero"`
+}
+
+// Question is what a poll asks.
+type Question struct {
+	Kind    QuestionKind `json:"kind"`
+	Options int          `json:"options"`
+	// Max is the most picks of an approval, or the top score.
+	Max int `json:"max,omitempty"`
+}
+
+// QuestionKind is the way in which a question is answered.
+type QuestionKind string
+
+const (
+	Single   QuestionKind = "single"
+	Approval QuestionKind = "approval"
+	Score    QuestionKind = "score"
+)
+
+// Range is [from, to]. It is a slice because JSON would let an array be too long.
+type Range []float64
+
+// Windows are the seconds that a committee has for each of its tasks.
+type Windows struct {
+	KeyGen  float64 `json:"keygen"`
+	Decrypt float64 `json:"decrypt"`
+}
+
+// Ballots gives the group's poll of rank r max(Smallest, Largest/r^Zipf) voters.
+type Ballots struct {
+	Largest  int     `json:"largest"`
+	Zipf     float64 `json:"zipf"`
+	Smallest int     `json:"smallest"`
+}
+
+// Arrival is how ballots spread over the voting time.
+type Arrival string
+
+const (
+	Even    Arrival = "even"
+	Opening Arrival = "opening" // half in the first tenth
+	Surge   Arrival = "surge"   // half in the last tenth
+)
+
+// Misbehaving gives the extra submissions, as shares of a poll's voters.
+type Misbehaving struct {
+	Resent  float64 `json:"resent,omitempty"`
+	Double  float64 `json:"double,omitempty"`
+	Invalid float64 `json:"invalid,omitempty"`
+	Late    float64 `json:"late,omitempty"`
+}
+
+// Fault is something done to some nodes, at a time or when a poll reaches a stage.
+type Fault struct {
+	At    *float64 `json:"at,omitempty"`
+	On    *Trigger `json:"on,omitempty"`
+	Every float64  `json:"every,omitempty"`
+	Until *float64 `json:"until,omitempty"`
+
+	Do  Action   `json:"do"`
+	For *float64 `json:"for,omitempty"`
+	Age float64  `json:"age,omitempty"`
+
+	Target Target  `json:"target"`
+	Count  int     `json:"count,omitempty"`
+	Share  float64 `json:"share,omitempty"`
+	Poll   *int    `json:"poll,omitempty"`
+}
+
+// Trigger is the moment at which a poll enters a stage.
+type Trigger struct {
+	Poll  int   `json:"poll"`
+	Stage Stage `json:"stage"`
+}
+
+// Stage is a stage of a poll that can trigger a fault.
+type Stage string
+
+const (
+	KeyGen  Stage = "keygen"
+	Voting  Stage = "voting"
+	Decrypt Stage = "decrypt"
+)
+
+// Action is what a fault does.
+type Action string
+
+const (
+	Kill     Action = "kill"
+	Pause    Action = "pause"
+	Cut      Action = "cut"
+	Wipe     Action = "wipe"
+	Rollback Action = "rollback"
+	Slow     Action = "slow"
+)
+
+// Actions lists every action.
+var Actions = []Action{Kill, Pause, Cut, Wipe, Rollback, Slow}
+
+// LosesData reports whether the node comes back without what it had stored.
+func (a Action) LosesData() bool { return a == Wipe || a == Rollback }
+
+// EndsProcess reports whether the node has to be started again.
+func (a Action) EndsProcess() bool { return a == Kill || a.LosesData() }
+
+// Target says which nodes a fault strikes.
+type Target string
+
+const (
+	Operators       Target = "operators"
+	BusiestOperator Target = "busiest-operator"
+	Committee       Target = "committee"
+	Combiner        Target = "combiner"
+	Gateway         Target = "gateway"
+	LedgerLeader    Target = "ledger-leader"
+	LedgerFollower  Target = "ledger-follower"
+	AllLedgers      Target = "all-ledgers"
+)
+
+// OfPoll reports whether the target is found on a poll's committee.
+func (t Target) OfPoll() bool { return t == Committee || t == Combiner }
+
+// Load reads the workload at path.
+func Load(path string) (*Workload, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return w, nil
+}
+
+// Parse decodes and checks a workload. An unknown key is an error.
+func Parse(data []byte) (*Workload, error) {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	w := new(Workload)
+	if err := decoder.Decode(w); err != nil {
+		return nil, fmt.Errorf("not a workload: %w", err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, errors.New("not a workload: there is more after its closing brace")
+	}
+	if err := w.Check(); err != nil {
+		return nil, fmt.Errorf("invalid workload: %w", err)
+	}
+	return w, nil
+}
+
+// PollCount is the number of polls in all groups.
+func (w *Workload) PollCount() (n int) {
+	for _, group := range w.Polls {
+		n += group.Count
+	}
+	return n
+}
+
+// Group returns the group of the poll with the given index, or nil.
+func (w *Workload) Group(poll int) *Group {
+	for i := range w.Polls {
+		if poll >= 0 && poll < w.Polls[i].Count {
+			return &w.Polls[i]
+		}
+		poll -= w.Polls[i].Count
+	}
+	return nil
+}
