@@ -1,0 +1,170 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+)
+
+const (
+	callsAtOnce  = 32
+	auditsAtOnce = 8
+	// answerWithin bounds each round of questions to the healed network.
+	answerWithin = 2 * time.Minute
+	askTimeout   = 5 * time.Second
+	askAgain     = 100 * time.Millisecond
+	auditWithin  = 10 * time.Minute
+)
+
+// fund gives each requester enough to be charged twice, and notes all balances.
+func (p *player) fund(ctx context.Context) (err error) {
+	group, transfers := errgroup.WithContext(ctx)
+	group.SetLimit(callsAtOnce)
+	for _, poll := range p.plan.Polls {
+		amount := 2 * (feeOf(poll) + p.network.Genesis.DrawCharge)
+		group.Go(func() error {
+			return p.client.Transfer(transfers, p.network.Treasury, keyfile.Public(p.requesters[poll.Index]), amount)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("funding the requesters: %w", err)
+	}
+	p.balancesBefore, err = p.balances(ctx)
+	return err
+}
+
+// balances reads the account of every operator and requester.
+func (p *player) balances(ctx context.Context) (map[string]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var mu sync.Mutex
+	var failure error
+	balances := map[string]uint64{}
+	forEach(slices.Collect(maps.Keys(p.names)), 8*callsAtOnce, func(key string) {
+		balance, err := p.client.Balance(ctx, []byte(key))
+		mu.Lock()
+		defer mu.Unlock()
+		balances[p.names[key]], failure = balance, cmp.Or(failure, err)
+	})
+	if failure != nil {
+		return nil, fmt.Errorf("reading balances: %w", failure)
+	}
+	return balances, nil
+}
+
+// examine questions the network once the polls are over and the faults healed.
+func (p *player) examine(ctx context.Context) {
+	defer p.client.Close()
+	polls := slices.DeleteFunc(slices.Clone(p.plan.Polls), func(poll *plan.Poll) bool { return p.tracker.Job(poll.Index) == nil })
+	p.Progress("asking every replica for %d final states", len(polls))
+	if !p.askReplicas(ctx, polls, 1) {
+		return
+	}
+	forEach(polls, callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
+	p.Progress("auditing every ballot")
+	forEach(polls, auditsAtOnce, func(poll *plan.Poll) { p.audit(ctx, poll) })
+	if balances, err := p.balances(ctx); err != nil {
+		p.log.Troublef("%v", err)
+	} else {
+		p.log.Add(history.Event{Balances: &history.Balances{Final: true, Accounts: balances}})
+	}
+	p.askReplicas(ctx, polls, 2)
+}
+
+// askReplicas asks each replica itself for each poll, and reports whether any answered.
+func (p *player) askReplicas(ctx context.Context, polls []*plan.Poll, round int) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	var answered atomic.Bool
+	var replicas sync.WaitGroup
+	for i, replica := range p.network.Ledgers {
+		replicas.Go(func() {
+			forEach(polls, callsAtOnce, func(poll *plan.Poll) {
+				if job := p.askReplica(failover.Pin(ctx, i), poll); job != nil {
+					p.sighted(history.Sighting{Poll: poll.Index, Source: replica.Name, Round: round}, job)
+					answered.Store(true)
+				}
+			})
+		})
+	}
+	replicas.Wait()
+	return answered.Load()
+}
+
+// askReplica returns nil if the replica will not give the job, which the checker
+// holds against it.
+func (p *player) askReplica(ctx context.Context, poll *plan.Poll) *api.Job {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithTimeout(ctx, askTimeout)
+		response, err := p.direct.GetJob(attempt, &api.GetJobRequest{Id: p.tracker.Job(poll.Index).GetId()})
+		cancel()
+		if !api.ReasonOf(err).Retryable() {
+			return response.GetJob()
+		}
+		time.Sleep(askAgain)
+	}
+	return nil
+}
+
+func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	counted := history.Counted{Poll: poll.Index}
+	for {
+		request := &api.ListBatchesRequest{Job: p.tracker.Job(poll.Index).GetId(), From: uint32(counted.Batches), Limit: 256}
+		page, err := p.direct.ListBatches(ctx, request)
+		if err != nil {
+			p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
+			return
+		}
+		if len(page.GetBatches()) == 0 {
+			p.log.Add(history.Event{Counted: &counted})
+			return
+		}
+		for _, batch := range page.GetBatches() {
+			counted.Batches++
+			for _, entry := range batch.GetCertificate().GetEntries() {
+				counted.Serials = append(counted.Serials, int(entry.GetSerial()))
+				counted.Ballots = append(counted.Ballots, history.Short(entry.GetBallotDigest()))
+			}
+		}
+	}
+}
+
+func (p *player) audit(ctx context.Context, poll *plan.Poll) {
+	job := p.tracker.Job(poll.Index)
+	if job.GetFinal() == nil || time.Since(time.UnixMilli(job.GetFinal().GetTimeMs())) > p.network.Genesis.Retention() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditWithin)
+	defer cancel()
+	record := history.Audit{Poll: poll.Index, From: p.log.Now()}
+	report, err := audit.Live(ctx, p.client, job.GetId(), audit.Options{Depth: audit.Full})
+	record.To = p.log.Now()
+	switch {
+	case err != nil:
+		record.Verdict, record.Detail = history.AuditError, err.Error()
+	case report.Verdict == audit.OK:
+		record.Verdict = history.AuditOK
+	case report.Verdict == audit.Unavailable:
+		record.Verdict = history.AuditUnavailable
+		record.Detail = fmt.Sprintf("%d ballots are unavailable: %.300s", len(report.UnavailableSerials), fmt.Sprint(report.Findings))
+	default:
+		record.Verdict, record.Detail = history.AuditFraud, fmt.Sprintf("%.600s", fmt.Sprint(report.Findings))
+	}
+	p.log.Add(history.Event{Audit: &record})
+}

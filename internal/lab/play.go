@@ -1,0 +1,100 @@
+package lab
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+)
+
+// These are in seconds.
+const (
+	// overtime is how long after the last deadline the faults stay in force.
+	overtime = 5.0
+	// recovery is how long the healed network has to end its polls and answer its voters.
+	recovery = 60.0
+	// settle is how long a machine without voters lets the others' observer finish.
+	settle = 3.0
+
+	progressEvery = 10.0
+)
+
+// play takes a session from time zero to the end of its history. A machine that
+// only keeps nodes has no player.
+func (s *session) play(ctx context.Context, p *player) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer cancel()
+	background.Go(func() { s.track(ctx, p != nil && p.leads()) })
+
+	// The workload is played until it is over or overdue, and then the faults end.
+	playing, giveUp := context.WithDeadline(ctx, s.log.Time(s.plan.LastDeadline()+overtime+recovery))
+	defer giveUp()
+	measured, over := context.WithDeadline(ctx, s.log.Time(s.plan.LastDeadline()+overtime))
+	defer over()
+	var polls sync.WaitGroup
+	polls.Go(func() {
+		defer over()
+		if p != nil {
+			p.play(playing)
+		} else {
+			s.awaitAllFinal(measured)
+		}
+	})
+	background.Go(func() { s.showProgress(measured) })
+
+	site := newSite(s)
+	s.log.Sleep(ctx, -lead.Seconds()/2)
+	site.run(measured)
+	polls.Wait()
+	if p != nil && p.leads() && ctx.Err() == nil {
+		p.examine(ctx)
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	site.reportCrashes()
+	cancel()
+	background.Wait()
+	return s.log.Finish()
+}
+
+func (s *session) track(ctx context.Context, record bool) {
+	err := s.tracker.Run(ctx, func(poll int, job *api.Job) {
+		if record {
+			s.sighted(history.Sighting{Poll: poll, Source: history.Watch}, job)
+		}
+	})
+	if ctx.Err() == nil {
+		s.log.Troublef("the watch of the polls ended: %v", err)
+	}
+}
+
+func (s *session) sighted(sighting history.Sighting, job *api.Job) {
+	sighting.At, sighting.Record = s.log.Now(), history.NewRecord(job, s.log.Clock, s.names)
+	s.log.Add(history.Event{Sighting: &sighting})
+}
+
+func (s *session) awaitAllFinal(ctx context.Context) {
+	for _, poll := range s.plan.Polls {
+		s.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE)
+	}
+	s.log.Sleep(ctx, s.log.Now()+settle)
+}
+
+func (s *session) showProgress(ctx context.Context) {
+	s.Progress("playing %s from %s; its last poll closes after %.0f s", s.plan.Workload.Name, s.log.Start.Format(time.TimeOnly), s.plan.LastClose())
+	for at := progressEvery; s.log.Sleep(ctx, at); at += progressEvery {
+		stages := map[api.Stage]int{}
+		for _, poll := range s.plan.Polls {
+			stages[s.tracker.Job(poll.Index).GetStage()]++
+		}
+		s.Progress("%4.0f s: %d making keys, %d voting, %d decrypting, %d complete, %d failed", at,
+			stages[api.Stage_STAGE_DRAWING]+stages[api.Stage_STAGE_KEYGEN], stages[api.Stage_STAGE_VOTING],
+			stages[api.Stage_STAGE_DECRYPTING]+stages[api.Stage_STAGE_PUBLISHING],
+			stages[api.Stage_STAGE_COMPLETE], stages[api.Stage_STAGE_FAILED])
+	}
+}

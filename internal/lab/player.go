@@ -1,0 +1,188 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/relay"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
+	"github.com/quorumglass/quorumglass/internal/lab/voters"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+const (
+	// Each voter who awaits a receipt has a connection, as a phone would. These
+	// limits keep the lab and its relay within their number of open files.
+	voterConnections    = 7000
+	observerConnections = 1500
+
+	// The memory for ballots that are made ahead is a share of what is free.
+	leastBallotMemory, mostBallotMemory = 256 << 20, 4 << 30
+)
+
+// A player is one session's share of the people who use the network.
+type player struct {
+	*session
+	part, parts int
+	// The voters have a client of their own, so that the observer never queues behind them.
+	client, voting *client.Client
+	balancesBefore map[string]uint64
+}
+
+func newPlayer(s *session, part, parts int) (p *player, err error) {
+	p = &player{session: s, part: part, parts: parts}
+	if p.client, err = s.newClient(observerConnections); err != nil {
+		return nil, err
+	}
+	p.voting, err = s.newClient(voterConnections)
+	return p, err
+}
+
+func (s *session) newClient(connections int) (*client.Client, error) {
+	perGateway := max(16, connections/len(s.network.Gateways))
+	return client.New(client.Config{
+		Genesis:  s.network.Genesis,
+		Gateways: s.network.GatewayURLs(),
+		HTTPClient: &http.Client{Transport: &http.Transport{
+			Proxy:               http.ProxyURL(s.proxy(relay.Client, false)),
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			MaxConnsPerHost:     perGateway,
+			MaxIdleConnsPerHost: perGateway,
+			DisableCompression:  true,
+		}},
+	})
+}
+
+// leads reports whether this player also requests, observes and examines the polls.
+func (p *player) leads() bool { return p.part == 0 }
+
+// play returns when every poll has ended and every voter has an answer, or ctx ends.
+func (p *player) play(ctx context.Context) {
+	defer p.voting.Close()
+	crowd := voters.New(voters.Config{
+		Client: p.voting, Registrar: p.registrar, Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
+		Memory: int64(min(max(usage.FreeMemory()/8, leastBallotMemory), mostBallotMemory)),
+	})
+	stop := make(chan struct{})
+	defer close(stop)
+	go crowd.Run(ctx, stop)
+
+	var observer *client.Observer
+	if p.leads() {
+		p.log.Add(history.Event{Balances: &history.Balances{Accounts: p.balancesBefore}})
+		observer = p.client.NewObserver()
+		defer observer.Close()
+	}
+	var people sync.WaitGroup
+	for _, poll := range p.plan.Polls {
+		ctx, abandon := context.WithCancel(ctx)
+		defer abandon()
+		people.Go(func() { p.vote(ctx, crowd, poll) })
+		if p.leads() {
+			people.Go(func() {
+				if p.request(ctx, poll) {
+					p.observe(ctx, observer, poll)
+				} else {
+					abandon()
+				}
+			})
+		}
+	}
+	people.Wait()
+}
+
+// feeOf differs from poll to poll, and seldom divides evenly among the members.
+func feeOf(poll *plan.Poll) uint64 { return 1000 + uint64(poll.Index) }
+
+func (p *player) spec(poll *plan.Poll) *api.JobSpec {
+	group := poll.Group
+	question := &api.Question{Text: "Which?"}
+	for option := range group.Question.Options {
+		question.Options = append(question.Options, fmt.Sprintf("Option %d", option+1))
+	}
+	switch group.Question.Kind {
+	case workload.Single:
+		question.Min, question.Max = 1, 1
+	case workload.Approval:
+		question.Max = uint32(group.Question.Max)
+	case workload.Score:
+		question.MaxScore = uint32(group.Question.Max)
+	}
+	return &api.JobSpec{
+		Title:           fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index),
+		Questions:       []*api.Question{question},
+		Committee:       uint32(group.Committee),
+		Threshold:       uint32(group.Threshold),
+		Registrar:       keyfile.Public(p.registrar),
+		MaxVoters:       uint32(max(poll.Serials(), group.MinBallots)),
+		MaxWeight:       uint64(max(poll.Serials(), group.MinBallots)),
+		MinBallots:      uint32(group.MinBallots),
+		ClosesMs:        p.log.Time(poll.Closes).UnixMilli(),
+		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),
+		DecryptWindowMs: history.Duration(group.Windows.Decrypt).Milliseconds(),
+		Fee:             feeOf(poll),
+	}
+}
+
+// request asks for a poll at its time, and reports whether it may exist.
+func (p *player) request(ctx context.Context, poll *plan.Poll) bool {
+	if !p.log.Sleep(ctx, poll.Requested) {
+		return false
+	}
+	key := p.requesters[poll.Index]
+	request := history.Request{Poll: poll.Index, Sent: p.log.Now(), Account: p.names.Of(keyfile.Public(key)), Fee: feeOf(poll)}
+	var err error
+	if request.Job, err = p.client.Request(ctx, key, p.spec(poll)); err != nil {
+		request.Error = err.Error()
+	}
+	request.Answered = p.log.Now()
+	p.log.Add(history.Event{Request: &request})
+	return err == nil || api.ReasonOf(err).Retryable()
+}
+
+// observe waits for a poll's end, and verifies it as an outsider would.
+func (p *player) observe(ctx context.Context, observer *client.Observer, poll *plan.Poll) {
+	job, err := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_DRAWING)
+	if err != nil {
+		return
+	}
+	result, err := observer.Await(ctx, job.GetId())
+	tally := history.Tally{Poll: poll.Index, At: p.log.Now()}
+	if failed, ok := errors.AsType[*client.FailedError](err); ok {
+		tally.Fingerprint = history.NewRecord(failed.Job, p.log.Clock, p.names).Fingerprint
+	} else if err != nil {
+		tally.Error = err.Error()
+	} else {
+		tally.Counts, tally.Fingerprint = result.Counts, history.NewRecord(result.Job, p.log.Clock, p.names).Fingerprint
+	}
+	p.log.Add(history.Event{Tally: &tally})
+	p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_COMPLETE) // so that the watch's last sighting is recorded
+}
+
+func (p *player) vote(ctx context.Context, crowd *voters.Crowd, poll *plan.Poll) {
+	job, err := p.tracker.Await(ctx, poll.Index, api.Stage_STAGE_VOTING)
+	if err != nil || job.GetKeyed() == nil {
+		return
+	}
+	open, err := p.voting.Open(ctx, job.GetId())
+	if err != nil {
+		if _, failed := errors.AsType[*client.FailedError](err); !failed {
+			p.log.Troublef("voters could not open poll %d: %v", poll.Index, err)
+		}
+		return
+	}
+	if p.leads() {
+		p.log.Add(history.Event{Opened: &history.Opened{Poll: poll.Index, At: p.log.Now()}})
+	}
+	crowd.Vote(poll, open)
+}

@@ -1,0 +1,176 @@
+package lab
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// workloadFile is in a prepared folder, so that every machine plays the same one.
+const workloadFile = "workload.json"
+
+// Placement says which machines keep which nodes. The nodes of each kind are dealt
+// out in turn among its hosts, and each host's nodes take ports from FirstPort up.
+type Placement struct {
+	Hosts     map[devnet.Kind][]string
+	FirstPort int
+}
+
+// Prepare founds a workload's network in dir, for copying to every machine. The
+// folder holds all the network's secrets. No run changes it, so it serves for many.
+func Prepare(w *workload.Workload, dir string, placement Placement, options Options) error {
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty", dir)
+	}
+	placed := map[string]int{}
+	err := newSession(plan.New(w), options).open(dir, func(node *devnet.Node) (string, error) {
+		hosts := placement.Hosts[node.Kind]
+		if len(hosts) == 0 {
+			return "", fmt.Errorf("there is no host for %s", node.Name)
+		}
+		host := hosts[node.Index%len(hosts)]
+		port := placement.FirstPort + placed[host]
+		placed[host]++
+		return net.JoinHostPort(host, strconv.Itoa(port)), nil
+	})
+	if err != nil {
+		return err
+	}
+	text, err := json.MarshalIndent(w, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, workloadFile), text, 0o644)
+}
+
+// openPrepared returns a session on a prepared folder, with no local nodes.
+func openPrepared(dir string, options Options) (*session, error) {
+	w, err := workload.Load(filepath.Join(dir, workloadFile))
+	if err != nil {
+		return nil, fmt.Errorf("%s was not made by prepare: %w", dir, err)
+	}
+	s := newSession(plan.New(w), options)
+	return s, s.open(dir, nil)
+}
+
+// Host runs the nodes that were placed on host, and from start on strikes and
+// measures them. Its history is whole soon after the last poll ends; it then keeps
+// the nodes up for the audits, until ctx ends.
+func Host(ctx context.Context, dir, host string, start time.Time, options Options) (err error) {
+	s, err := openPrepared(dir, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.close()) }()
+	if err := s.takeNodes(dir, host); err != nil {
+		return err
+	}
+	if err := s.connect(); err != nil {
+		return err
+	}
+	s.Progress("starting %d nodes in %s", len(s.local), s.network.Dir)
+	for _, node := range s.local {
+		if err := node.Start(); err != nil {
+			return err
+		}
+	}
+	if err := s.beginBefore(host, start); err != nil {
+		return err
+	}
+	if err := s.play(ctx, nil); err != nil {
+		return err
+	}
+	s.Progress("the history is whole; stop this command when the audits are done")
+	<-ctx.Done()
+	return nil
+}
+
+// takeNodes moves the session to a fresh copy of the prepared folder, and makes a
+// host's nodes its own.
+func (s *session) takeNodes(prepared, host string) error {
+	nodesOn := func() (nodes []*devnet.Node) {
+		for _, node := range s.network.Nodes() {
+			if hostOf(node) == host {
+				nodes = append(nodes, node)
+			}
+		}
+		return nodes
+	}
+	if len(nodesOn()) == 0 {
+		return fmt.Errorf("no node was placed on %q", host)
+	}
+	if err := s.makeScratch(float64(len(nodesOn())) / float64(len(s.network.Nodes()))); err != nil {
+		return err
+	}
+	if err := os.CopyFS(s.scratch.dir, os.DirFS(prepared)); err != nil {
+		return err
+	}
+	if err := s.open(s.scratch.dir, nil); err != nil {
+		return err
+	}
+	s.local, s.listenAnywhere = nodesOn(), !net.ParseIP(host).IsLoopback()
+	// Some ways of copying a folder leave out the empty ones in it.
+	return os.MkdirAll(filepath.Dir(s.local[0].LogPath), 0o700)
+}
+
+// Play runs one part of the voters, from start on, against a prepared network that
+// is running elsewhere. Part 0 also requests, observes and audits the polls.
+func Play(ctx context.Context, dir string, part, parts int, start time.Time, options Options) (err error) {
+	if part < 0 || part >= parts {
+		return fmt.Errorf("there is no part %d of %d: they count from 0", part, parts)
+	}
+	s, err := openPrepared(dir, options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.close()) }()
+	if err := s.connect(); err != nil {
+		return err
+	}
+	p, err := newPlayer(s, part, parts)
+	if err != nil {
+		return err
+	}
+	if p.leads() {
+		if err := p.ready(ctx, start); err != nil {
+			return err
+		}
+	}
+	if err := s.beginBefore(fmt.Sprintf("voters %d/%d", part, parts), start); err != nil {
+		return err
+	}
+	return s.play(ctx, p)
+}
+
+// ready waits for a network that others are starting, and funds the requesters.
+func (p *player) ready(ctx context.Context, start time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, start)
+	defer cancel()
+	p.Progress("waiting for %d operators to register", len(p.network.Operators))
+	if err := p.network.AwaitLedger(ctx, len(p.network.Operators)); err != nil {
+		return err
+	}
+	if err := p.fund(ctx); err != nil {
+		return err
+	}
+	p.Progress("the network is ready, %.0f s before the start", time.Until(start).Seconds())
+	return nil
+}
+
+func (s *session) beginBefore(part string, start time.Time) error {
+	if late := time.Since(start); late > 0 {
+		return fmt.Errorf("the start was %.1f s ago; allow more time for the network to come up", late.Seconds())
+	}
+	s.begin(part, start)
+	return nil
+}

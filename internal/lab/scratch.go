@@ -1,0 +1,70 @@
+package lab
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
+)
+
+// A scratch folder is removed even if the lab is killed. A shell of its own waits
+// for the lab's end of a pipe to close, and the kernel ends the nodes meanwhile.
+type scratch struct {
+	dir     string
+	janitor *exec.Cmd
+	pipe    io.Closer
+}
+
+const janitorScript = `read _; rm -rf "$0" || { sleep 5; rm -rf "$0"; }`
+
+func newScratch(parent string, need uint64) (*scratch, error) {
+	dir, err := os.MkdirTemp(parent, "quorumglass-lab-")
+	if err != nil {
+		return nil, err
+	}
+	s := &scratch{dir: dir, janitor: exec.Command("sh", "-c", janitorScript, dir)}
+	s.janitor.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if s.pipe, err = s.janitor.StdinPipe(); err == nil {
+		err = s.janitor.Start()
+	}
+	if err != nil {
+		os.Remove(dir)
+		return nil, err
+	}
+	if free, err := usage.FreeDisk(dir); err == nil && free < need {
+		s.remove()
+		return nil, fmt.Errorf("this workload needs about %d MB of disk, and %s has %d MB free; choose another place with --dir", need>>20, dir, free>>20)
+	}
+	return s, nil
+}
+
+func (s *scratch) remove() error {
+	s.pipe.Close()
+	if err := s.janitor.Wait(); err != nil {
+		return fmt.Errorf("removing %s: %w", s.dir, err)
+	}
+	return nil
+}
+
+// diskNeed is a generous guess at what all the nodes of a run will write.
+func diskNeed(p *plan.Plan) uint64 {
+	const (
+		perBallot  = 160 << 10 // in all its members' pieces
+		perSeat    = 1 << 20   // a dealing and a share, on one replica
+		perReplica = 256 << 20
+		perNode    = 256 << 10
+	)
+	network := p.Workload.Network
+	var bulk int
+	for _, poll := range p.Polls {
+		bulk += poll.Voters*perBallot + poll.Group.Committee*network.Ledgers*perSeat
+	}
+	if p.Workload.Profile == "toy" {
+		bulk /= 4
+	}
+	return uint64(bulk + network.Ledgers*perReplica + network.Operators*perNode)
+}

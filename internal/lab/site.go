@@ -1,0 +1,139 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/faults"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
+)
+
+const sampleEvery = time.Second
+
+// A site strikes and measures one session's processes.
+type site struct {
+	*session
+	meter    usage.Meter
+	injector *faults.Injector
+	watched  []*process
+
+	relayedBefore uint64
+}
+
+// A process is a local node that accounts for itself before it is killed.
+type process struct {
+	*devnet.Node
+	site     *site
+	metered  *usage.Process
+	reported sync.Once
+}
+
+func (p *process) Kill() {
+	p.reportCrash()
+	p.site.meter.Retire(p.metered)
+	p.Node.Kill()
+}
+
+// reportCrash spoils the run if the node stopped unbidden. Otherwise a crash would
+// pass for one more fault that the others got by without.
+func (p *process) reportCrash() {
+	if err := p.Crashed(); err != nil {
+		p.reported.Do(func() { p.site.log.Troublef("%v", err) })
+	}
+}
+
+func newSite(s *session) *site {
+	site := &site{session: s}
+	local := map[*devnet.Node]*process{}
+	for _, node := range s.local {
+		metered := &usage.Process{Name: node.Name, Kind: string(node.Kind), DataDir: node.DataDir, Pid: node.Pid, PastCPU: node.PastCPU}
+		local[node] = &process{Node: node, site: site, metered: metered}
+		site.meter.Add(metered)
+		site.watched = append(site.watched, local[node])
+	}
+	pids := []int{os.Getpid()}
+	if s.relay != nil {
+		pids = slices.Concat(pids, s.relay.Pids())
+	}
+	for i, pid := range pids {
+		name := s.log.Part
+		if i > 0 {
+			name += fmt.Sprintf(" relay-%d", i)
+		}
+		site.meter.Add(&usage.Process{Name: name, Kind: history.Client, Pid: func() int { return pid }})
+	}
+
+	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log}
+	for _, node := range s.network.Nodes() {
+		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, Identity: node.Identity, DataDir: node.DataDir}
+		if local[node] != nil {
+			target.Process = local[node]
+		}
+		config.Nodes = append(config.Nodes, target)
+	}
+	site.injector = faults.New(config)
+	return site
+}
+
+// run delivers faults and measures until ctx ends, and then heals the network.
+func (s *site) run(ctx context.Context) {
+	s.relayedBefore = s.relayed()
+	s.meter.Start()
+	// Healing comes after the last measurement, since restarts are not part of the workload.
+	striking, heal := context.WithCancel(context.WithoutCancel(ctx))
+	var injector sync.WaitGroup
+	injector.Go(func() { s.injector.Run(striking) })
+
+	for next := 0.0; s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
+		s.sample()
+	}
+	s.sample()
+	total := s.meter.Total()
+	total.Relayed = s.relayed() - s.relayedBefore
+	s.log.Add(history.Event{Usage: &total})
+	heal()
+	injector.Wait()
+	s.injector.Finish()
+}
+
+func (s *site) sample() {
+	sample := s.meter.Sample()
+	sample.Part, sample.At = s.log.Part, s.log.Now()
+	s.log.Add(history.Event{Sample: &sample})
+	s.reportCrashes()
+}
+
+func (s *site) reportCrashes() {
+	for _, p := range s.watched {
+		p.reportCrash()
+	}
+}
+
+func (s *site) relayed() uint64 {
+	if s.relay == nil {
+		return 0
+	}
+	bytes, err := s.relay.Relayed()
+	if err != nil {
+		s.log.Troublef("the relay failed: %v", err)
+	}
+	return bytes
+}
+
+// forEach calls do for every item, up to limit of them at a time.
+func forEach[T any](items []T, limit int, do func(T)) {
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for _, item := range items {
+		group.Go(func() error { do(item); return nil })
+	}
+	group.Wait()
+}

@@ -1,0 +1,80 @@
+package voters
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// makeBallots returns the bytes of each of a voter's submissions.
+func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
+	pass := c.Client.Issue(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), 1)
+	ballots := make([][]byte, len(v.numbers))
+	for i, number := range v.numbers {
+		submission := v.submissions[number]
+		answers := []client.Answer{submission.Answer}
+		switch {
+		case submission.Kind == plan.Resent:
+			ballots[i] = ballots[0]
+		case submission.Kind.Invalid():
+			var err error
+			if ballots[i], err = c.spoil(submission.Kind, v.poll, pass, answers); err != nil {
+				return nil, err
+			}
+		default:
+			made, err := v.poll.Make(pass, answers)
+			if err != nil {
+				return nil, err
+			}
+			ballots[i] = made.Data
+		}
+	}
+	return ballots, nil
+}
+
+// spoil makes a submission that is wrong in one way only, which the public client
+// will not do.
+func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
+	crypto := p.Crypto()
+	vote, err := ballot.Encode(poll.Contests(p.Job.Spec()), answers)
+	if err != nil {
+		return nil, err
+	}
+	switch kind {
+	case plan.Illegal:
+		return illegal(crypto, pass, vote)
+	case plan.Forged:
+		rand.Read(pass.Seed[:])
+	case plan.Ineligible:
+		_, stranger, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
+		pass = c.Client.Issue(stranger, pass.Job, pass.Serial, pass.Weight)
+	}
+	data, _, err := crypto.Make(pass, vote)
+	if err == nil && kind == plan.Garbage {
+		// Half of the garbage hides behind a good credential.
+		rand.Read(data[pass.Serial%2*ballot.CredentialSize:])
+	}
+	return data, err
+}
+
+// illegal encrypts a vote that is stuffed, and signs it with the proof of the
+// honest vote that has the same randomness.
+func illegal(crypto *ballot.Poll, pass client.Pass, vote bfv.Vote) ([]byte, error) {
+	var seed [bfv.SeedSize]byte
+	rand.Read(seed[:])
+	_, proof, err := crypto.Job.EncryptVote(crypto.Key, pass.Credential.Bytes(), vote, seed)
+	if err != nil {
+		return nil, err
+	}
+	vote[0] += 2
+	stuffed, err := crypto.Job.Encrypt(crypto.Key, vote, seed)
+	if err != nil {
+		return nil, err
+	}
+	return ballot.Seal(pass, stuffed.Bytes(), proof), nil
+}

@@ -1,0 +1,203 @@
+// Package voters plays a plan's voters through the public client. They send when
+// the plan says, however slow the answers are, so a slow network shows as long
+// waits and not as less load.
+package voters
+
+import (
+	"container/heap"
+	"context"
+	"crypto/ed25519"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+)
+
+const (
+	// A ballot that is due within this many seconds is made whatever else goes on.
+	urgentWithin = 1.0
+	lookAgain    = 10 * time.Millisecond
+	retryAfter   = 100 * time.Millisecond
+)
+
+// Config describes a crowd.
+type Config struct {
+	Client    *client.Client
+	Registrar ed25519.PrivateKey
+	Log       *history.Log
+	// The crowd is number Part, from 0, of Parts that share the voters between them.
+	Part, Parts int
+	// Memory is the bytes of ballots that may be made ahead. Ballots that are due,
+	// or await an answer, may take as much again.
+	Memory int64
+	// Busy reports whether making ballots ahead would disturb a measurement.
+	Busy func() bool
+}
+
+// Crowd is the voters of all polls on one machine.
+type Crowd struct {
+	Config
+	held   atomic.Int64 // bytes of ballots
+	making atomic.Int32
+	wake   chan struct{}
+
+	mu    sync.Mutex
+	queue voterQueue
+}
+
+// A voter is everything that is sent under one serial.
+type voter struct {
+	*booth
+	serial  int
+	numbers []int // of its submissions, the first ballot first
+	due     float64
+}
+
+// A booth is what one poll's voters share.
+type booth struct {
+	plan        *plan.Poll
+	poll        *client.Poll
+	opens       float64
+	submissions []plan.Submission
+	answered    sync.WaitGroup
+}
+
+func (b *booth) time(number int) float64 { return b.submissions[number].Time(b.opens, b.plan.Closes) }
+
+// New returns a crowd, which does nothing until it is Run.
+func New(config Config) *Crowd { return &Crowd{Config: config, wake: make(chan struct{}, 1)} }
+
+// Vote sends this crowd's share of a poll's submissions, with the voting time
+// starting now. It returns when each has its answer in the history, or Run has
+// given up on it.
+func (c *Crowd) Vote(planned *plan.Poll, poll *client.Poll) {
+	b := &booth{plan: planned, poll: poll, opens: c.Log.Now(), submissions: planned.Submissions()}
+	bySerial := map[int]*voter{}
+	for number, submission := range b.submissions {
+		if (planned.Index+submission.Serial)%c.Parts != c.Part {
+			continue
+		}
+		v := bySerial[submission.Serial]
+		if v == nil {
+			v = &voter{booth: b, serial: submission.Serial, due: b.time(number)}
+			bySerial[v.serial] = v
+		}
+		v.numbers, v.due = append(v.numbers, number), min(v.due, b.time(number))
+	}
+	b.answered.Add(len(bySerial))
+	c.mu.Lock()
+	for _, v := range bySerial {
+		heap.Push(&c.queue, v)
+	}
+	c.mu.Unlock()
+	c.nudge()
+	b.answered.Wait()
+}
+
+func (c *Crowd) nudge() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Run makes and sends ballots, the earliest first, until stop is closed. Once ctx
+// has ended it gives up on them instead. Close stop when no Vote is under way.
+func (c *Crowd) Run(ctx context.Context, stop <-chan struct{}) {
+	ticker := time.NewTicker(lookAgain)
+	defer ticker.Stop()
+	for {
+		for v := c.next(ctx); v != nil; v = c.next(ctx) {
+			c.making.Add(1)
+			go c.prepare(ctx, v)
+		}
+		select {
+		case <-c.wake:
+		case <-ticker.C:
+		case <-stop:
+			return
+		}
+	}
+}
+
+// next takes the voter whose ballots should be made now, if there is one.
+func (c *Crowd) next(ctx context.Context) *voter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	cores, making, held := runtime.GOMAXPROCS(0), int(c.making.Load()), c.held.Load()
+	urgent := c.queue[0].due < c.Log.Now()+urgentWithin && making < cores && held < 2*c.Memory
+	if urgent || ctx.Err() != nil || (making < max(1, cores/4) && held < c.Memory && !c.Busy()) {
+		return heap.Pop(&c.queue).(*voter)
+	}
+	return nil
+}
+
+func (c *Crowd) prepare(ctx context.Context, v *voter) {
+	defer c.nudge()
+	defer c.making.Add(-1)
+	defer v.answered.Done()
+	if ctx.Err() != nil {
+		return
+	}
+	ballots, err := c.makeBallots(v)
+	if err != nil {
+		c.Log.Troublef("making a ballot for poll %d: %v", v.plan.Index, err)
+		return
+	}
+	for i, data := range ballots {
+		c.held.Add(int64(len(data)))
+		v.answered.Go(func() {
+			defer c.held.Add(-int64(len(data)))
+			if c.Log.Sleep(ctx, v.time(v.numbers[i])) {
+				c.cast(ctx, v.booth, v.numbers[i], data)
+			}
+		})
+	}
+}
+
+// cast sends one submission until it has a receipt or a lasting refusal.
+func (c *Crowd) cast(ctx context.Context, b *booth, number int, data []byte) {
+	submission, digest := b.submissions[number], client.BallotDigest(data)
+	cast := history.Cast{
+		Poll: b.plan.Index, Number: number, Kind: submission.Kind, Serial: submission.Serial, Answer: submission.Answer,
+		Ballot: history.Short(digest[:]), Scheduled: b.time(number), Sent: c.Log.Now(),
+	}
+	receipt, err := c.Client.Cast(ctx, data)
+	for api.ReasonOf(err).Retryable() && ctx.Err() == nil {
+		time.Sleep(retryAfter)
+		receipt, err = c.Client.Cast(ctx, data)
+	}
+	cast.Answered = c.Log.Now()
+	switch reason := api.ReasonOf(err); {
+	case err == nil:
+		cast.Receipt = history.Fingerprint(receipt)
+	case reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED:
+		cast.Error = err.Error()
+	default:
+		cast.Refusal = reason.Name()
+	}
+	c.Log.Add(history.Event{Cast: &cast})
+}
+
+// voterQueue is a heap, with the voter who is due first on top.
+type voterQueue []*voter
+
+func (q voterQueue) Len() int           { return len(q) }
+func (q voterQueue) Less(i, j int) bool { return q[i].due < q[j].due }
+func (q voterQueue) Swap(i, j int)      { q[i], q[j] = q[j], q[i] }
+func (q *voterQueue) Push(v any)        { *q = append(*q, v.(*voter)) }
+
+func (q *voterQueue) Pop() any {
+	last := len(*q) - 1
+	v := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return v
+}
