@@ -80,7 +80,7 @@ func (j *judge) owedReceipts(p *Poll) {
 			continue
 		}
 		if cast.Scheduled < p.Closes-lostAfter {
-			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, lostWait})
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, LostWait})
 		}
 		chance := Span{cast.Sent, p.Closes}
 		if unable := chance.length() - able.within(chance); chance.length() >= owedAfter && unable < owedAfter-tolerance {

@@ -22,8 +22,8 @@ const (
 	// failWithin is how soon after its deadline a failing poll must be final.
 	failWithin = 2.0
 	// A valid ballot that was due more than lostAfter before the close, and never
-	// acknowledged, counts as a wait of lostWait.
-	lostAfter, lostWait = 1.0, 999.0
+	// acknowledged, counts as a wait of LostWait.
+	lostAfter, LostWait = 1.0, 999.0
 	// punctual is how late a timed fault may be delivered.
 	punctual = 1.0
 	// repairWithin is how long members have to make good a lost disk.

@@ -95,15 +95,28 @@ func Load(paths ...string) (*History, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
+	return h, h.finish()
+}
+
+// Read reads a history that is all in one piece.
+func Read(r io.Reader) (*History, error) {
+	h := new(History)
+	if err := h.read(r); err != nil {
+		return nil, err
+	}
+	return h, h.finish()
+}
+
+func (h *History) finish() error {
 	if h.Run.Workload == nil {
-		return nil, errors.New("these files have no run line: none of them is a history")
+		return errors.New("this is no history: it has no run line")
 	}
 	for i := range h.Faults {
 		if err := h.resolve(&h.Faults[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return h, nil
+	return nil
 }
 
 func (h *History) read(r io.Reader) error {

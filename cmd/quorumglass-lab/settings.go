@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // for --admin
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// With --admin, only so many operators serve metrics: thousands would take memory.
+const adminOperators = 5
+
+// settings holds the flags that several commands have.
+type settings struct {
+	lab.Options
+	seed      uint64
+	nodeFlags map[devnet.Kind]*string
+	admin     int
+}
+
+// addFounding adds the flags of a command that founds a network.
+func (s *settings) addFounding(cmd *cobra.Command) {
+	s.addBinary(cmd)
+	cmd.Flags().Uint64Var(&s.seed, "seed", 0, "use this seed in place of the workload's")
+	cmd.Flags().DurationVar(&s.Retention, "retention", 0, "how long the network keeps ballots and proofs, if not its default")
+}
+
+func (s *settings) addBinary(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.Binary, "bin", "", "the quorumglass `program` to test; by default, the one beside this or on the PATH")
+}
+
+// addNodes adds the flags of a command that starts nodes.
+func (s *settings) addNodes(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&s.Dir, "dir", "", "keep the nodes' data under this `folder`, and not in the temporary one")
+	flags.IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N")
+	s.nodeFlags = map[devnet.Kind]*string{}
+	for _, kind := range []devnet.Kind{devnet.Ledger, devnet.Gateway, devnet.Operator} {
+		s.nodeFlags[kind] = flags.String(string(kind)+"-flags", "", fmt.Sprintf("further `flags` for every %s", kind))
+	}
+}
+
+func (s *settings) workload(cmd *cobra.Command, path string) (*workload.Workload, error) {
+	w, err := workload.Load(path)
+	if err == nil && cmd.Flags().Changed("seed") {
+		w.Seed = s.seed
+	}
+	return w, err
+}
+
+func (s *settings) options(cmd *cobra.Command) (options lab.Options, err error) {
+	options = s.Options
+	options.Flags = s.flagsOf
+	options.Progress = func(format string, args ...any) { fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) }
+	if s.admin != 0 {
+		listener, err := net.Listen("tcp", loopback(s.admin))
+		if err != nil {
+			return options, err
+		}
+		go http.Serve(listener, nil)
+	}
+	if cmd.Flags().Lookup("bin") != nil {
+		options.Binary, err = findProduct(s.Binary)
+	}
+	return options, err
+}
+
+func (s *settings) flagsOf(node *devnet.Node) []string {
+	flags := strings.Fields(*s.nodeFlags[node.Kind])
+	if s.admin == 0 || (node.Kind == devnet.Operator && node.Index >= adminOperators) {
+		return flags
+	}
+	offset := map[devnet.Kind]int{devnet.Ledger: 0, devnet.Operator: 10, devnet.Gateway: 20}[node.Kind]
+	return append(flags, "--admin", loopback(s.admin+offset+node.Index+1))
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func findProduct(given string) (string, error) {
+	if given != "" {
+		path, err := filepath.Abs(given)
+		if err != nil {
+			return "", err
+		}
+		return exec.LookPath(path)
+	}
+	self, _ := os.Executable() // without it there is still the PATH
+	for _, candidate := range []string{filepath.Join(filepath.Dir(self), "quorumglass"), "quorumglass"} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("there is no quorumglass beside %s or on the PATH; run make build, or name it with --bin", self)
+}

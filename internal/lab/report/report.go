@@ -1,0 +1,208 @@
+// Package report turns a judged history into figures: as JSON, as a summary for
+// the terminal, and as a page with plots.
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+)
+
+// Report is the outcome of a run. docs/lab.md explains each key.
+type Report struct {
+	Name    string `json:"name"`
+	Seed    uint64 `json:"seed"`
+	Profile string `json:"profile"`
+
+	OK         bool     `json:"ok"`
+	Violations []string `json:"violations"`
+
+	Polls       Polls   `json:"polls"`
+	TallyWait   Wait    `json:"tally_wait"`
+	OpenWait    Wait    `json:"open_wait"`
+	ReceiptWait Wait    `json:"receipt_wait"`
+	Ballots     Ballots `json:"ballots"`
+	Resources
+	Faults                    Faults `json:"faults"`
+	BusiestOperatorCommittees int    `json:"busiest_operator_committees"`
+
+	// ThresholdWait is the tally wait of the polls that had to wait for members.
+	ThresholdWait Wait        `json:"threshold_wait"`
+	TallyStages   TallyStages `json:"tally_stages"`
+	WorstPolls    []Tally     `json:"worst_polls"`
+	// BusiestOpenWait is the open wait of the polls that drew the largest stake.
+	BusiestOpenWait Wait `json:"busiest_operator_open_wait"`
+	// SendLag is how late the lab itself was with ballots. It is part of ReceiptWait.
+	SendLag Wait   `json:"send_lag"`
+	Audits  Audits `json:"audits"`
+
+	history   *history.History
+	judgement *check.Judgement
+	tallies   []Tally
+}
+
+// Polls counts how the polls ended.
+type Polls struct {
+	Planned            int            `json:"planned"`
+	Complete           int            `json:"complete"`
+	Failed             map[string]int `json:"failed"`
+	Excused            int            `json:"excused"`
+	WaitedForThreshold int            `json:"waited_for_threshold"`
+}
+
+// Ballots counts submissions. Valid and Acknowledged count voters, and Refused
+// every kind of submission.
+type Ballots struct {
+	Valid        int            `json:"valid"`
+	Acknowledged int            `json:"acknowledged"`
+	Refused      map[string]int `json:"refused"`
+	Sent         map[string]int `json:"sent"`
+	Batches      int            `json:"batches"`
+}
+
+// Faults counts the workload's strikes, and the faults that were made by other means.
+type Faults struct {
+	Planned int      `json:"planned"`
+	Landed  int      `json:"landed"`
+	Missed  []string `json:"missed,omitempty"`
+	Other   int      `json:"other,omitempty"`
+}
+
+// Audits counts the full audits by verdict. Several run at once.
+type Audits struct {
+	Verdicts map[history.Verdict]int `json:"verdicts"`
+	Seconds  float64                 `json:"seconds"`
+	Longest  float64                 `json:"longest"`
+}
+
+// Wait summarizes some waits, in seconds.
+type Wait struct {
+	P50 float64 `json:"p50"`
+	P99 float64 `json:"p99"`
+	Max float64 `json:"max"`
+}
+
+func waitOf(seconds []float64) Wait {
+	if len(seconds) == 0 {
+		return Wait{}
+	}
+	sorted := slices.Sorted(slices.Values(seconds))
+	rank := func(share float64) float64 { return round(sorted[int(math.Ceil(share*float64(len(sorted))))-1]) }
+	return Wait{rank(0.5), rank(0.99), rank(1)}
+}
+
+func round(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+// New judges a history and reports on it.
+func New(h *history.History) *Report {
+	w, j := h.Run.Workload, check.History(h)
+	r := &Report{Name: w.Name, Seed: w.Seed, Profile: w.Profile, OK: len(j.Violations) == 0, Violations: []string{}, history: h, judgement: j}
+	for _, violation := range j.Violations {
+		r.Violations = append(r.Violations, violation.String())
+	}
+	r.countPolls()
+	r.timeKeys()
+	r.timeTallies()
+	r.countBallots()
+	r.countFaults()
+	r.countAudits()
+	r.Resources = resourcesOf(h, r.Ballots.Acknowledged, r.Polls.Planned)
+	return r
+}
+
+func (r *Report) countPolls() {
+	r.Polls = Polls{Planned: len(r.judgement.Polls), Failed: map[string]int{}}
+	for _, p := range r.judgement.Polls {
+		if p.Complete() {
+			r.Polls.Complete++
+		} else if p.Record != nil && p.Record.Final() {
+			r.Polls.Failed[p.Record.Failure]++
+		}
+		if p.Excused {
+			r.Polls.Excused++
+		}
+		if p.WaitedForThreshold {
+			r.Polls.WaitedForThreshold++
+		}
+	}
+}
+
+func (r *Report) timeKeys() {
+	var busiest string // the operators are listed by falling stake
+	for _, node := range r.history.Run.Nodes {
+		if node.Kind == history.Operator {
+			busiest = cmp.Or(busiest, node.Name)
+		}
+	}
+	var all, withBusiest []float64
+	for _, p := range r.judgement.Polls {
+		drewBusiest := p.Record != nil && slices.Contains(p.Record.Committee, busiest)
+		if drewBusiest {
+			r.BusiestOperatorCommittees++
+		}
+		if p.Opened == nil {
+			continue
+		}
+		all = append(all, p.Opened.At-p.Requested)
+		if drewBusiest {
+			withBusiest = append(withBusiest, p.Opened.At-p.Requested)
+		}
+	}
+	r.OpenWait, r.BusiestOpenWait = waitOf(all), waitOf(withBusiest)
+}
+
+func (r *Report) countBallots() {
+	r.Ballots = Ballots{Refused: map[string]int{}, Sent: map[string]int{}}
+	var waits, lags []float64
+	for _, p := range r.judgement.Polls {
+		r.Ballots.Acknowledged += len(p.Acknowledged)
+		for _, wait := range p.ReceiptWaits {
+			waits = append(waits, wait.Seconds)
+		}
+		for _, cast := range p.Casts {
+			r.Ballots.Sent[string(cast.Kind)]++
+			lags = append(lags, cast.Sent-cast.Scheduled)
+			if cast.Refusal != "" {
+				r.Ballots.Refused[cast.Refusal]++
+			}
+		}
+	}
+	for _, counted := range r.history.Counted {
+		r.Ballots.Batches += counted.Batches
+	}
+	r.Ballots.Valid, r.ReceiptWait, r.SendLag = r.Ballots.Sent[string(plan.Valid)], waitOf(waits), waitOf(lags)
+}
+
+func (r *Report) countFaults() {
+	r.Faults.Planned = len(r.judgement.Strikes)
+	for _, s := range r.judgement.Strikes {
+		if s.Missed == "" {
+			r.Faults.Landed++
+		} else {
+			r.Faults.Missed = append(r.Faults.Missed, fmt.Sprintf("%s (%s): %s", s.ID, s.Strike, s.Missed))
+		}
+	}
+	for _, fault := range r.history.Faults {
+		if fault.ID == "" {
+			r.Faults.Other++
+		}
+	}
+}
+
+func (r *Report) countAudits() {
+	r.Audits.Verdicts = map[history.Verdict]int{}
+	from := math.Inf(1)
+	for _, audit := range r.history.Audits {
+		from = min(from, audit.From)
+	}
+	for _, audit := range r.history.Audits {
+		r.Audits.Verdicts[audit.Verdict]++
+		r.Audits.Seconds = max(r.Audits.Seconds, round(audit.To-from))
+		r.Audits.Longest = max(r.Audits.Longest, round(audit.To-audit.From))
+	}
+}

@@ -1,0 +1,93 @@
+package report
+
+import "github.com/quorumglass/quorumglass/internal/lab/history"
+
+var (
+	nodeKinds = []string{history.Ledger, history.Operator, history.Gateway}
+	allKinds  = []string{history.Ledger, history.Operator, history.Gateway, history.Client}
+)
+
+// Resources is what was used from the start until the last poll had ended.
+type Resources struct {
+	CPU     map[string]float64 `json:"cpu_s"`
+	PeakPSS map[string]float64 `json:"peak_pss_mb"`
+	Bytes   Bytes              `json:"bytes"`
+	// These divide all that the nodes used by the acknowledged ballots, or by the polls.
+	PerBallot Cost `json:"per_ballot"`
+	PerJob    Cost `json:"per_job"`
+	// Replicas gives each replica's own figures, since the leader's differ.
+	Replicas []history.Process `json:"replicas"`
+	Machines int               `json:"machines"`
+	Cores    int               `json:"cores"`
+	Seconds  float64           `json:"seconds"`
+}
+
+// Bytes are those that crossed the network, that nodes wrote to disk, and that
+// their data folders held at the end.
+type Bytes struct {
+	Network uint64            `json:"network"`
+	Disk    uint64            `json:"disk"`
+	Kept    map[string]uint64 `json:"kept"`
+}
+
+// Cost is the nodes' use of everything, for one unit of work.
+type Cost struct {
+	CPUMs   float64 `json:"cpu_ms"`
+	Network uint64  `json:"network_bytes"`
+	Disk    uint64  `json:"disk_bytes"`
+	Kept    uint64  `json:"kept_bytes"`
+}
+
+func resourcesOf(h *history.History, ballots, polls int) Resources {
+	r := Resources{CPU: map[string]float64{}, PeakPSS: map[string]float64{}, Bytes: Bytes{Kept: map[string]uint64{}}}
+	machines := map[string]history.Usage{}
+	var relayed uint64
+	for _, usage := range h.Usages {
+		// Parts that share a machine have each counted all of its traffic.
+		if usage.Network >= machines[usage.Machine].Network {
+			machines[usage.Machine] = usage
+		}
+		relayed += usage.Relayed
+		r.Seconds = max(r.Seconds, round(usage.Seconds))
+		for _, process := range usage.Processes {
+			r.add(process)
+		}
+	}
+	for _, machine := range machines {
+		r.Machines++
+		r.Cores += machine.Cores
+		r.Bytes.Network += machine.Network
+	}
+	r.Bytes.Network -= min(relayed, r.Bytes.Network)
+	for _, kind := range allKinds {
+		r.CPU[kind] = round(r.CPU[kind])
+	}
+	r.PerBallot, r.PerJob = r.per(ballots), r.per(polls)
+	return r
+}
+
+func (r *Resources) add(process history.Process) {
+	r.CPU[process.Kind] += process.CPU
+	r.PeakPSS[process.Kind] = max(r.PeakPSS[process.Kind], round(float64(process.PeakPSS)/1e6))
+	if process.Kind != history.Client {
+		r.Bytes.Disk += process.Disk
+		r.Bytes.Kept[process.Kind] += process.Kept
+	}
+	if process.Kind == history.Ledger {
+		r.Replicas = append(r.Replicas, process)
+	}
+}
+
+func (r *Resources) per(units int) Cost {
+	if units == 0 {
+		return Cost{}
+	}
+	var cpu float64
+	var kept uint64
+	for _, kind := range nodeKinds {
+		cpu += r.CPU[kind]
+		kept += r.Bytes.Kept[kind]
+	}
+	n := uint64(units)
+	return Cost{round(1000 * cpu / float64(n)), r.Bytes.Network / n, r.Bytes.Disk / n, kept / n}
+}

@@ -1,0 +1,111 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+const violationsShown = 20
+
+// WriteSummary writes the report for people.
+func (r *Report) WriteSummary(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "\n%s, seed %d, %s profile, on %d cores\n\n", r.Name, r.Seed, r.Profile, r.Cores)
+	r.writeCounts(table)
+	r.writeWaits(table)
+	r.writeResources(table)
+	r.writeVerdict(table)
+	return table.Flush()
+}
+
+func (r *Report) writeCounts(w io.Writer) {
+	fmt.Fprintf(w, "polls\t%d of %d complete; failed: %s; %d excused; %d waited for a threshold\n",
+		r.Polls.Complete, r.Polls.Planned, tallied(r.Polls.Failed), r.Polls.Excused, r.Polls.WaitedForThreshold)
+	fmt.Fprintf(w, "ballots\t%d of %d acknowledged, in %d batches; refused: %s\n",
+		r.Ballots.Acknowledged, r.Ballots.Valid, r.Ballots.Batches, tallied(r.Ballots.Refused))
+	fmt.Fprintf(w, "faults\t%d of %d landed; %d more were not in the workload\n", r.Faults.Landed, r.Faults.Planned, r.Faults.Other)
+	for _, missed := range r.Faults.Missed[:min(len(r.Faults.Missed), worstShown)] {
+		fmt.Fprintf(w, "\tmissed %s\n", missed)
+	}
+	fmt.Fprintf(w, "audits\t%s, in %.1f s; the longest took %.1f s\n\n", tallied(r.Audits.Verdicts), r.Audits.Seconds, r.Audits.Longest)
+}
+
+func (r *Report) writeWaits(w io.Writer) {
+	fmt.Fprintln(w, "seconds\tp50\tp99\tmax")
+	row := func(name string, wait Wait) {
+		fmt.Fprintf(w, "%s\t%.3f\t%.3f\t%.3f\n", name, wait.P50, wait.P99, wait.Max)
+	}
+	row("tally wait", r.TallyWait)
+	row("  to the close", r.TallyStages.Close)
+	row("  to the first share", r.TallyStages.FirstShare)
+	row("  to the threshold", r.TallyStages.Threshold)
+	row("  to publishing", r.TallyStages.Publish)
+	row("  to the observer's check", r.TallyStages.Verify)
+	if r.Polls.WaitedForThreshold > 0 {
+		row("tally wait, short of members", r.ThresholdWait)
+	}
+	row("open wait", r.OpenWait)
+	row(fmt.Sprintf("  the busiest operator's %d polls", r.BusiestOperatorCommittees), r.BusiestOpenWait)
+	row("receipt wait", r.ReceiptWait)
+	row("  the lab's own lag", r.SendLag)
+
+	fmt.Fprintln(w, "\nworst polls\twait\tclose\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
+	for _, t := range r.WorstPolls {
+		fmt.Fprintf(w, "poll %d (job %d)\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\n",
+			t.Poll, t.Job, t.Wait, t.Close, t.FirstShare, t.Threshold, t.Publish, t.Verify, strings.Join(t.Struck, ", "))
+	}
+}
+
+func (r *Report) writeResources(w io.Writer) {
+	fmt.Fprintf(w, "\nin %.0f s\tCPU s\tlargest PSS\tdata kept\n", r.Seconds)
+	for _, kind := range allKinds {
+		fmt.Fprintf(w, "%s\t%.1f\t%.0f MB\t%s\n", kind, r.CPU[kind], r.PeakPSS[kind], size(r.Bytes.Kept[kind]))
+	}
+	fmt.Fprintln(w, "\nall nodes\tCPU ms\tnetwork\tdisk written\tdata kept")
+	row := func(name string, cost Cost) {
+		fmt.Fprintf(w, "%s\t%.1f\t%s\t%s\t%s\n", name, cost.CPUMs, size(cost.Network), size(cost.Disk), size(cost.Kept))
+	}
+	row("in all", r.per(1))
+	row("per poll", r.PerJob)
+	row("per ballot", r.PerBallot)
+}
+
+func (r *Report) writeVerdict(w io.Writer) {
+	if r.OK {
+		fmt.Fprintln(w, "\nPASS: the history breaks no promise and no rule.")
+		return
+	}
+	fmt.Fprintf(w, "\nFAIL: %d violations\n", len(r.Violations))
+	for _, violation := range r.Violations[:min(len(r.Violations), violationsShown)] {
+		fmt.Fprintf(w, "  %s\n", violation)
+	}
+	if more := len(r.Violations) - violationsShown; more > 0 {
+		fmt.Fprintf(w, "  and %d more, which the report lists\n", more)
+	}
+}
+
+func tallied[K ~string](counts map[K]int) string {
+	if len(counts) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d %s", counts[name], name))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func size(bytes uint64) string {
+	switch b := float64(bytes); {
+	case b >= 1e9:
+		return fmt.Sprintf("%.2f GB", b/1e9)
+	case b >= 1e6:
+		return fmt.Sprintf("%.1f MB", b/1e6)
+	default:
+		return fmt.Sprintf("%.0f KB", b/1e3)
+	}
+}
