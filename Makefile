@@ -13,6 +13,12 @@ demo: build
 test:
 	go test -timeout 30m ./...
 
+# Runs a poll against real drand nodes on loopback. drand has a module file of its
+# own, to keep its dependencies out of ours.
+test-drand:
+	go build -C tools/drand -tags conn_insecure -o $(CURDIR)/bin/drand github.com/drand/drand/v2/cmd/drand
+	go test ./internal/drand -run RealChain -count=1 -v -drand $(CURDIR)/bin/drand
+
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
 	go vet ./...
