@@ -59,7 +59,7 @@ func TestRealChain(t *testing.T) {
 
 			stopChain()
 			id := request(ctx, t, c, network.Treasury, 5*time.Second)
-			_, failure := c.Result(ctx, id)
+			_, failure := await(ctx, c, id)
 			job, err = c.Job(ctx, id)
 			if job.GetFinal().GetFailure() != api.Failure_FAILURE_RANDOMNESS_TIMEOUT {
 				t.Errorf("with the chain stopped: %v, %v", failure, err)
@@ -96,9 +96,15 @@ func runPoll(ctx context.Context, t *testing.T, c *client.Client, key ed25519.Pr
 	check(t, err)
 	_, err = c.Cast(ctx, ballot.Data)
 	check(t, err)
-	result, err := c.Result(ctx, id)
+	result, err := await(ctx, c, id)
 	check(t, err)
 	return result.Job
+}
+
+func await(ctx context.Context, c *client.Client, id uint64) (*client.Result, error) {
+	observer := c.NewObserver()
+	defer observer.Close()
+	return observer.Await(ctx, id)
 }
 
 // startChain founds a chain with a period of one second, which runs until ctx
