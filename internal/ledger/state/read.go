@@ -14,7 +14,7 @@ import (
 // be short, or empty, and yet not the last.
 const maxScanned = 10_000
 
-var errUnloaded = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is stopping, or taking a snapshot from a peer")
+var errUnloaded = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is stopping")
 
 // read lends out the database, which the replica may close at any other time.
 func read[T any](s *State, f func(db pebble.Reader) (T, error)) (T, error) {

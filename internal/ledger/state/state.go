@@ -87,9 +87,6 @@ func (s *State) Undrawn() <-chan struct{} { return s.undrawn }
 
 // Apply implements [replica.Application]. Each result is a [job.Result].
 func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
-	if len(entries) == 0 {
-		return nil, nil
-	}
 	steps, err := decodeEntries(entries)
 	if err != nil {
 		return nil, err
@@ -163,9 +160,6 @@ func (s *State) summarize(steps []job.Entry) {
 
 // Applied implements [replica.Application].
 func (s *State) Applied() {
-	if s.next.Revision == s.Summary().Revision {
-		return
-	}
 	s.hub.Publish(s.next.Position, s.changed)
 	s.summary.Store(new(s.next))
 	close(s.visible)
