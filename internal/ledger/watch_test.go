@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"bytes"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+// A reader follows one stream, and checks that it never goes back.
+type reader struct {
+	t        *testing.T
+	stream   *connect.ServerStreamForClient[api.WatchJobsResponse]
+	revision uint64
+	synced   bool
+	latest   map[uint64]*api.WatchJobsResponse_Update
+}
+
+// watch returns a reader that has had all that its stream begins with.
+func (c *cluster) watch(t *testing.T, replica int, request *api.WatchJobsRequest) *reader {
+	request.KeepaliveMs = 200
+	r := &reader{t: t, stream: must(c.client.WatchJobs(failover.Pin(c.ctx, replica), request)), latest: map[uint64]*api.WatchJobsResponse_Update{}}
+	r.until(func() bool { return r.synced })
+	return r
+}
+
+func (r *reader) until(done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); {
+		if !r.stream.Receive() || time.Now().After(deadline) {
+			r.t.Fatalf("the stream ended, or never brought what was awaited: %v", r.stream.Err())
+		}
+		response := r.stream.Msg()
+		if response.Revision < r.revision || r.synced && !response.Synced {
+			r.t.Errorf("the stream went from revision %d to %d", r.revision, response.Revision)
+		}
+		for _, update := range response.Updates {
+			if job := update.Job; job.Revision <= r.latest[job.Id].GetJob().GetRevision() {
+				r.t.Errorf("job %d was sent again, at revision %d", job.Id, job.Revision)
+			}
+			r.latest[update.Job.Id] = update
+		}
+		r.revision, r.synced = response.Revision, response.Synced
+	}
+}
+
+func (r *reader) want(what string, stages map[uint64]api.Stage) {
+	r.t.Helper()
+	got := map[uint64]api.Stage{}
+	for id, update := range r.latest {
+		got[id] = update.Job.Stage
+	}
+	if !maps.Equal(got, stages) {
+		r.t.Errorf("%s has %v, want %v", what, got, stages)
+	}
+}
+
+func TestWatchFiltersAndResuming(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(6)
+	// The texts are long, so that a stream's beginning takes several responses.
+	spec := c.spec(time.Now().Add(time.Hour))
+	spec.Questions = nil
+	for range 24 {
+		spec.Questions = append(spec.Questions, &api.Question{Text: strings.Repeat("?", 1000), Options: []string{"yes", "no"}, Max: 1})
+	}
+	old := c.request(spec)
+	c.accept(old.cancel(c.treasury))
+	operator := old.job.Drawn.Committee[0].Operator
+	live, liveMine := c.watch(t, 0, new(api.WatchJobsRequest)), c.watch(t, 1, &api.WatchJobsRequest{Operator: operator})
+	from := live.revision
+
+	all, mine, open := map[uint64]api.Stage{}, map[uint64]api.Stage{}, map[uint64]api.Stage{}
+	var last uint64
+	for i := range 30 {
+		p, stage := c.request(spec), api.Stage_STAGE_KEYGEN
+		if i%2 == 0 {
+			open[p.job.Id] = stage
+		} else {
+			c.accept(p.cancel(c.treasury))
+			stage = api.Stage_STAGE_FAILED
+		}
+		if all[p.job.Id] = stage; p.job.MemberNumber(operator) != 0 {
+			mine[p.job.Id] = stage
+		}
+		last = must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id})).Job.Revision
+	}
+	for _, r := range []*reader{live, liveMine} {
+		r.until(func() bool { return r.revision >= last })
+	}
+	live.want("a live watch", all)
+	liveMine.want("an operator's live watch", mine)
+	c.watch(t, 2, new(api.WatchJobsRequest)).want("a new watch", open)
+	c.watch(t, 2, &api.WatchJobsRequest{AfterRevision: from}).want("a resumed watch", all)
+	c.watch(t, 2, &api.WatchJobsRequest{AfterRevision: from, Operator: operator}).want("an operator's resumed watch", mine)
+	c.watch(t, 2, &api.WatchJobsRequest{AfterRevision: last}).want("a watch that missed nothing", nil)
+	c.watch(t, 2, &api.WatchJobsRequest{Ids: []uint64{1, 2, 2, 99}}).want("a watch by id",
+		map[uint64]api.Stage{1: api.Stage_STAGE_FAILED, 2: api.Stage_STAGE_KEYGEN})
+	c.watch(t, 2, &api.WatchJobsRequest{Ids: []uint64{1, 3}, AfterRevision: from}).want("a resumed watch by id",
+		map[uint64]api.Stage{3: api.Stage_STAGE_FAILED})
+
+	for _, bad := range []*api.WatchJobsRequest{{KeepaliveMs: 1}, {Operator: []byte{1}}} {
+		stream := must(c.client.WatchJobs(failover.Pin(c.ctx, 0), bad))
+		stream.Receive()
+		wantRefusal(t, bad.String(), rpc.Refusal(stream.Err()), api.Reason_REASON_MALFORMED)
+	}
+}
+
+func TestWatchDetailAndTotal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	p := c.request(c.spec(time.Now().Add(votingTime)))
+	id := p.job.Id
+	detailed, plain := c.watch(t, 0, &api.WatchJobsRequest{Detail: true}), c.watch(t, 0, &api.WatchJobsRequest{WithTotal: true})
+
+	c.accept(p.dealBy(1))
+	detailed.until(func() bool { return len(detailed.latest[id].Job.Dealings) == 1 })
+	plain.until(func() bool { return plain.revision >= detailed.revision })
+	if len(plain.latest[id].Job.Dealings) != 0 {
+		t.Error("a watch without detail was sent a dealing")
+	}
+	c.accept(p.dealBy(2))
+	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 1)
+	detailed.until(func() bool { return detailed.latest[id].Job.Turnout.GetBallots() == 1 })
+
+	for _, r := range []*reader{detailed, plain} {
+		r.until(func() bool { return r.latest[id].Job.Stage == api.Stage_STAGE_DECRYPTING })
+	}
+	late := c.watch(t, 0, &api.WatchJobsRequest{WithTotal: true})
+	if total := p.total.Bytes(); !bytes.Equal(plain.latest[id].Total, total) || !bytes.Equal(late.latest[id].Total, total) || detailed.latest[id].Total != nil {
+		t.Error("the total did not go to exactly those who asked for it")
+	}
+}
