@@ -2,3 +2,4 @@
 
 One line each: what went wrong, what found it, and the test that now guards it.
 
+- Replacing all three replicas one after another left the last one unable to find the others: its disk was blank, the genesis addresses were dead, and it could not be told theirs. `quorumglass ledger` now takes `--ledgers`. (`TestReplacingAReplicaAtANewAddress`)

@@ -26,6 +26,7 @@ be old or empty. Restart replicas one at a time.`,
 	flags.StringVar(&config.KeysDir, "keys", "keys", "the replica's keys `folder`")
 	flags.StringVar(&config.DataDir, "data", "data", "the replica's data `folder`")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
+	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready

@@ -12,6 +12,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -60,6 +61,10 @@ type Config struct {
 	// Advertise is where others reach this replica, if that is no longer its
 	// address in the genesis.
 	Advertise string
+	// Ledgers, in the genesis file's order, take the place of the addresses in
+	// it. Replicas tell each other where they are, so this is needed only with a
+	// blank data folder, when none of the others is where the genesis says.
+	Ledgers []string
 	// Proxy, if set, carries the connections to the other replicas.
 	Proxy *url.URL
 	// Log defaults to slog.Default.
@@ -129,6 +134,9 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func open(life context.Context, cfg Config) (*node, error) {
+	if given, want := len(cfg.Ledgers), len(cfg.Genesis.Replicas); given != 0 && given != want {
+		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
+	}
 	network, err := poll.New(cfg.Genesis)
 	if err != nil {
 		return nil, err
@@ -157,6 +165,9 @@ func open(life context.Context, cfg Config) (*node, error) {
 	}
 
 	settings := replicaConfig(cfg.Genesis, cfg.DataDir, secrets.identity)
+	for i, address := range cfg.Ledgers {
+		settings.Members[i].Address = cmp.Or(address, settings.Members[i].Address)
+	}
 	settings.Address = cfg.Advertise
 	settings.NewClient = n.dialer.Client
 	settings.Application = n.state

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -319,7 +320,8 @@ func TestReplacingAReplicaAtANewAddress(t *testing.T) {
 		t.Skip("starts processes")
 	}
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Config{Ledgers: 3})
+	var flags []string
+	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(*devnet.Node) []string { return flags }})
 	w := newWorld(t, network.Genesis, network.Treasury)
 	m := w.register(1)[0]
 	r := &rig{bank: &bank{world: w}, nodes: network.Ledgers}
@@ -331,6 +333,9 @@ func TestReplacingAReplicaAtANewAddress(t *testing.T) {
 		r.wipe(node)
 		host, _, _ := net.SplitHostPort(node.Address)
 		node.Address = must(devnet.FreePorts(host, 20000+rand.N(math.MaxInt16-21000))(node))
+		if node.Index == 2 { // it has nobody left to ask where the others have gone
+			flags = []string{"--ledgers", strings.Join([]string{r.nodes[0].Address, r.nodes[1].Address, node.Address}, ",")}
+		}
 		r.check(node.Start())
 		eventually(t, "the others tell clients of the new address", func() bool {
 			status := w.status((node.Index + 1) % 3)
