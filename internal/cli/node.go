@@ -40,7 +40,7 @@ func serveNode(cmd *cobra.Command, listen string, run func(context.Context, node
 	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the network's genesis `file`")
 	flags.StringVar(&f.listen, "listen", listen, "the `address` to serve on")
 	flags.StringVar(&f.admin, "admin", "", "serve metrics, health and profiles on this private `address`")
-	flags.StringVar(&f.proxy, "proxy", "", "make all outgoing connections through this socks5:// `URL`")
+	flags.StringVar(&f.proxy, "proxy", "", proxyHelp)
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")
 	cmd.Args = cobra.NoArgs
@@ -57,10 +57,8 @@ func (f *nodeFlags) serve(signalled context.Context, run func(context.Context, n
 	if n.genesis, err = genesis.Load(f.genesis); err != nil {
 		return fmt.Errorf("%w; name the network's genesis file with --genesis", err)
 	}
-	if f.proxy != "" {
-		if n.proxy, err = url.Parse(f.proxy); err != nil || n.proxy.Scheme != "socks5" {
-			return errors.New("--proxy must look like socks5://[user:password@]host:port")
-		}
+	if n.proxy, err = parseProxy(f.proxy); err != nil {
+		return err
 	}
 	if n.listener, err = net.Listen("tcp", f.listen); err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
@@ -99,4 +97,18 @@ func (f *nodeFlags) logger() (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, not text or json", f.logFormat)
+}
+
+const proxyHelp = "make all outgoing connections through this socks5:// `URL`"
+
+// parseProxy returns nil for no proxy.
+func parseProxy(text string) (*url.URL, error) {
+	if text == "" {
+		return nil, nil
+	}
+	proxy, err := url.Parse(text)
+	if err != nil || proxy.Scheme != "socks5" {
+		return nil, usagef("--proxy must look like socks5://[user:password@]host:port")
+	}
+	return proxy, nil
 }

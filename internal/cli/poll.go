@@ -33,7 +33,7 @@ func pollCommandWith(cmd *cobra.Command, run func(ctx context.Context, s *sessio
 func completePolls(cmd *cobra.Command, args []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
 	const most, patience = 20, 2 * time.Second
 	var s session
-	applySettings(cmd.Flags()) // a bad setting is reported when the command runs
+	applySettings(cmd) // a bad setting is reported when the command runs
 	s.genesisPath, _ = cmd.Flags().GetString("genesis")
 	s.gateways, _ = cmd.Flags().GetStringSlice("gateway")
 	c, err := s.connect()

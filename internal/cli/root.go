@@ -58,7 +58,7 @@ func newRoot() *cobra.Command {
 			settingsHelp + "\n\n" + exitHelp,
 		SilenceUsage:      true,
 		SilenceErrors:     true,
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applySettings(cmd.Flags()) },
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applySettings(cmd) },
 	}
 	root.PersistentFlags().String(configFlag, "", "read settings from this `file`")
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
@@ -66,7 +66,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
 	addSection(root, "Audit:", auditCommand(), exportCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
-	addSection(root, "Run a network:", foundCommand(), ledgerCommand(), withOperatorTools(operatorCommand()), gatewayCommand())
+	addSection(root, "Run a network:", foundCommand(), ledgerCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
 	return root
 }
 

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -16,7 +18,8 @@ QUORUMGLASS_LOG_LEVEL), and failing that from the file named by --config, which
 has one "log-level = debug" to a line.`
 
 // applySettings fills in the flags that the command line left unset.
-func applySettings(flags *pflag.FlagSet) error {
+func applySettings(cmd *cobra.Command) error {
+	flags := cmd.Flags()
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		variable := "QUORUMGLASS_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
@@ -27,12 +30,13 @@ func applySettings(flags *pflag.FlagSet) error {
 		}
 	})
 	if path, _ := flags.GetString(configFlag); path != "" {
-		errs = append(errs, applySettingsFile(flags, path))
+		errs = append(errs, applySettingsFile(cmd, path))
 	}
 	return errors.Join(errs...)
 }
 
-func applySettingsFile(flags *pflag.FlagSet, path string) error {
+func applySettingsFile(cmd *cobra.Command, path string) error {
+	flags := cmd.Flags()
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -49,7 +53,8 @@ func applySettingsFile(flags *pflag.FlagSet, path string) error {
 		if !ok {
 			return fmt.Errorf(`%s:%d: want "name = value"`, path, i+1)
 		}
-		if name = strings.TrimSpace(name); given[name] {
+		// One file may serve several commands, so only a name that none has is a mistake.
+		if name = strings.TrimSpace(name); given[name] || flags.Lookup(name) == nil && hasFlag(cmd.Root(), name) {
 			continue
 		}
 		if err := flags.Set(name, strings.TrimSpace(value)); err != nil {
@@ -57,4 +62,9 @@ func applySettingsFile(flags *pflag.FlagSet, path string) error {
 		}
 	}
 	return nil
+}
+
+func hasFlag(cmd *cobra.Command, name string) bool {
+	return cmd.Flags().Lookup(name) != nil ||
+		slices.ContainsFunc(cmd.Commands(), func(child *cobra.Command) bool { return hasFlag(child, name) })
 }

@@ -1,0 +1,63 @@
+# Prometheus alert rules. Scrape each node's --admin address, under a job whose
+# name begins with "quorumglass". docs/runbook.md says what to do about each.
+groups:
+  - name: quorumglass
+    rules:
+      - alert: NodeDown
+        expr: up{job=~"quorumglass.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: LedgerHasNoQuorum
+        expr: max(quorumglass_ledger_ready) == 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "No replica can serve. Open polls are losing their windows."}
+      - alert: ReplicaNotReady
+        expr: quorumglass_ledger_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is recovering or cut off. Restart no other replica."}
+      - alert: LeaderKeepsChanging
+        expr: increase(quorumglass_ledger_elections_total[10m]) > 3
+        labels: {severity: warning}
+        annotations: {summary: "Look at the replicas' network, disks and processors."}
+      - alert: ReplicaClockWrong
+        expr: abs(quorumglass_ledger_clock_error_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a wrong clock. A majority of wrong ones would move ledger time."}
+      - alert: ReplicaLacksBlobs
+        expr: quorumglass_ledger_missing_blobs > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot fetch some dealings or proofs from its peers."}
+      - alert: LedgerOverloaded
+        expr: rate(quorumglass_ledger_overloaded_total[5m]) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps turning requests away."}
+      - alert: ManyOperatorsAway
+        expr: quorumglass_ledger_operators_away > 0.2 * quorumglass_ledger_operators
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over a fifth of the operators are away."}
+      - alert: OperatorFailing
+        expr: increase(quorumglass_operator_failures_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} failed at {{ $labels.part }}; see its log."}
+      - alert: BallotsNotRepaired
+        expr: quorumglass_operator_missing_pieces > 0
+        for: 1h
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot rebuild ballots that it should hold."}
+      - alert: ReceiptsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(quorumglass_gateway_receipt_seconds_bucket[5m]))) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Voters are waiting over two seconds for their receipts."}
+      - alert: BallotsTurnedAway
+        expr: sum(rate(quorumglass_gateway_casts_total{answer=~"Unavailable|Overloaded"}[5m])) > 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Voters are being told to try again."}

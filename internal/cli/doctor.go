@@ -1,0 +1,61 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/doctor"
+)
+
+type doctorView []doctor.Finding
+
+func (v doctorView) writeText(w io.Writer) {
+	for _, finding := range v {
+		if finding.OK {
+			fmt.Fprintf(w, "ok    %s: %s\n", finding.Check, plain(finding.Detail))
+		} else {
+			fmt.Fprintf(w, "FAIL  %s: %s\n      %s\n", finding.Check, plain(finding.Detail), finding.Advice)
+		}
+	}
+}
+
+func doctorCommand() *cobra.Command {
+	config := doctor.Config{Now: time.Now}
+	var proxy string
+	cmd := userCommand(&cobra.Command{
+		Use:   "doctor",
+		Short: "Look for an unreachable address, a wrong genesis, a wrong clock or a full disk",
+		Long: `Look for what keeps a node from working. Run it on the node's machine, as its
+user, and with its --config file or its --genesis, --keys and --data.`,
+		Args:        cobra.NoArgs,
+	}, func(ctx context.Context, s *session, _ []string) (err error) {
+		if config.Genesis, err = s.genesis(); err != nil {
+			return err
+		}
+		if config.Dialer.Proxy, err = parseProxy(proxy); err != nil {
+			return err
+		}
+		config.Gateways = s.gateways
+		findings := doctor.Examine(ctx, config)
+		if err := s.print(doctorView(findings)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return !f.OK }) {
+			return checkError{errors.New("something is wrong; see above")}
+		}
+		return nil
+	})
+	flags := cmd.Flags()
+	flags.StringVar(&config.KeysDir, "keys", "", "a replica's or an operator's keys `folder`")
+	flags.StringVar(&config.DataDir, "data", "", "its data `folder`")
+	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.StringVar(&proxy, "proxy", "", proxyHelp)
+	flags.MarkHidden("key")
+	return cmd
+}

@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestSettings(t *testing.T) {
+	apply := func(file string) (func(string) string, error) {
+		path := filepath.Join(t.TempDir(), "node.conf")
+		if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		cmd, _, _ := newRoot().Find([]string{"gateway"})
+		if err := cmd.ParseFlags([]string{"--config", path, "--listen", "flag"}); err != nil {
+			t.Fatal(err)
+		}
+		return func(name string) string { return cmd.Flag(name).Value.String() }, applySettings(cmd)
+	}
+	t.Setenv("QUORUMGLASS_LISTEN", "environment")
+	t.Setenv("QUORUMGLASS_LOG_LEVEL", "environment")
+
+	get, err := apply("# a comment\nlisten = file\nlog-level = file\nadmin = file\nledgers = a\nledgers = b\nstake = 5\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{"listen": "flag", "log-level": "environment", "admin": "file", "ledgers": "[a,b]"} {
+		if got := get(name); got != want {
+			t.Errorf("%s is %q, want %q", name, got, want)
+		}
+	}
+	if _, err := apply("\nlisen = x\n"); err == nil || !strings.Contains(err.Error(), "node.conf:2") {
+		t.Errorf("a misspelt setting gave %v", err)
+	}
+}
