@@ -12,9 +12,8 @@ import (
 
 // Main runs the command line and returns the exit code.
 func Main() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := untilSignalled()
 	defer stop()
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
 	root := newRoot()
 	var ran bool
@@ -33,6 +32,18 @@ func Main() int {
 		v.writeText(os.Stderr)
 	}
 	return v.Code
+}
+
+// untilSignalled returns a context that ends when the process is asked to stop.
+// Catching signals takes three threads, half of an idle operator's, so those who
+// run thousands on one machine can do without: any node may be killed safely.
+func untilSignalled() (context.Context, context.CancelFunc) {
+	if os.Getenv("QUORUMGLASS_NO_GRACE") != "" {
+		return context.WithCancel(context.Background())
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	return ctx, stop
 }
 
 // noteRun makes every command set ran as it starts. Cobra has no other way to

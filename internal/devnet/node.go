@@ -87,6 +87,10 @@ func (n *Node) args() []string {
 	return args
 }
 
+// gracefulOperators is how many operators catch signals. The rest save the
+// threads that it takes, or 5,000 would pass a common limit of 32,768.
+const gracefulOperators = 100
+
 // Start starts the node's process, unless it is running.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -106,6 +110,9 @@ func (n *Node) Start() error {
 		// Otherwise the runtime starts threads for every core before the
 		// operator can tell it not to. A busy operator takes more by itself.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		if n.Index >= gracefulOperators {
+			cmd.Env = append(cmd.Env, "QUORUMGLASS_NO_GRACE=1")
+		}
 	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)

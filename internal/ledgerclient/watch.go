@@ -78,7 +78,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 
 	silence := cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive) + keepaliveSlack
 	watchdog := time.AfterFunc(silence, cancel)
-	defer watchdog.Stop()
+	defer func() { watchdog.Stop() }()
 
 	stream, err := w.client.WatchJobs(ctx, w.request)
 	if err != nil {
@@ -98,7 +98,8 @@ func (w *watch) follow(parent context.Context, server int) error {
 		if response.Synced {
 			w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
 		}
-		watchdog.Reset(silence)
+		// After a Reset the runtime would still wake at the old time, to no purpose.
+		watchdog = time.AfterFunc(silence, cancel)
 	}
 	return fatal(parent, stream.Err())
 }
