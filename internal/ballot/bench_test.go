@@ -33,3 +33,14 @@ func BenchmarkVerifyBallot(b *testing.B) {
 	}
 	bfvtest.ReportNTTs(b)
 }
+
+// BenchmarkVerifyBallotProof is the part of BenchmarkVerifyBallot that checks the proof.
+func BenchmarkVerifyBallotProof(b *testing.B) {
+	e, pass, vote := benchElection()
+	parts := must(Split(e.Job.Params(), e.cast(pass, vote)))
+	credential := parts.Credential.Bytes()
+	for b.Loop() {
+		must(e.Job.VerifyVote(e.Key, credential, parts.Ciphertext, parts.Proof))
+	}
+	bfvtest.ReportNTTs(b)
+}
