@@ -3,11 +3,11 @@ package operator
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// maxBytesInFlight is about a second of ballots at the greatest rate.
-	maxBytesInFlight = 128 << 20
+	// maxBytesInFlight gives one caller about a second of ballots at the greatest rate.
+	maxBytesInFlight = 256 << 20
 	// minCharge bounds the number of small requests, and pieceCharge stands for
 	// the answer to a GetPiece.
 	minCharge   = 64 << 10
 	pieceCharge = 2 << 20
 	// requestTimeout takes its share back from a caller that stalls.
-	requestTimeout = 30 * time.Second
+	requestTimeout = 20 * time.Second
 )
 
 // handler serves MemberService to anyone. Each method has a budget of its own,
@@ -37,18 +37,19 @@ func (c *certifier) handler() http.Handler {
 }
 
 func (c *certifier) admit(next http.Handler, least int64) http.Handler {
-	budget := semaphore.NewWeighted(maxBytesInFlight)
+	budget := newBudget(maxBytesInFlight)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		charge := max(r.ContentLength, least)
 		if r.ContentLength < 0 || charge > rpc.MaxMessageSize {
 			charge = rpc.MaxMessageSize
 		}
-		if !budget.TryAcquire(charge) {
+		host, _, _ := net.SplitHostPort(r.RemoteAddr)
+		if !budget.take(host, charge) {
 			c.metrics.refusals.WithLabelValues(api.Reason_REASON_OVERLOADED.Name()).Inc()
 			connect.NewErrorWriter().Write(w, r, rpc.Error(api.Refuse(api.Reason_REASON_OVERLOADED, "this member has too many requests")))
 			return
 		}
-		defer budget.Release(charge)
+		defer budget.give(host, charge)
 		defer c.governor.Stir()
 
 		deadline := time.Now().Add(requestTimeout)
