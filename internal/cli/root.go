@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,8 @@ func Main() int {
 		return 0
 	}
 	if !ran {
-		err = withHint(usageError{err}, `see "%s --help"`, cmd.CommandPath())
+		// Cobra's suggestions come on lines of their own.
+		err = withHint(usagef("%s", strings.Join(strings.Fields(err.Error()), " ")), `see "%s --help"`, cmd.CommandPath())
 	}
 	v := judge(err)
 	if asJSON, _ := cmd.Flags().GetBool(jsonFlag); asJSON {

@@ -41,9 +41,13 @@ func isTerminal(w io.Writer) bool {
 
 // table aligns the tab-separated columns that rows writes.
 func table(w io.Writer, rows func(w io.Writer)) {
-	aligned := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	var text strings.Builder
+	aligned := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	rows(aligned)
 	aligned.Flush()
+	for line := range strings.Lines(text.String()) {
+		fmt.Fprintln(w, strings.TrimRight(line, " \n"))
+	}
 }
 
 // bar draws part as a share of whole, to an eighth of a character.

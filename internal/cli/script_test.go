@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+)
+
+// closes is how long the tests' polls stay open: enough for a few dozen commands
+// on a loaded machine.
+const closes = "10s"
+
+func TestMain(m *testing.M) {
+	// These tests mostly wait for polls to close, so overlap them even on two cores.
+	flag.Set("test.parallel", "8")
+	os.Exit(m.Run())
+}
+
+// networkEnv starts a network, and returns the settings with which commands reach it.
+func networkEnv(t testing.TB, binary string, operators int) (*devnet.Network, []string) {
+	network := devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(operators)})
+	return network, []string{
+		"PATH=" + filepath.Dir(binary) + string(os.PathListSeparator) + os.Getenv("PATH"),
+		"QUORUMGLASS_GENESIS=" + network.GenesisPath,
+		"QUORUMGLASS_GATEWAY=" + strings.Join(network.GatewayURLs(), ","),
+		"QUORUMGLASS_KEY=" + network.TreasuryPath,
+	}
+}
+
+// TestScripts runs each file of testdata against a network of its own.
+func TestScripts(t *testing.T) {
+	t.Parallel()
+	binary := devnettest.Binary(t)
+	scripts, _ := filepath.Glob("testdata/*.txtar")
+	for _, script := range scripts {
+		t.Run(filepath.Base(script), func(t *testing.T) {
+			t.Parallel()
+			network, settings := networkEnv(t, binary, 4)
+			testscript.Run(t, testscript.Params{
+				Files: []string{script},
+				Setup: func(env *testscript.Env) error {
+					env.Vars = append(env.Vars, settings...)
+					env.Vars = append(env.Vars, "QUORUMGLASS_COMMITTEE=3", "CLOSES="+closes, "TZ=UTC",
+						"OPERATOR_KEYS="+network.Operators[0].KeysDir)
+					return nil
+				},
+				Cmds: map[string]func(*testscript.TestScript, bool, []string){
+					"exits":   exits,
+					"capture": capture,
+					"column":  column,
+					"replace": replace,
+					"stop-ledger": func(*testscript.TestScript, bool, []string) {
+						network.Ledgers[0].Stop()
+					},
+					"start-ledger": func(ts *testscript.TestScript, _ bool, _ []string) {
+						ts.Check(network.Ledgers[0].Start())
+					},
+				},
+			})
+		})
+	}
+}
+
+// exits CODE COMMAND... runs a command that must end with a certain code.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	var code int
+	err := ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		code = exit.ExitCode()
+	} else {
+		ts.Check(err)
+	}
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}
+
+// capture NAME keeps the last line of the last command's output in a variable.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	lines := strings.Split(strings.TrimSpace(ts.ReadFile("stdout")), "\n")
+	ts.Setenv(args[0], lines[len(lines)-1])
+}
+
+// column FILE NAME sets NAME0, NAME1... to a column of credentials, by serial.
+func column(ts *testscript.TestScript, _ bool, args []string) {
+	rows, err := csv.NewReader(strings.NewReader(ts.ReadFile(args[0]))).ReadAll()
+	ts.Check(err)
+	for i, name := range rows[0] {
+		for _, row := range rows[1:] {
+			if name == args[1] {
+				ts.Setenv(name+row[0], row[i])
+			}
+		}
+	}
+}
+
+// replace FILE OLD NEW changes the first occurrence of some text.
+func replace(ts *testscript.TestScript, _ bool, args []string) {
+	text := ts.ReadFile(args[0])
+	if !strings.Contains(text, args[1]) {
+		ts.Fatalf("%s does not contain %q", args[0], args[1])
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), []byte(strings.Replace(text, args[1], args[2], 1)), 0o600))
+}
+
+func TestDemo(t *testing.T) {
+	t.Parallel()
+	temp := t.TempDir()
+	demo := exec.CommandContext(t.Context(), devnettest.Binary(t), "demo", "--port", strconv.Itoa(26000+os.Getpid()%50*100))
+	demo.Env, demo.WaitDelay = append(os.Environ(), "TMPDIR="+temp), time.Second
+	output, err := demo.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	for _, want := range []string{"Voting", "killed member", "Complete", "equals the simulated voters' own count", "█", "The poll passes."} {
+		if !strings.Contains(string(output), want) {
+			t.Errorf("the output lacks %q:\n%s", want, output)
+		}
+	}
+	if left, _ := os.ReadDir(temp); len(left) > 0 {
+		t.Errorf("the demo left %v behind", left)
+	}
+}
