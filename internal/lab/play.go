@@ -2,11 +2,13 @@ package lab
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
 )
 
 // These are in seconds.
@@ -53,10 +55,11 @@ func (s *session) play(ctx context.Context, p *player) error {
 	if p != nil && p.leads() && ctx.Err() == nil {
 		p.examine(ctx)
 	}
-	if err := ctx.Err(); err != nil {
-		return err
+	if ctx.Err() == nil {
+		site.reportCrashes()
+	} else if p != nil || !s.allFinal() { // a host may be stopped as soon as the polls are over
+		return ctx.Err()
 	}
-	site.reportCrashes()
 	cancel()
 	background.Wait()
 	return s.log.Finish()
@@ -76,6 +79,10 @@ func (s *session) track(ctx context.Context, record bool) {
 func (s *session) sighted(sighting history.Sighting, job *api.Job) {
 	sighting.At, sighting.Record = s.log.Now(), history.NewRecord(job, s.log.Clock, s.names)
 	s.log.Add(history.Event{Sighting: &sighting})
+}
+
+func (s *session) allFinal() bool {
+	return !slices.ContainsFunc(s.plan.Polls, func(poll *plan.Poll) bool { return !s.tracker.Job(poll.Index).GetStage().Final() })
 }
 
 func (s *session) awaitAllFinal(ctx context.Context) {

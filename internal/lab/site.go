@@ -94,6 +94,7 @@ func (s *site) run(ctx context.Context) {
 
 	for next := 0.0; s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
 		s.sample()
+		s.reportCrashes()
 	}
 	s.sample()
 	total := s.meter.Total()
@@ -108,7 +109,6 @@ func (s *site) sample() {
 	sample := s.meter.Sample()
 	sample.Part, sample.At = s.log.Part, s.log.Now()
 	s.log.Add(history.Event{Sample: &sample})
-	s.reportCrashes()
 }
 
 func (s *site) reportCrashes() {

@@ -181,6 +181,11 @@ func (h *History) resolve(f *Fault) error {
 	if !slices.Contains(workload.Actions, f.Do) {
 		return fmt.Errorf("a fault does %q, which is none of %v", f.Do, workload.Actions)
 	}
+	for _, name := range f.Nodes {
+		if !slices.ContainsFunc(h.Run.Nodes, func(node Node) bool { return node.Name == name }) {
+			return fmt.Errorf("a fault names %q, which is not a node of this run", name)
+		}
+	}
 	for _, host := range f.Hosts {
 		before := len(f.Nodes)
 		for _, node := range h.Run.Nodes {

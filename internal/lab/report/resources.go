@@ -41,7 +41,7 @@ type Cost struct {
 func resourcesOf(h *history.History, ballots, polls int) Resources {
 	r := Resources{CPU: map[string]float64{}, PeakPSS: map[string]float64{}, Bytes: Bytes{Kept: map[string]uint64{}}}
 	machines := map[string]history.Usage{}
-	var relayed uint64
+	var relayed, written uint64
 	for _, usage := range h.Usages {
 		// Parts that share a machine have each counted all of its traffic.
 		if usage.Network >= machines[usage.Machine].Network {
@@ -51,6 +51,7 @@ func resourcesOf(h *history.History, ballots, polls int) Resources {
 		r.Seconds = max(r.Seconds, round(usage.Seconds))
 		for _, process := range usage.Processes {
 			r.add(process)
+			written += process.Written
 		}
 	}
 	for _, machine := range machines {
@@ -58,6 +59,8 @@ func resourcesOf(h *history.History, ballots, polls int) Resources {
 		r.Cores += machine.Cores
 		r.Bytes.Network += machine.Network
 	}
+	// Strangers on a machine add to its count, and ours cannot have sent more than they wrote.
+	r.Bytes.Network = min(r.Bytes.Network, written)
 	r.Bytes.Network -= min(relayed, r.Bytes.Network)
 	for _, kind := range allKinds {
 		r.CPU[kind] = round(r.CPU[kind])

@@ -1,0 +1,103 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+type fakeProcess struct{ state string }
+
+func (p *fakeProcess) Start() error { p.state = "running"; return nil }
+func (p *fakeProcess) Kill()        { p.state = "dead" }
+func (p *fakeProcess) Pid() int     { return 0 }
+
+func (p *fakeProcess) Signal(signal syscall.Signal) {
+	if p.state != "dead" {
+		p.state = map[syscall.Signal]string{syscall.SIGSTOP: "frozen", syscall.SIGCONT: "running"}[signal]
+	}
+}
+
+func newNode(t *testing.T) (*Node, *fakeProcess) {
+	process := &fakeProcess{"running"}
+	node := &Node{Process: process, DataDir: filepath.Join(t.TempDir(), "data")}
+	if err := os.MkdirAll(filepath.Join(node.DataDir, "sub"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return node, process
+}
+
+func begin(t *testing.T, node *Node, do workload.Action, oldData string) func() error {
+	t.Helper()
+	end, err := node.begin(do, oldData)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return end
+}
+
+func TestOverlappingFaultsCompose(t *testing.T) {
+	stateUnder := map[workload.Action]string{workload.Kill: "dead", workload.Wipe: "dead", workload.Pause: "frozen"}
+	for _, brief := range []workload.Action{workload.Kill, workload.Wipe, workload.Pause, workload.Slow} {
+		for lasting, want := range stateUnder {
+			node, process := newNode(t)
+			endBrief := begin(t, node, brief, "")
+			endLasting := begin(t, node, lasting, "")
+			if endBrief(); process.state != want {
+				t.Errorf("after a %s ends within a %s, the node is %s", brief, lasting, process.state)
+			}
+			if endLasting(); process.state != "running" {
+				t.Errorf("after a %s and a %s, the node is %s", brief, lasting, process.state)
+			}
+		}
+	}
+}
+
+func TestRollbackAndWipe(t *testing.T) {
+	node, process := newNode(t)
+	put := func(name, text string) { os.WriteFile(filepath.Join(node.DataDir, name), []byte(text), 0o600) }
+	contents := func() (all []string) {
+		paths, _ := filepath.Glob(filepath.Join(node.DataDir, "sub", "*"))
+		for _, path := range paths {
+			text, _ := os.ReadFile(path)
+			all = append(all, string(text))
+		}
+		return all
+	}
+	put("sub/log", "old")
+	old, _, err := node.snapshot()
+	if err != nil || process.state != "running" {
+		t.Fatalf("after a snapshot the node is %s; the error is %v", process.state, err)
+	}
+	put("sub/log", "new")
+	put("sub/more", "newer")
+
+	begin(t, node, workload.Rollback, old)()
+	if got := contents(); !slices.Equal(got, []string{"old"}) {
+		t.Errorf("after a rollback the folder holds %q", got)
+	}
+	begin(t, node, workload.Wipe, "")()
+	if entries, err := os.ReadDir(node.DataDir); err != nil || len(entries) > 0 {
+		t.Errorf("after a wipe the folder holds %v; the error is %v", entries, err)
+	}
+}
+
+func TestMirrorFollowsChangesBetweenPasses(t *testing.T) {
+	m := mirror{from: t.TempDir(), to: t.TempDir(), copied: map[string]version{}}
+	os.WriteFile(filepath.Join(m.from, "changed"), []byte("one"), 0o600)
+	os.WriteFile(filepath.Join(m.from, "deleted"), nil, 0o600)
+	m.pass()
+	os.WriteFile(filepath.Join(m.from, "changed"), []byte("two"), 0o600)
+	os.Remove(filepath.Join(m.from, "deleted"))
+	if err := m.pass(); err != nil {
+		t.Fatal(err)
+	}
+	entries, _ := os.ReadDir(m.to)
+	if text, _ := os.ReadFile(filepath.Join(m.to, "changed")); string(text) != "two" || len(entries) != 1 {
+		t.Errorf("the copy has %v, and the changed file holds %q", entries, text)
+	}
+}

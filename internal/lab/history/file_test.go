@@ -1,0 +1,63 @@
+package history
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+var start = time.Unix(1_800_000_000, 0)
+
+func part(t *testing.T, name string, start time.Time, finish bool) string {
+	t.Helper()
+	w, err := workload.Load("../../../workloads/smoke.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodes := []Node{{"operator-1", Operator, "east"}, {"operator-2", Operator, "west"}, {"operator-3", Operator, "east"}}
+	var text bytes.Buffer
+	log := NewLog(&text, Run{Part: name, Start: start, Workload: w, Nodes: nodes})
+	log.Add(Event{Cast: &Cast{Receipt: name}})
+	if finish {
+		log.Finish()
+	}
+	if err := log.Flush(); err != nil {
+		t.Fatal(err)
+	}
+	return text.String()
+}
+
+func TestMergesPartsAndOutsideFaults(t *testing.T) {
+	outside := fmt.Sprintf(`{"fault": {"do": "cut", "hosts": ["east"], "from": %d.5, "to": 9}}`, start.Unix()+3)
+	h, err := Read(strings.NewReader(outside + part(t, "whole", start, true) + part(t, "killed", start, false)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(h.Casts) != 2 || !slices.Equal(h.Unfinished, []string{"killed"}) {
+		t.Errorf("got %d casts, and %q unfinished", len(h.Casts), h.Unfinished)
+	}
+	if f := h.Faults[0]; f.From != 3.5 || *f.To != 9 || !slices.Equal(f.Nodes, []string{"operator-1", "operator-3"}) {
+		t.Errorf("the fault strikes %v from %v to %v", f.Nodes, f.From, *f.To)
+	}
+}
+
+func TestRefusesWhatIsNotOneRun(t *testing.T) {
+	whole := part(t, "a", start, true)
+	for want, text := range map[string]string{
+		"another run":   whole + part(t, "b", start.Add(time.Second), true),
+		"no run line":   `{"fault": {"do": "kill", "from": 1}}`,
+		"unknown field": whole + `{"fault": {"do": "kill", "node": "operator-1"}}`,
+		"has no nodes":  whole + `{"fault": {"do": "kill", "hosts": ["north"]}}`,
+		"not a node":    whole + `{"fault": {"do": "kill", "nodes": ["operator-4"]}}`,
+		"none of":       whole + `{"fault": {"do": "flood"}}`,
+	} {
+		if _, err := Read(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
