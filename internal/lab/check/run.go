@@ -124,6 +124,8 @@ func missedMembers(s Strike, p *Poll) string {
 		return "it struck nodes that are not on the committee"
 	case s.Target == workload.Combiner && (len(p.Record.Shares) == 0 || p.Record.Shares[0].Member != s.Fault.Nodes[0]):
 		return "it struck a member that was not first in line"
+	case s.Target == workload.Combiner && s.Do != workload.Slow && p.Record.Publisher == s.Fault.Nodes[0] && !p.openAt(spanOf(*s.Fault).To):
+		return "the combiner had already sent its result"
 	}
 	return ""
 }
