@@ -33,7 +33,7 @@ func doctorCommand() *cobra.Command {
 		Short: "Look for an unreachable address, a wrong genesis, a wrong clock or a full disk",
 		Long: `Look for what keeps a node from working. Run it on the node's machine, as its
 user, and with its --config file or its --genesis, --keys and --data.`,
-		Args:        cobra.NoArgs,
+		Args: cobra.NoArgs,
 	}, func(ctx context.Context, s *session, _ []string) (err error) {
 		if config.Genesis, err = s.genesis(); err != nil {
 			return err

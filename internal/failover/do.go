@@ -19,6 +19,10 @@ const (
 	// maxWait bounds a call whose context has no deadline.
 	maxWait = time.Minute
 
+	// A large body, such as a dealing, is sent only once the server is ready to
+	// read it. That costs a round trip, and makes a refusal or a wait free.
+	largeBody = 256 << 10
+
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 400 * time.Millisecond
 )
@@ -156,6 +160,9 @@ func (c *call) attempt(i int, request *http.Request) (*http.Response, error) {
 	request.Body, request.ContentLength = http.NoBody, int64(len(c.body))
 	if len(c.body) > 0 {
 		request.Body, _ = request.GetBody()
+	}
+	if len(c.body) > largeBody {
+		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := c.pool.send(i, request)
 	if err != nil {

@@ -184,11 +184,27 @@ func (p *Pool) startProbe(i int) {
 	}
 	s.probing = true
 	go func() {
-		ctx, cancel := context.WithTimeout(Pin(context.Background(), i), probeTimeout)
+		ctx, cancel := context.WithCancel(Pin(context.Background(), i))
 		defer cancel()
+		go Expire(ctx, probeTimeout, cancel)
 		p.judge(i, p.probe(ctx) == nil)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		s.probing, s.probed = false, time.Now()
 	}()
+}
+
+// Expire calls cancel after d, unless ctx ends first. It waits in short steps, so
+// that time in which this process was paused or starved counts for little: the
+// answer may well have come meanwhile, and the server is not to blame.
+func Expire(ctx context.Context, d time.Duration, cancel func()) {
+	const step = 50 * time.Millisecond
+	for ; d > 0; d -= step {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(d, step)):
+		}
+	}
+	cancel()
 }

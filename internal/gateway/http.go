@@ -37,7 +37,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 			g.metrics.limited.Inc()
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Retry-After", "1")
-			refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "too many requests from your address"))
+			rpc.Refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "too many requests from your address"))
 			return
 		}
 		if r.URL.Path != watch { // on HTTP/1.1 the deadline would end the stream
@@ -60,13 +60,6 @@ func crossOrigin(next http.Handler) http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "7200")
 		w.WriteHeader(http.StatusNoContent)
 	})
-}
-
-var errorWriter = connect.NewErrorWriter()
-
-// refuse sends an error in whichever protocol the request used.
-func refuse(w http.ResponseWriter, r *http.Request, err error) {
-	errorWriter.Write(w, r, rpc.Error(err)) // fails only if the caller has gone
 }
 
 const reloadCertificateEvery = time.Minute

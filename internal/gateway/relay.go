@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 const relayTimeout = 15 * time.Second
@@ -21,7 +22,7 @@ const relayTimeout = 15 * time.Second
 // for every encoding, and the megabytes of proofs are not copied yet again.
 func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
 	if !g.relaying.try() {
-		refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many calls under way"))
+		rpc.Refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many calls under way"))
 		return
 	}
 	defer g.relaying.release()
@@ -37,7 +38,7 @@ func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
 	})
 	response, err := g.relayed.Pool.Do(request)
 	if err != nil {
-		refuse(w, r, err)
+		rpc.Refuse(w, r, err)
 		return
 	}
 	defer response.Body.Close()

@@ -76,8 +76,9 @@ func (w *watch) follow(parent context.Context, server int) error {
 		}
 	}(w.client.Pool.Down(server))
 
-	silence := cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive) + keepaliveSlack
-	watchdog := time.AfterFunc(silence, cancel)
+	silence := cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive) + keepaliveSlack/2
+	overdue := func() { failover.Expire(ctx, keepaliveSlack/2, cancel) }
+	watchdog := time.AfterFunc(silence, overdue)
 	defer func() { watchdog.Stop() }()
 
 	stream, err := w.client.WatchJobs(ctx, w.request)
@@ -99,7 +100,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 			w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
 		}
 		// After a Reset the runtime would still wake at the old time, to no purpose.
-		watchdog = time.AfterFunc(silence, cancel)
+		watchdog = time.AfterFunc(silence, overdue)
 	}
 	return fatal(parent, stream.Err())
 }

@@ -6,6 +6,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"net/http"
 
 	"connectrpc.com/connect"
 
@@ -91,6 +92,11 @@ func Error(err error) error {
 		wire.AddDetail(detail)
 	}
 	return wire
+}
+
+// Refuse sends an error from outside a Connect handler, in the request's protocol.
+func Refuse(w http.ResponseWriter, r *http.Request, err error) {
+	connect.NewErrorWriter().Write(w, r, Error(err)) // fails only if the caller has gone
 }
 
 func code(reason api.Reason) connect.Code {

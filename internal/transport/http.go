@@ -55,9 +55,10 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 			Protocols:           &protocols,
 			HTTP2:               http2Config(),
 			// Without this, every request of a first burst dials for itself.
-			MaxConnsPerHost:    1,
-			IdleConnTimeout:    10 * time.Minute,
-			DisableCompression: true,
+			MaxConnsPerHost:       1,
+			ExpectContinueTimeout: time.Minute,
+			IdleConnTimeout:       10 * time.Minute,
+			DisableCompression:    true,
 		},
 		// No node redirects, and a hostile one must not send us elsewhere.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

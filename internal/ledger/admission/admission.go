@@ -29,6 +29,7 @@ var errOverloaded = api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has to
 // A Gate has one budget for small requests and one for large.
 type Gate struct {
 	small, large budget
+	line         *line
 	refused      atomic.Uint64
 }
 
@@ -39,7 +40,8 @@ type budget struct {
 
 // NewGate returns a gate with these budgets, in bytes.
 func NewGate(small, large int64) *Gate {
-	return &Gate{small: budget{limit: small}, large: budget{limit: large}}
+	// The line leaves most of the large budget to responses, and to bodies of no declared length.
+	return &Gate{small: budget{limit: small}, large: budget{limit: large}, line: newLine(large / 4)}
 }
 
 // Used is the number of bytes that requests hold now.
@@ -52,6 +54,15 @@ func (g *Gate) Refused() uint64 { return g.refused.Load() }
 // read, whatever length it declares, until the handler returns.
 func (g *Gate) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > smallSize {
+			done := g.line.wait(r.Context(), r.ContentLength)
+			if done == nil {
+				g.refused.Add(1)
+				rpc.Refuse(w, r, errOverloaded)
+				return
+			}
+			defer done()
+		}
 		t := &ticket{gate: g, controller: http.NewResponseController(w), budget: &g.small}
 		defer t.release()
 		r = r.WithContext(context.WithValue(r.Context(), ticketKey{}, t))
