@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"runtime"
@@ -30,6 +31,15 @@ const (
 	benchThreshold = 6
 )
 
+var adminPort = flag.Int("admin", 0, "serve the benchmarks' replicas' metrics and profiles on loopback, from this `port` up")
+
+func adminFlags(node *devnet.Node) []string {
+	if *adminPort == 0 {
+		return nil
+	}
+	return []string{"--admin", fmt.Sprintf("127.0.0.1:%d", *adminPort+node.Index)}
+}
+
 type bench struct {
 	*world
 	b     *testing.B
@@ -39,7 +49,7 @@ type bench struct {
 }
 
 func newBench(b *testing.B) *bench {
-	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard"})
+	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard", Flags: adminFlags})
 	s := &bench{world: newWorld(b, network.Genesis, network.Treasury), b: b, nodes: network.Ledgers}
 	s.register(benchOperators)
 	s.spread = make([]*ledgerclient.Client, benchJobs)
@@ -275,7 +285,7 @@ func (s *bench) fetchProofs(job *api.Job) {
 // takes its longest wait each time that the leader is killed or paused.
 func BenchmarkWriteGap(b *testing.B) {
 	const rounds = 10
-	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard"})
+	network := devnettest.Start(b, devnet.Config{Ledgers: 3, Profile: "standard", Flags: adminFlags})
 	s := &bench{world: newWorld(b, network.Genesis, network.Treasury), b: b, nodes: network.Ledgers}
 	for name, signal := range map[string]syscall.Signal{"kill": syscall.SIGKILL, "pause": syscall.SIGSTOP} {
 		var gaps []time.Duration

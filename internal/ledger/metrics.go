@@ -61,8 +61,8 @@ func (n *node) collectors() []prometheus.Collector {
 	status, summary := n.replica.Status, n.state.Summary
 	return []prometheus.Collector{
 		n.metrics.writes, n.metrics.durations, n.metrics.spared,
-		flag("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
-		flag("leader", "Whether the replica leads.", n.leads),
+		boolean("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
+		boolean("leader", "Whether the replica leads.", n.leads),
 		counter("elections_total", "Leaders seen by this process, the first included.", func() uint64 { return status().Elections }),
 		counter("overloaded_total", "Requests turned away for want of memory.", n.gate.Refused),
 		gauge("term", "The consensus term.", func() uint64 { return status().Term }),
@@ -91,7 +91,7 @@ func counter(name, help string, read func() uint64) prometheus.Collector {
 	return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
 }
 
-func flag(name, help string, read func() bool) prometheus.Collector {
+func boolean(name, help string, read func() bool) prometheus.Collector {
 	return gauge(name, help, func() int {
 		if read() {
 			return 1
