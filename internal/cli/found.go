@@ -19,7 +19,7 @@ import (
 func foundCommand() *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	var replicas, funds, relays []string
-	var retention time.Duration
+	var retention, awayAfter time.Duration
 	cmd := &cobra.Command{
 		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
 		Short: "Found a network: write its genesis file and its replicas' folders",
@@ -30,7 +30,7 @@ Do it once. A replica with an empty disk never founds a network by itself, since
 that would look just like the loss of everything.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			g.RetentionMs = retention.Milliseconds()
+			g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
 			if g.Accounts, err = parseFunds(funds); err != nil {
 				return err
 			}
@@ -51,6 +51,7 @@ that would look just like the loss of everything.`,
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
 	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
 	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
+	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
 	flags.StringSliceVar(&relays, "drand", nil, "draw committees with the drand chain served at this `URL`; give several relays")
 	cmd.MarkFlagRequired("replica")

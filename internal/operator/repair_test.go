@@ -42,6 +42,15 @@ func (p *testPoll) awaitRepair(nodes ...*devnet.Node) {
 	}
 }
 
+func (p *testPoll) awaitPiecesOfAll(nodes []*devnet.Node) {
+	p.t.Helper()
+	for _, batch := range p.batches() {
+		for _, node := range nodes {
+			p.eventually(node.Name+" held a piece of every batch", func() bool { return p.holds(node, batch) })
+		}
+	}
+}
+
 // expectBallots fetches every batch as an auditor would, which checks its digests.
 func (p *testPoll) expectBallots() {
 	p.t.Helper()
@@ -114,11 +123,7 @@ func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
 		n.check(err)
 		n.check(n.client.Leave(n.ctx, identity))
 	}
-	for _, batch := range p.batches() {
-		for _, node := range stayers {
-			n.eventually(node.Name+" held a piece of every batch", func() bool { return p.holds(node, batch) })
-		}
-	}
+	p.awaitPiecesOfAll(stayers)
 	for _, node := range leavers {
 		n.expectExit(node, "wait status 0x0)")
 		if epochs := n.epochs(node); len(epochs) > 0 {
@@ -132,6 +137,20 @@ func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
 
 	n.check(leavers[0].Start())
 	n.eventually("an operator that was started again rejoined", func() bool { return !n.record(leavers[0]).Left })
+}
+
+func TestOthersTakeOverFromMembersWhoStayAway(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: []string{"--away-after", "5s"}}, 9, "--repair-every", "500ms")
+	p := n.open(9, 6, time.Hour, patience)
+	p.vote(4, 3)
+	for _, node := range p.members[:3] {
+		node.Kill()
+	}
+	p.awaitPiecesOfAll(p.members[3:])
+	for _, node := range p.members[3:6] {
+		node.Kill()
+	}
+	p.expectBallots()
 }
 
 func TestUnacceptedAndExpiredPiecesAreDropped(t *testing.T) {
