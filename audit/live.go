@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// fetchTimeout is how long the network has to produce one part of a poll.
-	fetchTimeout = 30 * time.Second
+	// fetchTimeout is how long the network has to produce one part of a poll. It
+	// outlasts the client's wait for a gateway that has stalled.
+	fetchTimeout = 45 * time.Second
 	maxFetching  = 8
 )
 

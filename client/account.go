@@ -24,6 +24,9 @@ const (
 	writeTimeout = 2 * time.Minute
 )
 
+// LoadKey reads a key file made by "quorumglass key new".
+func LoadKey(path string) (ed25519.PrivateKey, error) { return keyfile.Read(path) }
+
 // Balance returns what an account holds, on one gateway's word.
 func (c *Client) Balance(ctx context.Context, account ed25519.PublicKey) (uint64, error) {
 	return read(ctx, c, func(ctx context.Context, g *gateway) (uint64, error) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ const (
 	// maxAttempts bounds the attempts under way at once for one question, so
 	// that a slow network is not made slower by being asked ever more often.
 	maxAttempts = 3
-	// witnessWait is how long one gateway's word waits for another's.
+	// witnessWait is how long one gateway's word waits for gateways that are down.
 	witnessWait = 5 * time.Second
 	// shunPeriod is how long a gateway that let us down is asked last.
 	shunPeriod = 5 * time.Second
@@ -82,13 +83,16 @@ type answer[T any] struct {
 
 // ask puts a question to one gateway after another until it has an answer to
 // believe: one that is proven, or a refusal or unproven answer that two gateways
-// give. One gateway's word is taken only if no other can be had.
+// give. One gateway's word is taken only if no other can be reached.
 func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	in := &inquiry[T]{question: q, queue: c.order(q.first), answers: make(chan answer[T], maxAttempts)}
-	if in.patience == 0 {
-		in.patience = defaultPatience
+	q.patience = cmp.Or(q.patience, defaultPatience)
+	in := &inquiry[T]{
+		question:    q,
+		queue:       c.order(q.first),
+		answers:     make(chan answer[T], maxAttempts),
+		unreachable: map[*gateway]bool{},
 	}
 	final := in.run(ctx)
 	return final.value, final.err
@@ -114,6 +118,8 @@ type inquiry[T any] struct {
 	queue   []*gateway // yet to be asked, or to be asked again
 	pending []*gateway // being asked, the longest first
 	answers chan answer[T]
+	// unreachable holds the gateways whose last attempt got no reply at all.
+	unreachable map[*gateway]bool
 
 	unwitnessed []answer[T]
 	lastErr     error
@@ -123,9 +129,10 @@ type inquiry[T any] struct {
 func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 	next := time.NewTimer(in.patience)
 	defer next.Stop()
-	var noWitness <-chan time.Time
+	var witnessDue <-chan time.Time
+	var overdue bool
 	in.askNext(ctx)
-	for len(in.queue)+len(in.pending) > 0 {
+	for len(in.queue)+len(in.pending) > 0 && !(overdue && in.restUnreachable()) {
 		select {
 		case <-next.C:
 			in.askNext(ctx)
@@ -138,20 +145,21 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 			if believed {
 				return a
 			}
-			if noWitness == nil && len(in.unwitnessed) > 0 {
-				noWitness = time.After(witnessWait)
+			if witnessDue == nil && len(in.unwitnessed) > 0 {
+				witnessDue = time.After(witnessWait)
 			}
 			next.Reset(pause)
-		case <-noWitness:
-			return in.unwitnessed[0]
+		case <-witnessDue:
+			overdue = true
 		case <-ctx.Done():
 			return in.interrupted(ctx)
 		}
 	}
-	if len(in.unwitnessed) > 0 {
-		return in.unwitnessed[0]
-	}
-	return answer[T]{err: in.lastErr}
+	return in.withoutWitness()
+}
+
+func (in *inquiry[T]) restUnreachable() bool {
+	return !slices.ContainsFunc(slices.Concat(in.queue, in.pending), func(g *gateway) bool { return !in.unreachable[g] })
 }
 
 func (in *inquiry[T]) askNext(ctx context.Context) {
@@ -174,26 +182,31 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	place := slices.Index(in.pending, a.from)
 	overtaken := slices.Clone(in.pending[:place])
 	in.pending = slices.Delete(in.pending, place, place+1)
-
+	if a.err != nil {
+		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
+	}
 	// An error that the gateway did not name itself is a failure to reach it.
-	_, unreachable := errors.AsType[*connect.Error](a.err)
-	switch reason := api.ReasonOf(a.err); {
+	_, unnamed := errors.AsType[*connect.Error](a.err)
+	reason := api.ReasonOf(a.err)
+	in.unreachable[a.from] = unnamed && reason != api.Reason_REASON_TOO_LARGE
+
+	switch {
 	case errors.Is(a.err, ErrFalseAnswer):
 		a.from.shun()
-		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
 		return false, 0
-	case reason.Retryable(), unreachable && reason != api.Reason_REASON_TOO_LARGE:
-		if unreachable {
-			a.from.shun()
-		}
-		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
-		in.queue = append(in.queue, a.from)
-		pause = in.backoff/2 + rand.N(in.backoff/2+1)
-		in.backoff = min(max(2*in.backoff, minBackoff), maxBackoff)
-		return false, pause
+	case in.unreachable[a.from]:
+		a.from.shun()
+		return false, in.retry(a.from)
+	case reason.Retryable():
+		return false, in.retry(a.from)
 	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):
 		for _, g := range overtaken {
 			g.shun()
+		}
+		for _, other := range in.unwitnessed {
+			if !in.agree(a, other) {
+				other.from.shun()
+			}
 		}
 		return true, 0
 	default:
@@ -202,13 +215,36 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	}
 }
 
+// retry puts a gateway back in the queue. The pause is zero the first time.
+func (in *inquiry[T]) retry(g *gateway) (pause time.Duration) {
+	in.queue = append(in.queue, g)
+	pause = in.backoff/2 + rand.N(in.backoff/2+1)
+	in.backoff = min(max(2*in.backoff, minBackoff), maxBackoff)
+	return pause
+}
+
 func (in *inquiry[T]) witnessed(a answer[T]) bool {
-	return slices.ContainsFunc(in.unwitnessed, func(other answer[T]) bool {
-		if a.err == nil && other.err == nil {
-			return in.same == nil || in.same(a.value, other.value)
-		}
-		return a.err != nil && other.err != nil && api.ReasonOf(a.err) == api.ReasonOf(other.err)
-	})
+	return slices.ContainsFunc(in.unwitnessed, func(other answer[T]) bool { return in.agree(a, other) })
+}
+
+func (in *inquiry[T]) agree(a, b answer[T]) bool {
+	if a.err == nil && b.err == nil {
+		return in.same == nil || in.same(a.value, b.value)
+	}
+	return a.err != nil && b.err != nil && api.ReasonOf(a.err) == api.ReasonOf(b.err)
+}
+
+// withoutWitness is the answer when no gateway is left to ask. Refusals that
+// differ only in their reasons still agree that the answer is no.
+func (in *inquiry[T]) withoutWitness() answer[T] {
+	switch {
+	case len(in.unwitnessed) == 0:
+		return answer[T]{err: in.lastErr}
+	case len(in.unwitnessed) > 1 && slices.ContainsFunc(in.unwitnessed, func(a answer[T]) bool { return a.err == nil }):
+		return answer[T]{err: api.Refuse(api.Reason_REASON_UNAVAILABLE,
+			"gateways %s and %s disagree, and neither has proof", in.unwitnessed[0].from.url, in.unwitnessed[1].from.url)}
+	}
+	return in.unwitnessed[0]
 }
 
 // interrupted is the answer when ctx ends: Unavailable, whatever was last heard,

@@ -4,7 +4,7 @@
 // A [Client] trusts its genesis file and nothing else. It speaks to gateways,
 // checks what they say against the network's signed log, and passes over one
 // that fails, stalls or lies. A refusal cannot be proved, so it is believed when
-// two gateways agree on it, or when no second one answers. The few answers that
+// two gateways agree on it, or when no second one can be reached. The few answers that
 // rest on one gateway's word say so in their documentation.
 //
 // Every call retries until it has an answer or its context ends, and is safe to

@@ -33,6 +33,10 @@ type Record struct {
 	Proof *api.LogProof
 	// Key and Total are empty if the poll never had them, or they are gone.
 	Key, Total []byte
+
+	// partial means that the gateway may be keeping something back, which no
+	// proof would show: a later milestone, or a value that the milestones name.
+	partial bool
 }
 
 // Record fetches a poll's milestones, its key and its committed total.
@@ -45,14 +49,14 @@ func (c *Client) Record(ctx context.Context, id uint64) (Record, error) {
 				return Record{}, err
 			}
 			record := Record{Proof: response.GetProof(), Key: response.GetKey(), Total: response.GetTotal()}
-			return record, falseAnswer(c.checkRecord(id, record))
+			err = c.checkRecord(id, &record)
+			return record, falseAnswer(err)
 		},
-		// Leaving things out is a lie that no proof shows.
-		doubt: func(r Record) bool { return len(r.Key) == 0 || len(r.Total) == 0 },
+		doubt: func(r Record) bool { return r.partial },
 	})
 }
 
-func (c *Client) checkRecord(id uint64, record Record) error {
+func (c *Client) checkRecord(id uint64, record *Record) error {
 	job, err := c.network.Record(id, record.Proof)
 	if err != nil {
 		return err
@@ -63,6 +67,8 @@ func (c *Client) checkRecord(id uint64, record Record) error {
 	if digest := bfv.CiphertextDigest(record.Total); len(record.Total) > 0 && !bytes.Equal(digest[:], job.GetClosed().GetTotalDigest()) {
 		return evidence.ErrWrongTotal
 	}
+	record.partial = !job.GetStage().Final() ||
+		(job.GetKeyed() != nil && len(record.Key) == 0) || (job.GetClosed() != nil && len(record.Total) == 0)
 	return nil
 }
 

@@ -1,0 +1,276 @@
+package audit_test
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+type tampering struct {
+	name   string
+	tamper func(*forgery)
+	// want lists every fault that a full audit finds.
+	want []audit.Fault
+	// quick is whether a quick audit finds a fault too.
+	quick bool
+}
+
+func faults(f ...audit.Fault) []audit.Fault { return f }
+
+func changeResult(g *forgery) { g.job.Final.Counts = []uint64{1, fixtureBallots - 1} }
+
+func changeShare(g *forgery) { g.job.Final.Shares[0].Value[0] ^= 1 }
+
+func swapMember(g *forgery) {
+	for _, node := range g.network.Operators {
+		if g.job.MemberNumber(node.Identity) == 0 {
+			unpaid := g.job.Drawn.Committee[0].Operator
+			g.job.Drawn.Committee[0].Operator = node.Identity
+			for _, payout := range g.job.Payment.Payouts {
+				if slices.Equal(payout.Account, unpaid) {
+					payout.Account = node.Identity
+				}
+			}
+			return
+		}
+	}
+}
+
+// byAnyone is what can be done to an archive with no key.
+var byAnyone = []tampering{
+	{"nothing", func(*forgery) {}, nil, false},
+	{"ballot dropped", func(g *forgery) { g.remove(ballotFile(1)) }, faults(audit.BallotDropped), false},
+	{"batch dropped", func(g *forgery) { g.remove("batches/000003") }, faults(audit.BallotDropped), false},
+	{"valid ballot added", func(g *forgery) { g.write(batchFile(0, "7.ballot"), g.ballot(7)) }, faults(audit.BallotAdded), false},
+	{"batch added", func(g *forgery) { g.write(batchFile(9, "7.ballot"), g.ballot(7)) }, faults(audit.BallotAdded), false},
+	{"batch repeated", func(g *forgery) {
+		g.write(batchFile(9, "0.ballot"), g.files[ballotFile(0)].Data)
+		g.write(batchFile(9, "proof.json"), g.files[batchFile(0, "proof.json")].Data)
+	}, faults(audit.BallotAdded), false},
+	{"ballot altered", func(g *forgery) { g.flip(ballotFile(2)) }, faults(audit.BallotAltered), false},
+	{"ballot replaced by a valid one", func(g *forgery) { g.write(ballotFile(2), g.ballot(2)) }, faults(audit.BallotAltered), false},
+	{"share", changeShare, faults(audit.NotInLog, audit.WrongShare), true},
+	{"share's proof", func(g *forgery) { g.flip(fmt.Sprintf("member-%02d.share-proof", g.job.Shares[0].Member)) }, faults(audit.WrongShare), true},
+	{"result", changeResult, faults(audit.NotInLog, audit.WrongResult), true},
+	{"committee", swapMember, faults(audit.NotInLog, audit.WrongCommittee), true},
+	{"registry", func(g *forgery) { g.flip("registry") }, faults(audit.WrongCommittee), true},
+	{"dealing", func(g *forgery) { g.flip(fmt.Sprintf("member-%02d.dealing", g.job.Dealings[0].Member)) }, faults(audit.WrongDealing), false},
+	{"key", func(g *forgery) { g.flip("key") }, faults(audit.WrongKey), false},
+	{"operator key", func(g *forgery) { g.flip(fmt.Sprintf("member-%02d.key", g.job.Shares[0].Member)) }, faults(audit.WrongKey), true},
+	{"total", func(g *forgery) { g.flip("total") }, faults(audit.WrongTotal), true},
+	{"proof removed", func(g *forgery) { g.remove("proof.json") }, faults(audit.NotInLog), true},
+	{"inclusion proof", func(g *forgery) {
+		proof := new(api.LogProof)
+		g.readJSON("proof.json", proof)
+		proof.Leaves[1].Path[0][0] ^= 1
+		g.writeJSON("proof.json", proof)
+	}, faults(audit.NotInLog), true},
+	{"log forked", func(g *forgery) {
+		later := g.files["checkpoint.json"].Data
+		g.resign()
+		g.write("checkpoint.json", later)
+	}, faults(audit.NotInLog), true},
+}
+
+// byTheLedger is signed into the log, so only the cryptography and the rules can tell.
+var byTheLedger = []tampering{
+	{"nothing", func(*forgery) {}, nil, false},
+	{"result", changeResult, faults(audit.WrongResult), true},
+	{"share", changeShare, faults(audit.WrongShare), true},
+	{"share counted twice", func(g *forgery) { g.job.Final.Shares[1] = g.job.Final.Shares[0] }, faults(audit.WrongResult, audit.WrongFee), true},
+	{"committee", swapMember, faults(audit.WrongCommittee), true},
+	{"beacon", func(g *forgery) { g.job.Drawn.Beacon.Signature[9] ^= 1 }, faults(audit.WrongCommittee), true},
+	{"acknowledged ballot not counted", func(g *forgery) {
+		g.setTurnout(fixtureBallots - 1)
+	}, faults(audit.BallotDropped), false},
+	{"counted ballot never acknowledged", func(g *forgery) {
+		g.job.Closed.Turnout.Ballots++
+		g.job.Final.Turnout.Ballots++
+	}, faults(audit.BallotAdded), false},
+	{"serial counted twice", func(g *forgery) {
+		g.replaceBatch(1, g.ballot(0))
+	}, faults(audit.BallotAdded, audit.WrongTotal), false},
+	{"late ballot", func(g *forgery) { g.batches[3].TimeMs = g.job.Spec().ClosesMs + 1 }, faults(audit.BallotAdded), false},
+	{"total of other ballots", func(g *forgery) { g.replaceBatch(1, g.ballot(1)) }, faults(audit.WrongTotal), false},
+	{"illegal vote certified", func(g *forgery) {
+		crypto := g.poll.Crypto()
+		tenVotes := must(crypto.Job.Encrypt(crypto.Key, bfv.Vote{10, 0}, [bfv.SeedSize]byte{}))
+		honest := must(ballot.Split(crypto.Job.Params(), g.ballot(1)))
+		g.replaceBatch(1, ballot.Seal(g.client.Issue(g.network.Treasury, g.id, 1, 1), tenVotes.Bytes(), honest.Proof))
+	}, faults(audit.InvalidBallot), false},
+	{"false sum certified", func(g *forgery) {
+		g.batches[1].Certificate.SumDigest = g.batches[0].Certificate.SumDigest
+		g.recertify(1)
+	}, faults(audit.WrongCertificate), false},
+	{"batch signed by nobody", func(g *forgery) {
+		g.certify(1, func(ed25519.PrivateKey) []byte { return make([]byte, ed25519.SignatureSize) })
+	}, faults(audit.WrongCertificate), false},
+	{"dealing", func(g *forgery) {
+		dealing := g.job.Keyed.Dealings[0]
+		data := g.files[fmt.Sprintf("member-%02d.dealing", dealing.Member)].Data
+		data[len(data)-1] ^= 1 // in its proof
+		hash := sha256.Sum256(data)
+		dealing.Hash = hash[:]
+	}, faults(audit.WrongDealing), false},
+	{"closed early", func(g *forgery) { g.job.Closed.TimeMs = g.job.Spec().ClosesMs - 1 }, faults(audit.BrokenRule), true},
+	{"fee paid twice", func(g *forgery) { g.job.Payment.Refund = g.job.Spec().Fee }, faults(audit.WrongFee), true},
+	{"fee paid to an outsider", func(g *forgery) {
+		g.job.Payment.Payouts[0].Account = keyfile.Public(g.network.Treasury)
+	}, faults(audit.WrongFee), true},
+	{"fee divided unfairly", func(g *forgery) {
+		g.job.Payment.Payouts[0].Amount++
+		g.job.Payment.Payouts[1].Amount--
+	}, faults(audit.WrongFee), false},
+}
+
+func (g *forgery) setTurnout(ballots uint32) {
+	turnout := &api.Turnout{Ballots: ballots, Weight: uint64(ballots), Batches: ballots}
+	g.job.Closed.Turnout, g.job.Final.Turnout = turnout, turnout
+}
+
+// replaceBatch has a corrupt committee certify a batch of one unchecked ballot.
+func (g *forgery) replaceBatch(number int, data []byte) {
+	params := g.poll.Crypto().Job.Params()
+	parts := must(ballot.Split(params, data))
+	digest, sum := ballot.Digest(data), bfv.CiphertextDigest(parts.Ciphertext)
+	certificate := g.batches[number].Certificate
+	certificate.Entries = []*api.Certificate_Entry{{Serial: parts.Credential.Serial, Weight: 1, BallotDigest: digest[:]}}
+	certificate.SumDigest = sum[:]
+	g.recertify(number)
+	g.remove(ballotFile(number))
+	g.write(batchFile(number, fmt.Sprintf("%d.ballot", parts.Credential.Serial)), data)
+}
+
+func (g *forgery) recertify(number int) {
+	id := must(poll.Batch(g.job, g.batches[number].Certificate)).ID()
+	g.certify(number, func(identity ed25519.PrivateKey) []byte { return ballot.SignBatch(identity, id) })
+}
+
+func (g *forgery) audit(t *testing.T, depth audit.Depth) *audit.Report {
+	g.writeJSON("poll.json", g.job)
+	return must(audit.Archive(t.Context(), g.network.Genesis, g.files, audit.Options{Depth: depth}))
+}
+
+func (test tampering) check(t *testing.T, g *forgery) {
+	report := g.audit(t, audit.Full)
+	found := map[audit.Fault]bool{}
+	for _, finding := range report.Findings {
+		found[finding.Fault] = true
+	}
+	verdict := audit.Faulty
+	if test.want == nil {
+		verdict = audit.OK
+	}
+	if report.Verdict != verdict || !slices.Equal(slices.Sorted(maps.Keys(found)), slices.Sorted(slices.Values(test.want))) {
+		t.Errorf("got %s with %v, want %v", report.Verdict, report.Findings, test.want)
+	}
+	if quick := g.audit(t, audit.Quick); (quick.Verdict == audit.Faulty) != test.quick {
+		t.Errorf("the quick audit gave %s with %v", quick.Verdict, quick.Findings)
+	}
+}
+
+func TestAudit(t *testing.T) {
+	f := newFixture(t)
+
+	t.Run("live", func(t *testing.T) {
+		var done int
+		report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Progress: func(n, _ int) { done = n }}))
+		if report.Verdict != audit.OK || report.Ballots != fixtureBallots || done != fixtureBallots {
+			t.Errorf("got %+v after progress to %d", report, done)
+		}
+		if quick := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Depth: audit.Quick})); quick.Verdict != audit.OK {
+			t.Errorf("got %+v", quick)
+		}
+	})
+	for _, test := range byAnyone {
+		t.Run("anyone/"+test.name, func(t *testing.T) {
+			g := f.forge()
+			test.tamper(g)
+			test.check(t, g)
+		})
+	}
+	for _, test := range byTheLedger {
+		t.Run("ledger/"+test.name, func(t *testing.T) {
+			g := f.forge()
+			test.tamper(g)
+			g.resign()
+			test.check(t, g)
+		})
+	}
+	t.Run("no file may be left out", f.testNoFileMayBeLeftOut)
+	t.Run("no field may be left out", f.testNoFieldMayBeLeftOut)
+	t.Run("another network", func(t *testing.T) {
+		other := *f.network.Genesis
+		other.DrawCharge++
+		_, err := audit.Archive(t.Context(), &other, openZip(f.archive), audit.Options{})
+		if api.ReasonOf(err) != api.Reason_REASON_WRONG_NETWORK {
+			t.Errorf("got %v", err)
+		}
+	})
+	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
+}
+
+func (f *fixture) testNoFileMayBeLeftOut(t *testing.T) {
+	for name := range f.forge().files {
+		if name == "genesis.json" || name == "poll.json" {
+			continue
+		}
+		g := f.forge()
+		g.remove(name)
+		if report := g.audit(t, audit.Full); report.Verdict == audit.OK {
+			t.Errorf("the audit passes without %s", name)
+		}
+	}
+}
+
+// An archive's record is hostile input, and may lack anything.
+func (f *fixture) testNoFieldMayBeLeftOut(t *testing.T) {
+	fields := new(api.Job).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		g := f.forge()
+		if !g.job.ProtoReflect().Has(fields.Get(i)) {
+			continue
+		}
+		g.job.ProtoReflect().Clear(fields.Get(i))
+		g.writeJSON("poll.json", g.job)
+		if report, err := audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{}); err == nil && report.Verdict != audit.Faulty {
+			t.Errorf("without %s: got %s", fields.Get(i).Name(), report.Verdict)
+		}
+	}
+}
+
+func (f *fixture) testBallotsLost(t *testing.T) {
+	for _, node := range f.network.Operators {
+		node.Kill()
+		must(0, os.RemoveAll(node.DataDir))
+	}
+	for _, node := range f.network.Operators {
+		must(0, node.Start())
+	}
+	archive, unavailable := f.export(t)
+	if len(unavailable) != fixtureBallots {
+		t.Errorf("the export lacks %v", unavailable)
+	}
+	for _, report := range []*audit.Report{
+		must(audit.Live(t.Context(), f.client, f.id, audit.Options{})),
+		must(audit.Archive(t.Context(), f.network.Genesis, openZip(archive), audit.Options{})),
+	} {
+		if report.Verdict != audit.Unavailable || len(report.Findings) > 0 || !slices.Equal(report.UnavailableSerials, []uint32{0, 1, 2, 3}) {
+			t.Errorf("got %+v", report)
+		}
+	}
+	if result := must(f.client.Result(t.Context(), f.id)); !slices.Equal(result.Counts, []uint64{fixtureBallots, 0}) {
+		t.Errorf("the tally is %v", result.Counts)
+	}
+}

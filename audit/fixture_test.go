@@ -1,0 +1,224 @@
+package audit_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/ed25519"
+	"fmt"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func spec(network *devnet.Network, committee, voters uint32, open time.Duration) *api.JobSpec {
+	return &api.JobSpec{
+		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
+		Committee:       committee,
+		Threshold:       committee/2 + 1,
+		Registrar:       keyfile.Public(network.Treasury),
+		MaxVoters:       voters,
+		MaxWeight:       uint64(voters),
+		MinBallots:      2,
+		ClosesMs:        time.Now().Add(open).UnixMilli(),
+		KeygenWindowMs:  60_000,
+		DecryptWindowMs: 60_000,
+		Fee:             900,
+	}
+}
+
+// A fixture is a complete poll, in which serial s voted in batch s, and its archive.
+type fixture struct {
+	network *devnet.Network
+	client  *client.Client
+	poll    *client.Poll
+	id      uint64
+	archive []byte
+}
+
+const fixtureBallots = 4
+
+func newFixture(t *testing.T) *fixture {
+	ctx := t.Context()
+	f := &fixture{network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(5)})}
+	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
+	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, 6*time.Second)))
+	f.poll = must(f.client.Open(ctx, f.id))
+	for serial := range uint32(fixtureBallots) {
+		must(f.client.Cast(ctx, f.ballot(serial)))
+	}
+	observer := f.client.NewObserver()
+	defer observer.Close()
+	must(observer.Await(ctx, f.id))
+	f.archive, _ = f.export(t)
+	return f
+}
+
+func (f *fixture) ballot(serial uint32) []byte {
+	return must(f.poll.Make(f.client.Issue(f.network.Treasury, f.id, serial, 1), []client.Answer{{0}})).Data
+}
+
+func (f *fixture) export(t *testing.T) (archive []byte, unavailable []string) {
+	var buffer bytes.Buffer
+	unavailable = must(audit.Export(t.Context(), f.client, f.id, &buffer, audit.Options{}))
+	return buffer.Bytes(), unavailable
+}
+
+func openZip(archive []byte) fs.FS {
+	return must(zip.NewReader(bytes.NewReader(archive), int64(len(archive))))
+}
+
+// A forgery is a copy of the fixture's archive, to be tampered with.
+type forgery struct {
+	*fixture
+	files fstest.MapFS
+	job   *api.Job
+	// batches reach the archive only through resign.
+	batches []*api.Batch
+}
+
+func (f *fixture) forge() *forgery {
+	g := &forgery{fixture: f, files: fstest.MapFS{}, job: new(api.Job)}
+	archive := openZip(f.archive)
+	fs.WalkDir(archive, ".", func(name string, entry fs.DirEntry, _ error) error {
+		if !entry.IsDir() {
+			g.write(name, must(fs.ReadFile(archive, name)))
+		}
+		return nil
+	})
+	g.readJSON("poll.json", g.job)
+	for number := range fixtureBallots {
+		proof, event := new(api.LogProof), new(api.Event)
+		g.readJSON(batchFile(number, "proof.json"), proof)
+		must(0, proto.Unmarshal(proof.Leaves[0].Data, event))
+		g.batches = append(g.batches, event.GetBatch())
+	}
+	return g
+}
+
+func batchFile(number int, name string) string { return fmt.Sprintf("batches/%06d/%s", number, name) }
+
+func ballotFile(serial int) string { return batchFile(serial, fmt.Sprintf("%d.ballot", serial)) }
+
+func (g *forgery) write(name string, data []byte) { g.files[name] = &fstest.MapFile{Data: data} }
+
+func (g *forgery) readJSON(name string, message proto.Message) {
+	must(0, protojson.Unmarshal(g.files[name].Data, message))
+}
+
+func (g *forgery) writeJSON(name string, message proto.Message) {
+	g.write(name, must(protojson.Marshal(message)))
+}
+
+// flip changes one bit in the middle of a file, and returns the new contents.
+func (g *forgery) flip(name string) []byte {
+	data := g.files[name].Data
+	data[len(data)/2] ^= 1
+	return data
+}
+
+func (g *forgery) remove(name string) {
+	for file := range g.files {
+		if file == name || path.Dir(file) == name {
+			delete(g.files, file)
+		}
+	}
+}
+
+// certify has the whole committee sign a batch, whatever is in it.
+func (g *forgery) certify(number int, sign func(ed25519.PrivateKey) []byte) {
+	for _, signature := range g.batches[number].Certificate.Signatures {
+		node := g.network.Operator(g.job.Drawn.Committee[signature.Member-1].Operator)
+		signature.Signature = sign(must(keyfile.Read(filepath.Join(node.KeysDir, "identity.key"))))
+	}
+}
+
+// resign plays a corrupt ledger: it signs a new log of the forged events with
+// the network's real key.
+func (g *forgery) resign() {
+	events := []*api.Event{
+		{Kind: &api.Event_Requested{Requested: g.job.Requested}},
+		{Kind: &api.Event_Drawn{Drawn: g.job.Drawn}},
+		{Kind: &api.Event_Keyed{Keyed: g.job.Keyed}},
+	}
+	for _, batch := range g.batches {
+		events = append(events, &api.Event{Kind: &api.Event_Batch{Batch: batch}})
+	}
+	events = append(events,
+		&api.Event{Kind: &api.Event_Closed{Closed: g.job.Closed}},
+		&api.Event{Kind: &api.Event_Final{Final: g.job.Final}},
+		&api.Event{Kind: &api.Event_Payment{Payment: g.job.Payment}},
+	)
+	whole := g.sign(events)
+	milestones := &api.LogProof{Checkpoint: whole.Checkpoint}
+	g.job.Leaves = nil
+	for i, leaf := range whole.Leaves {
+		if batch := events[i].GetBatch(); batch != nil {
+			proof := &api.LogProof{Checkpoint: whole.Checkpoint, Leaves: whole.Leaves[i : i+1]}
+			g.writeJSON(batchFile(int(batch.Number), "proof.json"), proof)
+		} else {
+			milestones.Leaves, g.job.Leaves = append(milestones.Leaves, leaf), append(g.job.Leaves, leaf.Index)
+		}
+	}
+	g.job.Dealings, g.job.Shares, g.job.Turnout = g.job.Keyed.Dealings, g.job.Final.Shares, g.job.Final.Turnout
+	g.writeJSON("proof.json", milestones)
+	g.writeJSON("checkpoint.json", &api.GetCheckpointResponse{Checkpoint: whole.Checkpoint})
+}
+
+func (g *forgery) sign(events []*api.Event) *api.LogProof {
+	var stored []tlog.Hash
+	reader := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
+		for _, index := range indexes {
+			hashes = append(hashes, stored[index])
+		}
+		return hashes, nil
+	})
+	proof, size := new(api.LogProof), int64(len(events))
+	for i, event := range events {
+		event.Job = g.id
+		data := must(proto.Marshal(event))
+		stored = append(stored, must(tlog.StoredHashes(int64(i), data, reader))...)
+		proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: uint64(i), Data: data})
+	}
+	for i, leaf := range proof.Leaves {
+		for _, hash := range must(tlog.ProveRecord(size, int64(i), reader)) {
+			leaf.Path = append(leaf.Path, hash[:])
+		}
+	}
+	signer := logSigner{
+		must(note.NewVerifier(g.network.Genesis.LogKey)),
+		must(keyfile.Read(filepath.Join(g.network.Ledgers[0].KeysDir, "log.key"))),
+	}
+	text := strings.Join([]string{signer.Name(), fmt.Sprint(size), must(tlog.TreeHash(size, reader)).String(), ""}, "\n")
+	proof.Checkpoint = string(must(note.Sign(&note.Note{Text: text}, signer)))
+	return proof
+}
+
+type logSigner struct {
+	note.Verifier
+	key ed25519.PrivateKey
+}
+
+func (s logSigner) Sign(message []byte) ([]byte, error) { return ed25519.Sign(s.key, message), nil }

@@ -1,0 +1,73 @@
+package audit_test
+
+import (
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+)
+
+var (
+	scaleBallots = flag.Int("ballots", 0, "run TestScale with this many ballots")
+	scaleVoting  = flag.Duration("voting", time.Minute, "how long TestScale's poll is open")
+)
+
+// TestScale reports what the audit and export commands take for a large poll at
+// the standard profile. It needs about 170 KB of disk for each ballot.
+//
+//	go test ./audit -run Scale -v -ballots 50000
+func TestScale(t *testing.T) {
+	if *scaleBallots == 0 {
+		t.Skip("no -ballots")
+	}
+	ctx, binary := t.Context(), devnettest.Binary(t)
+	network := devnettest.Start(t, devnet.Config{Binary: binary, Profile: "standard", Gateways: 2, Stakes: devnet.EqualStakes(10)})
+	f := &fixture{network: network, client: must(client.New(client.Config{Genesis: network.Genesis, Gateways: network.GatewayURLs()}))}
+	f.id = must(f.client.Request(ctx, network.Treasury, spec(network, 10, uint32(*scaleBallots), *scaleVoting)))
+	f.poll = must(f.client.Open(ctx, f.id))
+
+	var voters errgroup.Group
+	voters.SetLimit(400)
+	for serial := range uint32(*scaleBallots) {
+		voters.Go(func() error {
+			_, err := f.client.Cast(ctx, f.ballot(serial))
+			return err
+		})
+	}
+	must(0, voters.Wait())
+	observer := f.client.NewObserver()
+	defer observer.Close()
+	t.Log(must(observer.Await(ctx, f.id)).Job.GetTurnout())
+
+	archive := filepath.Join(t.TempDir(), "poll.zip")
+	for _, args := range [][]string{{"audit", "1"}, {"audit", "1", "--quick"}, {"export", "1", "-o", archive}, {"audit", archive}} {
+		command := exec.CommandContext(ctx, binary, args...)
+		command.Env = append(os.Environ(),
+			"QUORUMGLASS_GENESIS="+network.GenesisPath, "QUORUMGLASS_GATEWAY="+strings.Join(network.GatewayURLs(), ","))
+		start := time.Now()
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v\n%s", args, err, output)
+		}
+		state := command.ProcessState
+		t.Logf("%v: %.2f s, %.1f CPU-s, peak %d MB", args, time.Since(start).Seconds(), (state.UserTime() + state.SystemTime()).Seconds(), peakMB(state))
+	}
+}
+
+func peakMB(state *os.ProcessState) int64 {
+	peak := int64(state.SysUsage().(*syscall.Rusage).Maxrss)
+	if runtime.GOOS == "darwin" {
+		return peak / 1e6 // in bytes there, and in KiB elsewhere
+	}
+	return peak * 1024 / 1e6
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+// A conduct is how one gateway answers.
+type conduct func(context.Context) (string, error)
+
+func answers(text string) conduct { return func(context.Context) (string, error) { return text, nil } }
+
+func fails(err error) conduct { return func(context.Context) (string, error) { return "", err } }
+
+func refuses(reason api.Reason) conduct { return fails(api.Refuse(reason, "no")) }
+
+func after(wait time.Duration, then conduct) conduct {
+	return func(ctx context.Context) (string, error) {
+		select {
+		case <-time.After(wait):
+			return then(ctx)
+		case <-ctx.Done():
+			return "", rpc.Refusal(connect.NewError(connect.CodeDeadlineExceeded, ctx.Err()))
+		}
+	}
+}
+
+// until changes a gateway's conduct some time after it is first asked.
+func until(wait time.Duration, before, then conduct) conduct {
+	var change time.Time
+	return func(ctx context.Context) (string, error) {
+		if change.IsZero() {
+			change = time.Now().Add(wait)
+		}
+		if time.Now().Before(change) {
+			return before(ctx)
+		}
+		return then(ctx)
+	}
+}
+
+var (
+	honest     = answers("proven")
+	stalls     = after(time.Hour, honest)
+	lies       = fails(falseAnswer(errors.New("bad proof")))
+	down       = fails(rpc.Refusal(connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))))
+	noQuorum   = refuses(api.Reason_REASON_UNAVAILABLE)
+	tooLate    = refuses(api.Reason_REASON_TOO_LATE)
+	ineligible = refuses(api.Reason_REASON_INELIGIBLE)
+)
+
+// inquire asks gateways of the given conducts, and sums up the outcome in a word.
+func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
+	for len(c.gateways) < len(conducts) {
+		c.gateways = append(c.gateways, &gateway{url: strconv.Itoa(len(c.gateways))})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	var count atomic.Int64
+	outcome, err := ask(ctx, c, question[string]{
+		put: func(ctx context.Context, g *gateway) (string, error) {
+			count.Add(1)
+			i, _ := strconv.Atoi(g.url)
+			return conducts[i](ctx)
+		},
+		doubt: func(text string) bool { return text != "proven" },
+		same:  func(a, b string) bool { return a == b },
+	})
+	if errors.Is(err, ErrFalseAnswer) {
+		outcome = "false"
+	} else if err != nil {
+		outcome = api.ReasonOf(err).Name()
+	}
+	return outcome, count.Load()
+}
+
+func TestWhatIsBelieved(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		gateways []conduct
+		want     string
+	}{
+		{"a proof at once", []conduct{honest, tooLate, tooLate}, "proven"},
+		{"past a liar", []conduct{lies, honest}, "proven"},
+		{"past many that stall", []conduct{stalls, stalls, stalls, honest}, "proven"},
+		{"past a false refusal", []conduct{tooLate, honest}, "proven"},
+		{"past two refusals that differ", []conduct{tooLate, ineligible, honest}, "proven"},
+		{"past a false refusal, to a slow gateway", []conduct{tooLate, after(20*time.Second, honest)}, "proven"},
+		{"past a false refusal, through an outage", []conduct{tooLate, until(20*time.Second, noQuorum, honest)}, "proven"},
+		{"a slow gateway is not given up", []conduct{after(10*time.Second, honest), down}, "proven"},
+		{"a lone gateway is tried again", []conduct{until(20*time.Second, down, honest)}, "proven"},
+		{"a refusal from two", []conduct{ineligible, tooLate, tooLate}, "TooLate"},
+		{"a refusal from the only one", []conduct{tooLate}, "TooLate"},
+		{"a refusal from the only one that is up", []conduct{down, tooLate}, "TooLate"},
+		{"a refusal from the only one that answers", []conduct{stalls, tooLate}, "TooLate"},
+		{"an unproven answer from two", []conduct{answers("x"), answers("y"), answers("y")}, "y"},
+		{"no answer from two that disagree", []conduct{answers("x"), answers("y")}, "Unavailable"},
+		{"no claim of success against a refusal", []conduct{answers("x"), tooLate}, "Unavailable"},
+		{"nothing from liars", []conduct{lies, lies}, "false"},
+		{"nothing from the dead", []conduct{down, stalls, lies}, "Unavailable"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if got, _ := inquire(new(Client), test.gateways); got != test.want {
+					t.Errorf("got %s, want %s", got, test.want)
+				}
+			})
+		})
+	}
+}
+
+func TestAGatewayThatLetUsDownIsAskedLast(t *testing.T) {
+	for _, bad := range []conduct{stalls, lies, down, tooLate} {
+		synctest.Test(t, func(t *testing.T) {
+			c, conducts := new(Client), []conduct{bad, honest}
+			inquire(c, conducts)
+			if _, attempts := inquire(c, conducts); attempts != 1 {
+				t.Errorf("the second question took %d attempts", attempts)
+			}
+			time.Sleep(shunPeriod)
+			if _, attempts := inquire(c, conducts); attempts != 2 {
+				t.Errorf("later on it took %d attempts: the gateway got no second chance", attempts)
+			}
+		})
+	}
+}
+
+func TestRetriesBackOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		overloaded := refuses(api.Reason_REASON_OVERLOADED)
+		if _, attempts := inquire(new(Client), []conduct{overloaded, overloaded, overloaded, overloaded}); attempts > 130 {
+			t.Errorf("%d attempts in a minute", attempts)
+		}
+	})
+}

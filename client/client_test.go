@@ -1,0 +1,350 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+func TestMain(m *testing.M) {
+	// These tests mostly wait for polls to close, so overlap them even on two cores.
+	flag.Set("test.parallel", "8")
+	os.Exit(m.Run())
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A world is a real network, and a client of its one honest gateway.
+type world struct {
+	*devnet.Network
+	honest string
+	client *client.Client
+}
+
+func (w *world) via(gateways ...string) *client.Client {
+	return must(client.New(client.Config{Genesis: w.Genesis, Gateways: gateways}))
+}
+
+func (w *world) spec(open time.Duration) *api.JobSpec {
+	return &api.JobSpec{
+		Questions:       []*api.Question{{Options: []string{"yes", "no"}, Min: 1, Max: 1}},
+		Committee:       3,
+		Threshold:       2,
+		Registrar:       keyfile.Public(w.Treasury),
+		MaxVoters:       100,
+		MaxWeight:       100,
+		MinBallots:      1,
+		ClosesMs:        time.Now().Add(open).UnixMilli(),
+		KeygenWindowMs:  60_000,
+		DecryptWindowMs: 60_000,
+		Fee:             10,
+	}
+}
+
+func (w *world) open(ctx context.Context, open time.Duration) *client.Poll {
+	return must(w.client.Open(ctx, must(w.client.Request(ctx, w.Treasury, w.spec(open)))))
+}
+
+func (w *world) ballot(poll *client.Poll, serial uint32) []byte {
+	return must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), serial, 1), []client.Answer{{0}})).Data
+}
+
+// closing returns a poll that closes soon, with one vote for its first option.
+func (w *world) closing(ctx context.Context) uint64 {
+	poll := w.open(ctx, 8*time.Second)
+	must(w.client.Cast(ctx, w.ballot(poll, 0)))
+	return poll.Job.GetId()
+}
+
+func (w *world) raw(ctx context.Context, id uint64) *api.GetJobResponse {
+	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, w.honest)
+	return must(ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, WithTotal: true}))
+}
+
+// despite runs do with a lying gateway beside the honest one, in both orders
+// and until the liar has had its say.
+func (w *world) despite(t *testing.T, lie lie, do func(*client.Client)) {
+	liar, told := w.liar(t, lie)
+	for round := 0; round < 2 || told.Load() == 0; round++ {
+		if round == 100 {
+			t.Fatalf("%s was never called", lie.call)
+		}
+		gateways := []string{liar, w.honest}
+		do(w.via(gateways[round%2], gateways[1-round%2]))
+	}
+}
+
+// caught checks that do does not believe a lying gateway that has no rival.
+func (w *world) caught(t *testing.T, lie lie, do func(*client.Client) error) {
+	t.Helper()
+	liar, _ := w.liar(t, lie)
+	if err := do(w.via(liar)); !errors.Is(err, client.ErrFalseAnswer) {
+		t.Errorf("got %v, want a false answer", err)
+	}
+}
+
+func TestClient(t *testing.T) {
+	w := &world{Network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})}
+	w.honest = w.GatewayURLs()[0]
+	w.client = w.via(w.honest)
+	for name, test := range map[string]func(*testing.T){
+		"open":     w.testOpen,
+		"cast":     w.testCast,
+		"writes":   w.testWrites,
+		"result":   w.testResult,
+		"observer": w.testObserver,
+		"silence":  w.testSilentWatch,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t)
+		})
+	}
+}
+
+func (w *world) testOpen(t *testing.T) {
+	ctx := t.Context()
+	poll, other := w.open(ctx, time.Hour), w.raw(ctx, w.open(ctx, time.Hour).Job.GetId())
+	id := poll.Job.GetId()
+	swapOptions := func(spec *api.JobSpec) { slices.Reverse(spec.Questions[0].Options) }
+	same := func(c *client.Client) {
+		got := must(c.Open(ctx, id))
+		if !proto.Equal(got.Job.Spec(), poll.Job.Spec()) || got.Crypto().Key.Digest() != poll.Crypto().Key.Digest() {
+			t.Error("opened another poll than the log's")
+		}
+	}
+	for name, change := range map[string]func(*api.GetJobResponse){
+		"another key":  func(r *api.GetJobResponse) { r.Key = other.Key },
+		"another poll": func(r *api.GetJobResponse) { r.Job, r.Proof, r.Key = other.Job, other.Proof, other.Key },
+		"no proof":     func(r *api.GetJobResponse) { r.Proof = nil },
+		"no milestone": func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] },
+		"another poll's key event": func(r *api.GetJobResponse) {
+			r.Proof.Leaves[2], r.Key = w.raw(ctx, other.Job.Id).Proof.Leaves[2], other.Key
+		},
+		"changed checkpoint": func(r *api.GetJobResponse) {
+			r.Proof.Checkpoint = strings.Replace(r.Proof.Checkpoint, "\n", "\n1", 1)
+		},
+		"changed questions": func(r *api.GetJobResponse) {
+			changeEvent(r.Proof, func(e *api.Event) {
+				if e.GetRequested() != nil {
+					swapOptions(e.GetRequested().Spec)
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w.caught(t, alters("GetJob", change), func(c *client.Client) error { return second(c.Open(ctx, id)) })
+			w.despite(t, alters("GetJob", change), same)
+		})
+	}
+	// What the gateway says beside the proof is not looked at.
+	liar, _ := w.liar(t, alters("GetJob", func(r *api.GetJobResponse) { swapOptions(r.Job.Requested.Spec) }))
+	same(w.via(liar))
+	w.despite(t, refuses("GetJob", api.Reason_REASON_NOT_FOUND), same)
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func (w *world) testCast(t *testing.T) {
+	ctx := t.Context()
+	poll := w.open(ctx, time.Hour)
+	var serial uint32
+	fresh := func() []byte {
+		serial++
+		return w.ballot(poll, serial)
+	}
+	othersReceipt := must(w.client.Cast(ctx, fresh()))
+	ofNextBallot := func() *api.CastResponse {
+		forged := proto.CloneOf(othersReceipt)
+		forged.Serial = serial + 1
+		return &api.CastResponse{Receipt: forged}
+	}
+	casts := func(c *client.Client) {
+		data := fresh()
+		receipt, digest := must(c.Cast(ctx, data)), client.BallotDigest(data)
+		if !slices.Equal(receipt.BallotDigest, digest[:]) || !proto.Equal(receipt, must(w.client.Cast(ctx, data))) {
+			t.Errorf("serial %d got another receipt than its own", serial)
+		}
+	}
+	for _, lie := range []lie{
+		refuses("Cast", api.Reason_REASON_TOO_LATE),
+		refuses("Cast", api.Reason_REASON_ALREADY_VOTED),
+		refuses("Cast", api.Reason_REASON_OVERLOADED),
+		invents("Cast", &api.CastResponse{Receipt: othersReceipt}),
+		stalls("Cast"),
+		losesReply("Cast"),
+	} {
+		w.despite(t, lie, casts)
+	}
+	if got := must(w.client.Job(ctx, poll.Job.GetId())).GetTurnout().GetBallots(); got != serial {
+		t.Errorf("%d ballots were counted of %d", got, serial)
+	}
+
+	castsFresh := func(c *client.Client) error { return second(c.Cast(ctx, fresh())) }
+	w.caught(t, invents("Cast", ofNextBallot()), castsFresh)
+	w.caught(t, invents("Cast", &api.CastResponse{}), castsFresh)
+	w.caught(t, refuses("Cast", api.Reason_REASON_ALREADY_VOTED), castsFresh)
+
+	// A second ballot is refused even by a gateway that shows the first's receipt.
+	liar, _ := w.liar(t, invents("Cast", &api.CastResponse{Receipt: othersReceipt}))
+	for _, c := range []*client.Client{w.client, w.via(liar)} {
+		if _, err := c.Cast(ctx, w.ballot(poll, 1)); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
+			t.Errorf("a second ballot got %v", err)
+		}
+	}
+	if _, err := w.client.Cast(ctx, []byte("junk")); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+		t.Errorf("junk got %v", err)
+	}
+}
+
+func (w *world) testWrites(t *testing.T) {
+	ctx := t.Context()
+	payee := keyfile.Public(must(keyfile.Generate(t.TempDir() + "/payee.key")))
+	var paid uint64
+	for _, lie := range []lie{losesReply("Submit"), stalls("Submit"), invents("Submit", &api.SubmitResponse{})} {
+		w.despite(t, lie, func(c *client.Client) {
+			must(0, c.Transfer(ctx, w.Treasury, payee, 1))
+			paid++
+		})
+	}
+	if balance := must(w.client.Balance(ctx, payee)); balance != paid {
+		t.Errorf("%d transfers of 1 gave %d", paid, balance)
+	}
+
+	id := w.open(ctx, time.Hour).Job.GetId()
+	claim := invents("Submit", &api.SubmitResponse{Outcome: &api.Outcome{Job: id}})
+	w.caught(t, claim, func(c *client.Client) error { return second(c.Request(ctx, w.Treasury, w.spec(2*time.Hour))) })
+	w.caught(t, claim, func(c *client.Client) error { return c.Cancel(ctx, w.Treasury, id) })
+	must(0, w.client.Cancel(ctx, w.Treasury, id))
+	for _, err := range []error{second(w.client.Open(ctx, id)), second(w.client.Result(ctx, id))} {
+		if failed, ok := errors.AsType[*client.FailedError](err); !ok || failed.Job.Final.Failure != api.Failure_FAILURE_CANCELLED {
+			t.Errorf("got %v, want a cancelled poll", err)
+		}
+	}
+}
+
+func await(ctx context.Context, c *client.Client, id uint64) (*client.Result, error) {
+	observer := c.NewObserver()
+	defer observer.Close()
+	return observer.Await(ctx, id)
+}
+
+func wantOneYes(t *testing.T) func(*client.Result, error) {
+	return func(result *client.Result, err error) {
+		t.Helper()
+		if err != nil || !slices.Equal(result.Counts, []uint64{1, 0}) {
+			t.Errorf("got %v, %v", result, err)
+		}
+	}
+}
+
+// liesAboutResults spoil each thing that goes into checking a result.
+var liesAboutResults = map[string]lie{
+	"counts": alters("GetJob", func(r *api.GetJobResponse) {
+		changeEvent(r.Proof, func(e *api.Event) { slices.Reverse(e.GetFinal().GetCounts()) })
+	}),
+	"total":  alters("GetJob", func(r *api.GetJobResponse) { clear(r.Total) }),
+	"slices": alters("GetSlices", func(r *api.GetSlicesResponse) { slices.Reverse(r.Slices) }),
+	"blobs":  alters("GetBlobs", func(r *api.GetBlobsResponse) { r.Blobs[0][0] ^= 1 }),
+}
+
+func (w *world) testResult(t *testing.T) {
+	ctx := t.Context()
+	id := w.closing(ctx)
+	wantOneYes(t)(await(ctx, w.client, id))
+	for name, lie := range liesAboutResults {
+		t.Run(name, func(t *testing.T) {
+			w.caught(t, lie, func(c *client.Client) error { return second(c.Result(ctx, id)) })
+			w.despite(t, lie, func(c *client.Client) { wantOneYes(t)(c.Result(ctx, id)) })
+		})
+	}
+	// Nor can a gateway make a sound poll look faulty, or hide what another has.
+	for _, lie := range []lie{
+		liesAboutResults["counts"], liesAboutResults["total"], liesAboutResults["blobs"],
+		alters("GetJob", func(r *api.GetJobResponse) { r.Key = nil }),
+		alters("GetBallots", func(r *api.GetBallotsResponse) { r.Ballots[0][200] ^= 1 }),
+		refuses("GetBallots", api.Reason_REASON_GONE),
+		invents("ListBatches", &api.ListBatchesResponse{}),
+	} {
+		w.despite(t, lie, func(c *client.Client) {
+			if report, err := audit.Live(ctx, c, id, audit.Options{}); err != nil || report.Verdict != audit.OK {
+				t.Errorf("with lies in %s: got %+v, %v", lie.call, report, err)
+			}
+		})
+	}
+	w.despite(t, liesAboutResults["slices"], func(c *client.Client) {
+		if report := must(audit.Live(ctx, c, id, audit.Options{Depth: audit.Quick})); report.Verdict == audit.Faulty {
+			t.Errorf("false slices gave %+v", report)
+		}
+	})
+}
+
+func (w *world) testObserver(t *testing.T) {
+	ctx := t.Context()
+	ids := []uint64{w.closing(ctx), w.closing(ctx)} // each gateway is asked first for one
+	var waiting sync.WaitGroup
+	for name, lie := range liesAboutResults {
+		liar, _ := w.liar(t, lie)
+		observer := w.via(liar, w.honest).NewObserver()
+		defer observer.Close()
+		for _, id := range ids {
+			waiting.Go(func() { wantOneYes(t)(observer.Await(ctx, id)) })
+		}
+		if name == "slices" || name == "blobs" {
+			waiting.Go(func() {
+				if _, err := await(ctx, w.via(liar), ids[0]); !errors.Is(err, client.ErrFalseAnswer) {
+					t.Errorf("with false %s alone: got %v", name, err)
+				}
+			})
+		}
+	}
+	waiting.Wait()
+}
+
+// A watch that withholds a poll's end, or makes one up, only delays the truth.
+func (w *world) testSilentWatch(t *testing.T) {
+	ctx := t.Context()
+	id := w.closing(ctx)
+	madeUp := &api.Job{Id: id, Stage: api.Stage_STAGE_COMPLETE, Final: &api.Final{Counts: []uint64{0, 1}}}
+	var waiting sync.WaitGroup
+	for _, lie := range []lie{
+		streams(&api.WatchJobsResponse{Synced: true}),
+		streams(&api.WatchJobsResponse{Synced: true, Updates: []*api.WatchJobsResponse_Update{{Job: madeUp}}}),
+		refuses("WatchJobs", api.Reason_REASON_NOT_FOUND),
+	} {
+		liar, _ := w.liar(t, lie)
+		waiting.Go(func() { wantOneYes(t)(await(ctx, w.via(liar), id)) })
+		waiting.Go(func() {
+			var last *api.Job
+			for job, err := range w.via(liar).Follow(ctx, id) {
+				last = must(job, err)
+			}
+			if !slices.Equal(last.GetFinal().GetCounts(), []uint64{1, 0}) {
+				t.Errorf("followed to %v", last)
+			}
+		})
+	}
+	waiting.Wait()
+}
