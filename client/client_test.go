@@ -223,7 +223,7 @@ func (w *world) testWrites(t *testing.T) {
 	ctx := t.Context()
 	payee := keyfile.Public(must(keyfile.Generate(t.TempDir() + "/payee.key")))
 	var paid uint64
-	for _, lie := range []lie{losesReply("Submit"), stalls("Submit"), invents("Submit", &api.SubmitResponse{})} {
+	for _, lie := range []lie{losesReply("Submit"), invents("Submit", &api.SubmitResponse{})} {
 		w.despite(t, lie, func(c *client.Client) {
 			must(0, c.Transfer(ctx, w.Treasury, payee, 1))
 			paid++
@@ -232,6 +232,8 @@ func (w *world) testWrites(t *testing.T) {
 	if balance := must(w.client.Balance(ctx, payee)); balance != paid {
 		t.Errorf("%d transfers of 1 gave %d", paid, balance)
 	}
+
+	w.despite(t, stalls("Submit"), func(c *client.Client) { must(c.Request(ctx, w.Treasury, w.spec(time.Hour))) })
 
 	id := w.open(ctx, time.Hour).Job.GetId()
 	claim := invents("Submit", &api.SubmitResponse{Outcome: &api.Outcome{Job: id}})
