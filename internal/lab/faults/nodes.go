@@ -68,7 +68,7 @@ func (n *Node) kill(do workload.Action, oldData string) error {
 		return nil
 	}
 	// Deleting gigabytes takes a while, so the folder is only set aside here.
-	trash, err := os.MkdirTemp(filepath.Dir(n.DataDir), "lost-")
+	trash, err := n.folderBeside("lost-")
 	if err != nil {
 		return err
 	}
@@ -80,6 +80,15 @@ func (n *Node) kill(do workload.Action, oldData string) error {
 		return os.Rename(oldData, n.DataDir)
 	}
 	return os.Mkdir(n.DataDir, 0o700)
+}
+
+// folderBeside makes a folder from or to which the data folder can be renamed.
+func (n *Node) folderBeside(prefix string) (string, error) {
+	parent := filepath.Dir(n.DataDir)
+	if err := os.MkdirAll(parent, 0o700); err != nil { // a gateway has no folder at all
+		return "", err
+	}
+	return os.MkdirTemp(parent, prefix)
 }
 
 func (n *Node) revive() error {

@@ -86,6 +86,17 @@ func TestRollbackAndWipe(t *testing.T) {
 	}
 }
 
+func TestANodeWithNoFolderCanLoseIt(t *testing.T) {
+	for _, do := range []workload.Action{workload.Wipe, workload.Rollback} {
+		node := &Node{Process: &fakeProcess{"running"}, DataDir: filepath.Join(t.TempDir(), "gateway-1", "data")}
+		var old string
+		if do == workload.Rollback {
+			old, _, _ = node.snapshot()
+		}
+		begin(t, node, do, old)()
+	}
+}
+
 func TestMirrorFollowsChangesBetweenPasses(t *testing.T) {
 	m := mirror{from: t.TempDir(), to: t.TempDir(), copied: map[string]version{}}
 	os.WriteFile(filepath.Join(m.from, "changed"), []byte("one"), 0o600)

@@ -24,7 +24,7 @@ const (
 // left it. The node is frozen for the last pass only, which copies little, and the
 // time for which it was frozen is returned.
 func (n *Node) snapshot() (copyDir string, frozen time.Duration, err error) {
-	if copyDir, err = os.MkdirTemp(filepath.Dir(n.DataDir), "old-"); err != nil {
+	if copyDir, err = n.folderBeside("old-"); err != nil {
 		return "", 0, err
 	}
 	m := mirror{from: n.DataDir, to: copyDir, copied: map[string]version{}}
