@@ -158,6 +158,11 @@ var wrongHistories = []planted{
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)
 		w.audit = history.AuditUnavailable
 	}},
+	{name: "ballots lost with three disks and a pause", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
+		w.strike(workload.Wipe, operators(1, 3), 20, 21)
+		w.strike(workload.Pause, operators(4, 5), 22, 23)
+		w.audit = history.AuditUnavailable
+	}},
 	{name: "ballots lost for want of repair", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)
 		w.strike(workload.Wipe, operators(4, 6), 60, 61)
@@ -212,6 +217,11 @@ var rightHistories = []planted{
 	{name: "ballots turned away by a committee without a threshold", world: func(w *world) {
 		w.strike(workload.Pause, operators(1, 5), 30, 40)
 		w.turnAway(func(first history.Cast) bool { return first.Sent > 30 })
+	}},
+	{name: "ballots out of reach with three disks lost and a member dead", world: func(w *world) {
+		w.strike(workload.Kill, operators(10, 10), 10, 500)
+		w.strike(workload.Wipe, operators(1, 3), 20, 21)
+		w.audit = history.AuditUnavailable
 	}},
 	{name: "ballots lost with four disks", world: func(w *world) {
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)

@@ -87,3 +87,17 @@ func (s spans) firstStretch(t, length float64) float64 {
 	}
 	return forever
 }
+
+// after returns the time at which the set has held so many seconds since t.
+func (s spans) after(t, seconds float64) float64 {
+	for _, span := range s {
+		part := Span{max(span.From, t), span.To}
+		if part.length() >= seconds {
+			return part.From + seconds
+		}
+		if part.From < part.To {
+			seconds -= part.length()
+		}
+	}
+	return forever
+}

@@ -1,0 +1,60 @@
+package check
+
+import "github.com/quorumglass/quorumglass/internal/lab/history"
+
+// audit checks that the ballots were kept, unless more disks were lost than
+// they are promised to survive.
+func (j *judge) audit(p *Poll) {
+	switch audit := p.Audit; {
+	case audit == nil:
+		if j.lastSighting-*p.Record.Ended < j.history.Run.Retention {
+			j.violateIn(p, KeptBallots, "was not audited")
+		}
+	case audit.Verdict == history.AuditOK:
+	case audit.Verdict != history.AuditUnavailable:
+		j.violateIn(p, KeptBallots, "has the audit verdict %q: %s", audit.Verdict, audit.Detail)
+	case audit.To-*p.Record.Ended < j.history.Run.Retention && j.disksLostAtOnce(p) <= survivable(p.Group.Threshold):
+		j.violateIn(p, KeptBallots, "lost no more than %d members' disks at once, and yet: %s", j.disksLostAtOnce(p), audit.Detail)
+	}
+}
+
+// survivable is how many members' disks a poll's ballots must outlive.
+func survivable(threshold int) int {
+	if threshold >= 6 {
+		return 3
+	}
+	return 0
+}
+
+// disksLostAtOnce is the most members whose pieces were missing together. A wiped
+// disk is missing until it has had time to be repaired, with the other members in
+// reach. One that the audit could not reach is missing from when it was last seen.
+func (j *judge) disksLostAtOnce(p *Poll) int {
+	if p.Record.Keyed == nil {
+		return 0
+	}
+	audit := Span{p.Audit.From, p.Audit.To}
+	missing := make([]spans, len(p.Record.Committee))
+	helpers := []spans{j.quorum}
+	for i, member := range p.Record.Committee {
+		for _, down := range j.live[member].complement() {
+			if down.From <= audit.To && down.To >= audit.From {
+				missing[i] = append(missing[i], down)
+			}
+		}
+		helpers = append(helpers, union(j.live[member], missing[i]))
+	}
+	repairing := intersection(helpers...)
+	for i, member := range p.Record.Committee {
+		for _, fault := range j.faults[member] {
+			if fault.Do.LosesData() && fault.From > *p.Record.Keyed && fault.From < audit.To {
+				missing[i] = union(missing[i], spans{{fault.From, repairing.after(spanOf(fault).To, repairWithin)}})
+			}
+		}
+	}
+	most := 0
+	for len(atLeast(most+1, missing...)) > 0 {
+		most++
+	}
+	return most
+}
