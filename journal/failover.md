@@ -1,0 +1,31 @@
+# One retry loop under every client
+
+## The problem
+
+Operators, gateways, the CLI and the lab all have to leave a dead or paused server quickly. The
+earlier prototype found that a client's own timeout adds directly to the gap after a leader stops.
+But no timeout fits: a heartbeat is answered in a millisecond, and a dealing in a rush after seconds.
+
+## Options
+
+1. A timeout for each kind of call. Too short, and a busy ledger is sent every 530 KB dealing three
+   times; too long, and a paused replica holds a share for seconds.
+2. HTTP/2 pings every few hundred milliseconds. With 5,000 idle operators that is most of a core or more.
+3. **Probe only when an answer is late.** After 250 ms of silence from a server, ask it for its
+   status. If that is answered, keep waiting. If not within 600 ms, try the next server too, and keep
+   the first attempt alive. An idle client costs nothing.
+
+We built the third, as a `connect.HTTPClient`, so that it sees whole HTTP requests and needs no code
+for each call. The gateway's relay of the ledger's API uses the same loop without decoding anything.
+
+## What we got wrong
+
+The probe's timeout was first an ordinary timer. On a machine with 2,000 busy processes the *client*
+is often the one that was not running, and Go fires timers before it reads sockets, so it blamed a
+replica whose answer was already waiting. Timeouts that judge a server now count in 50 ms steps, which
+stretch when the client is starved.
+
+## Connect v1, not v2
+
+The prototype recommended v2, and measured the same footprint for both. We took v1.21, the settled
+one, and set the read limit that it lacks by default in `internal/rpc`.
