@@ -34,20 +34,27 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 // Snapshot carries no data. It tells a follower where the log now begins, and
 // the follower fetches the state for itself; see receiveRaft.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	metadata := &raftpb.SnapshotMetadata{Term: new(s.base.Term), Index: new(s.base.Index)}
+	metadata := &raftpb.SnapshotMetadata{
+		Term:      new(s.base.Term),
+		Index:     new(s.base.Index),
+		ConfState: &raftpb.ConfState{Voters: s.voters},
+	}
 	return &raftpb.Snapshot{Metadata: metadata}, nil
+}
+
+func (n *Node) voters() (ids []uint64) {
+	for member := range n.cfg.Members {
+		ids = append(ids, raftID(member))
+	}
+	return ids
 }
 
 func (n *Node) startEngine() {
 	// The commit index is never stored: what was applied is a safe start.
 	initial := &raftpb.HardState{Term: new(n.vote.Term), Vote: new(n.vote.For), Commit: new(n.applied.Index)}
-	s := storage{log: n.log, initial: initial}
-	for member := range n.cfg.Members {
-		s.voters = append(s.voters, raftID(member))
-	}
 	engine, err := raft.NewRawNode(&raft.Config{
 		ID:                        raftID(n.cfg.Self),
-		Storage:                   s,
+		Storage:                   storage{log: n.log, initial: initial, voters: n.voters()},
 		Applied:                   n.applied.Index,
 		HeartbeatTick:             1,
 		ElectionTick:              int(quorumCheckInterval / heartbeatInterval),

@@ -91,13 +91,16 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	case lo < first:
 		return l.disk.Entries(lo, min(hi, first), maxBytes)
 	}
-	entries := l.cache[lo-first : hi-first]
+	return slices.Clone(firstBytes(l.cache[lo-first:hi-first], maxBytes)), nil
+}
+
+// firstBytes cuts entries to about maxBytes of data, but to no fewer than one.
+func firstBytes(entries []*raftpb.Entry, maxBytes uint64) []*raftpb.Entry {
 	var size uint64
 	for i, e := range entries {
 		if size += uint64(len(e.Data)); i > 0 && size > maxBytes {
-			entries = entries[:i]
-			break
+			return entries[:i]
 		}
 	}
-	return slices.Clone(entries), nil
+	return entries
 }

@@ -1,0 +1,273 @@
+package core
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+)
+
+// A machine stands in for package replica: it drives a Node.
+type machine struct {
+	w       *world
+	id      int
+	disk    disk
+	backups []image
+	bad     bool // its disk was swapped, and it has not passed the gate since
+	skew    time.Duration
+	*process
+	node *Node // nil while it is down
+}
+
+// A process is what a crash destroys.
+type process struct {
+	started  time.Duration
+	paused   bool
+	deferred []func(*Node)
+	wakeAt   time.Duration
+
+	writes            []Write
+	applies           []Apply
+	writing, applying bool
+
+	proposals map[uint64]bool   // those pending
+	confirmed map[uint64]bool   // those applied
+	reads     map[uint64]uint64 // the least index that each may see
+}
+
+func (m *machine) instant() Instant {
+	return Instant{Mono: m.w.now - m.started, Wall: genesisTime.Add(m.w.now + m.skew)}
+}
+
+func (m *machine) open() bool { return m.node != nil && m.node.gate == nil }
+
+func (m *machine) boot() {
+	if m.node != nil {
+		return
+	}
+	w := m.w
+	w.tracef("boot %d with %+v", m.id, m.disk.State)
+	m.process = &process{
+		started:   w.now,
+		proposals: map[uint64]bool{},
+		confirmed: map[uint64]bool{},
+		reads:     map[uint64]uint64{},
+	}
+	m.node = New(Config{
+		Self:         m.id,
+		Members:      len(w.machines),
+		Disk:         &m.disk,
+		Rand:         rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
+		Logger:       slog.New(slog.DiscardHandler),
+		LogBytes:     w.logBytes,
+		CacheBytes:   4 * entryOverhead,
+		MessageBytes: 200,
+	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
+	m.step(func(*Node) {})
+}
+
+func (m *machine) crash() {
+	if m.node == nil {
+		return
+	}
+	m.w.tracef("crash %d", m.id)
+	m.node, m.process = nil, nil
+	m.disk.restore(m.disk.versions[m.w.rand.IntN(len(m.disk.versions))])
+}
+
+// restartWith brings the machine back at once, with another disk.
+func (m *machine) restartWith(im image) {
+	m.swapDisk(im)
+	m.boot()
+}
+
+func (m *machine) swapDisk(im image) {
+	m.crash()
+	m.w.tracef("swap the disk of %d", m.id)
+	m.disk.restore(im)
+	m.bad = true
+}
+
+var blankDisk = image{State: State{Blank: true}}
+
+func (m *machine) resume() {
+	if m.node == nil || !m.paused {
+		return
+	}
+	deferred := m.deferred
+	m.paused, m.deferred = false, nil
+	for _, event := range deferred {
+		m.step(event)
+	}
+}
+
+// later runs an event in this process, if it is still alive by then.
+func (m *machine) later(d time.Duration, event func(*Node)) {
+	p := m.process
+	m.w.after(d, func() {
+		if m.process == p {
+			m.step(event)
+		}
+	})
+}
+
+// step is one turn of the real driver's loop.
+func (m *machine) step(event func(*Node)) {
+	if m.node == nil {
+		return
+	}
+	if m.paused {
+		m.deferred = append(m.deferred, event)
+		return
+	}
+	w, n := m.w, m.node
+	n.Advance(m.instant())
+	event(n)
+	if w.tamper != nil {
+		w.tamper(m)
+	}
+	out := n.Output()
+	w.judge.observe(m, out)
+	m.bad = m.bad && !m.open()
+	for _, message := range out.Messages {
+		w.send(message)
+	}
+	m.write(out.Writes)
+	m.apply(out.Applies)
+	if out.Snapshot != nil {
+		m.fetchSnapshot(*out.Snapshot)
+	}
+	if out.BlobsFrom != nil {
+		m.fetchBlobs(out.BlobsFrom)
+	}
+	if sleep := n.Sleep(); m.wakeAt <= w.now || w.now+sleep < m.wakeAt {
+		m.wakeAt = w.now + sleep
+		m.later(sleep, func(*Node) {})
+	}
+}
+
+func (m *machine) write(writes []Write) {
+	if m.writes = append(m.writes, writes...); m.writing || len(m.writes) == 0 {
+		return
+	}
+	writes, m.writes, m.writing = m.writes, nil, true
+	version := m.disk.change(func(im *image) {
+		for _, w := range writes {
+			im.write(w)
+		}
+	})
+	m.later(m.w.delay(m.w.weather.diskDelay), func(n *Node) {
+		m.disk.sync(version)
+		m.writing = false
+		n.Written(len(writes))
+	})
+}
+
+func (m *machine) apply(applies []Apply) {
+	if m.applies = append(m.applies, applies...); m.applying || len(m.applies) == 0 {
+		return
+	}
+	applies, m.applies, m.applying = m.applies, nil, true
+	m.later(m.w.delay(m.w.weather.diskDelay), func(n *Node) {
+		m.disk.change(func(im *image) {
+			for _, a := range applies {
+				m.w.judge.apply(m, im, a)
+			}
+		})
+		m.applying = false
+		n.Applied(len(applies), m.w.judge.deadlineAfter(m.disk.Applied))
+	})
+}
+
+var errFetch = errors.New("unreachable")
+
+func (m *machine) reaches(id int) bool {
+	w, peer := m.w, m.w.machines[id]
+	return peer.node != nil && !peer.paused && !w.cut[m.id][id] && !w.cut[id][m.id] && !w.chance(w.weather.loss)
+}
+
+// fetch reads from peers at one moment, and finishes at a later one.
+func (m *machine) fetch(read func() bool, finish func(*Node)) {
+	m.later(m.w.delay(m.w.weather.delay), func(n *Node) {
+		if read() {
+			m.later(m.w.delay(m.w.weather.delay), finish)
+		} else {
+			n.FetchFailed(errFetch)
+		}
+	})
+}
+
+func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
+	var source image
+	m.fetch(func() bool {
+		source = m.w.machines[fetch.From].disk.image
+		return m.reaches(fetch.From) && source.Applied.Index >= fetch.AtLeast
+	}, func(n *Node) {
+		at := source.Applied
+		m.disk.changeAndSync(func(im *image) {
+			im.Base, im.Last, im.Applied, im.entries, im.digest = at.Position, at.Position, at, nil, source.digest
+		})
+		m.w.judge.snapshots++
+		n.SnapshotInstalled(at, m.w.judge.deadlineAfter(at))
+	})
+}
+
+func (m *machine) fetchBlobs(from []int) {
+	var blobs uint64
+	m.fetch(func() bool {
+		for _, id := range from {
+			if !m.reaches(id) {
+				return false
+			}
+			blobs |= m.w.machines[id].disk.blobs
+		}
+		return true
+	}, func(n *Node) {
+		m.disk.changeAndSync(func(im *image) { im.blobs |= blobs })
+		n.BlobsCopied()
+	})
+}
+
+// propose returns the proposal's id, or zero if it was not taken at once.
+func (m *machine) propose() (id uint64) {
+	m.step(func(n *Node) {
+		var err error
+		if id, err = n.Propose(m.w.judge.newCommand(m.w.now)); err == nil {
+			m.proposals[id] = true
+		}
+	})
+	return id
+}
+
+// commit reports whether a new command is confirmed within the limit.
+func (m *machine) commit(limit time.Duration) bool {
+	id, p := m.propose(), m.process
+	return m.w.runUntil(limit, func() bool { return p.confirmed[id] })
+}
+
+func (m *machine) read() {
+	m.step(func(n *Node) {
+		if id, err := n.Read(); err == nil {
+			m.reads[id] = m.w.judge.last
+		}
+	})
+}
+
+// putBlob stores a blob on a bare majority, if that many are open.
+func (m *machine) putBlob() {
+	w := m.w
+	var holders []*machine
+	for _, id := range w.rand.Perm(len(w.machines)) {
+		if w.machines[id].open() && m.reaches(id) {
+			holders = append(holders, w.machines[id])
+		}
+	}
+	majority := len(w.machines)/2 + 1
+	if len(holders) < majority || w.judge.blobs == 64 {
+		return
+	}
+	for _, holder := range holders[:majority] {
+		holder.disk.changeAndSync(func(im *image) { im.blobs |= 1 << w.judge.blobs })
+	}
+	w.judge.blobs++
+}

@@ -1,0 +1,234 @@
+package core
+
+import (
+	"flag"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+var (
+	schedules = flag.Int("schedules", 1000, "how many random fault schedules to simulate")
+	firstSeed = flag.Uint64("seed", 0, "the first schedule's seed; with -schedules=1, its faults are logged")
+	weaken    = flag.Bool("weaken", false, "count the random schedules that catch each weakened gate")
+)
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
+
+// membersFor spreads the seeds over the sizes of network.
+func membersFor(seed uint64) int {
+	if seed%50 == 49 {
+		return 1
+	}
+	return 3 + 2*int(seed%2)
+}
+
+// A storm is one random schedule. Each draws its own mix of faults, since a bug
+// that needs one fault several times over is rare in an even mix.
+type storm struct {
+	*world
+	over       bool
+	faults     []func(*machine)
+	wrongClock *machine
+}
+
+func randomSchedule(w *world) {
+	const ms = time.Millisecond
+	s := &storm{world: w, wrongClock: pick(w, w.machines...)}
+	w.logBytes = pick[uint64](w, 2<<10, 16<<10, 1<<20)
+	w.weather = weather{
+		delay:     pick(w, ms, 5*ms, 40*ms),
+		diskDelay: pick(w, ms, 5*ms, 40*ms),
+		loss:      pick(w, 0, 0.02, 0.2),
+		duplicate: pick(w, 0, 0.05),
+		straggle:  pick(w, 0, 0.01, 0.1),
+	}
+	s.faults = []func(*machine){s.spoilDisk}
+	for _, fault := range []func(*machine){s.restart, s.powerCut, s.pause, s.partition, s.cutLinks, s.hangUp, s.jumpClock} {
+		for range w.rand.IntN(3) {
+			s.faults = append(s.faults, fault)
+		}
+	}
+	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02))
+	w.bootAll()
+	s.every(pick(w, 20*ms, 200*ms), func(m *machine) { m.propose() })
+	s.every(100*ms, (*machine).read)
+	s.every(400*ms, (*machine).putBlob)
+	s.every(400*ms, func(m *machine) { m.backups = append(m.backups, m.disk.versions[0]) })
+	s.every(pick(w, 200*ms, 800*ms, 2000*ms), func(m *machine) { pick(w, s.faults...)(m) })
+	w.run(8 * time.Second)
+	s.over = true
+	w.heal()
+}
+
+// every acts on a random machine, the leader more often, at random intervals.
+func (s *storm) every(most time.Duration, act func(*machine)) {
+	s.after(s.upTo(most), func() {
+		if s.over {
+			return
+		}
+		m := pick(s.world, s.machines...)
+		if leader := s.leader(); leader != nil && s.chance(0.25) {
+			m = leader
+		}
+		act(m)
+		s.every(most, act)
+	})
+}
+
+// ambush takes a machine's disk just after it has made a promise.
+func (s *storm) ambush(afterVote, afterAppend float64) func(Message) bool {
+	return func(m Message) bool {
+		kind := m.Raft.GetType()
+		if kind == raftpb.MsgVoteResp && s.chance(afterVote) || kind == raftpb.MsgAppResp && s.chance(afterAppend) {
+			s.after(0, func() {
+				if !s.over {
+					s.spoilDisk(s.machines[m.From])
+				}
+			})
+		}
+		return false
+	}
+}
+
+func (s *storm) awhile() time.Duration {
+	return s.upTo(pick(s.world, 10*time.Millisecond, 300*time.Millisecond, 3*time.Second))
+}
+
+func (s *storm) restart(m *machine) {
+	m.crash()
+	if s.chance(0.5) {
+		s.hangUp(m)
+	}
+	s.after(s.awhile(), m.boot)
+}
+
+func (s *storm) powerCut(*machine) {
+	for _, m := range s.machines {
+		s.restart(m)
+	}
+}
+
+// spoilDisk restarts a machine with an empty or old disk, if one more is tolerated.
+func (s *storm) spoilDisk(m *machine) {
+	bad := 1
+	for _, other := range s.machines {
+		if other != m && other.bad {
+			bad++
+		}
+	}
+	if bad <= len(s.machines)/2 {
+		if len(m.backups) > 0 && s.chance(0.6) {
+			m.swapDisk(pick(s.world, m.backups...))
+		} else {
+			m.swapDisk(blankDisk)
+		}
+	}
+	s.restart(m)
+}
+
+func (s *storm) pause(m *machine) {
+	if m.node != nil {
+		s.tracef("pause %d", m.id)
+		m.paused = true
+		s.after(s.awhile(), m.resume)
+	}
+}
+
+func (s *storm) partition(m *machine) {
+	side := s.rand.Uint32()&s.rand.Uint32() | 1<<m.id
+	s.cutWhere(func(from, to int) bool { return side>>from&1 != side>>to&1 })
+}
+
+func (s *storm) cutLinks(*machine) { s.cutWhere(func(int, int) bool { return s.chance(0.3) }) }
+
+func (s *storm) cutWhere(cut func(from, to int) bool) {
+	for from := range s.machines {
+		for to := range s.machines {
+			s.cut[from][to] = from != to && cut(from, to)
+		}
+	}
+	s.tracef("cut %v", s.cut)
+	made := s.cut
+	s.after(s.upTo(4*time.Second), func() {
+		if s.cut == made {
+			s.tracef("reconnect")
+			s.cut = [5][5]bool{}
+		}
+	})
+}
+
+// hangUp tells the others that m's connections have closed, true or not.
+func (s *storm) hangUp(m *machine) {
+	for _, other := range s.machines {
+		if other != m {
+			other.step(func(n *Node) { n.Disconnected(m.id) })
+		}
+	}
+}
+
+func (s *storm) jumpClock(*machine) {
+	if len(s.machines) > 1 {
+		s.wrongClock.skew = pick(s.world, -time.Hour, -5*time.Second, 0, 5*time.Second, time.Hour)
+		s.tracef("the clock of %d is off by %v", s.wrongClock.id, s.wrongClock.skew)
+	}
+}
+
+// eachSeed runs f for every seed that the flags ask for, on all processors.
+func eachSeed(f func(seed uint64)) {
+	count := uint64(*schedules)
+	if testing.Short() {
+		count = min(count, 100)
+	}
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
+				f(*firstSeed + i)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSimulation(t *testing.T) {
+	var runs, commands, reads, terms, snapshots atomic.Int64
+	eachSeed(func(seed uint64) {
+		w := newWorld(seed, membersFor(seed))
+		if *schedules == 1 {
+			w.trace = t.Logf
+		}
+		if err := w.play(randomSchedule); err != nil {
+			t.Errorf("replay with -seed=%d -schedules=1: %v", seed, err)
+		}
+		runs.Add(1)
+		commands.Add(int64(len(w.judge.appliedAt)))
+		reads.Add(int64(w.judge.reads))
+		terms.Add(int64(len(w.judge.leaders)))
+		snapshots.Add(int64(w.judge.snapshots))
+	})
+	t.Logf("%d schedules: %d commands, %d reads, %d leaders, %d snapshots",
+		runs.Load(), commands.Load(), reads.Load(), terms.Load(), snapshots.Load())
+	if n := runs.Load(); n >= 100 && (commands.Load() < 50*n || reads.Load() < 10*n || terms.Load() < 2*n || snapshots.Load() < n) {
+		t.Error("the schedules exercised too little to mean anything")
+	}
+}
+
+func TestSimulationReplays(t *testing.T) {
+	for seed := range uint64(20) {
+		var prints [2]uint64
+		for i := range prints {
+			w := newWorld(seed, membersFor(seed))
+			w.play(randomSchedule)
+			prints[i] = w.fingerprint()
+		}
+		if prints[0] != prints[1] {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
