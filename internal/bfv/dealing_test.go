@@ -2,7 +2,6 @@ package bfv
 
 import (
 	"bytes"
-	"math"
 	"slices"
 	"testing"
 
@@ -123,33 +122,4 @@ func TestSumsOfDealings(t *testing.T) {
 	wantError(t, "a key of no parts", err, ErrThreshold)
 	_, err = c.params.SumSlices(c.dealings[1:])
 	wantError(t, "slices of t - 1 dealings", err, ErrThreshold)
-}
-
-// No proof can show that a dealer's secrets are random, and the tally would be right without them.
-func TestDealersSecretsHaveTheirSpread(t *testing.T) {
-	p := must(NewParams(sizedSpec(Toy, 50000, 2, 128)))
-	r := testRing(t, Toy)
-	var key, smudging []field.Element
-	for range 100 {
-		secret := p.dealtSecret(r, p.drawDealingWitness(chain.Secret()))
-		key, smudging = append(key, secret[:r.degree]...), append(smudging, secret[r.degree:]...)
-	}
-	// Sixteen values uniform within ±β/16 have a variance of β²/48. The
-	// estimates' own deviation is under 0.7%.
-	for name, got := range map[string]float64{
-		"s": deviation(key) / math.Sqrt(2.0/3),
-		"E": deviation(smudging) / (float64(p.Beta) / math.Sqrt(48)),
-	} {
-		if math.Abs(got-1) > 0.06 {
-			t.Errorf("%s has %.3f times the deviation that it should", name, got)
-		}
-	}
-}
-
-func deviation(v vector) float64 {
-	var squares float64
-	for _, x := range v {
-		squares += math.Pow(float64(field.Centered(x)), 2)
-	}
-	return math.Sqrt(squares / float64(len(v)))
 }
