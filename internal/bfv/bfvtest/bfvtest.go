@@ -21,6 +21,9 @@ import (
 // other message is known to be valid, returns the valid one. It must not panic,
 // accept a second encoding, fail with an error other than the named ones, or
 // allocate out of proportion to the message.
+//
+// Run it with -fuzzminimizetime 10x. Pooled memory makes coverage differ from
+// call to call, and the fuzzer otherwise spends its time minimizing such inputs.
 func Fuzz(f *testing.F, valid []byte, decode func([]byte) ([]byte, error), named ...error) {
 	size := uint(len(valid))
 	f.Add(size, uint(0), []byte{})
