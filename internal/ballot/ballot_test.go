@@ -3,6 +3,7 @@ package ballot
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/bfv"
@@ -92,6 +94,25 @@ func TestBadBallots(t *testing.T) {
 	}
 	_, _, err := e.Make(pass, doubled)
 	wantError(t, "making an illegal vote", err, ErrInvalidAnswer)
+}
+
+// Proofs share pooled memory and the poll's cached polynomials, and refusals must leave neither dirty.
+func TestPollServesManyGoroutines(t *testing.T) {
+	e := toyElection()
+	var voters sync.WaitGroup
+	for serial := range uint32(32) {
+		voters.Go(func() {
+			pass := testPass(serial, 1)
+			for range 10 {
+				data, opening, err := e.Make(pass, testVote)
+				wantError(t, "a valid ballot", errors.Join(err, e.CheckOpening(data, opening)), nil)
+				parts := must(Split(e.Job.Params(), data))
+				_, err = e.Verify(Seal(pass, parts.Ciphertext, flipped(parts.Proof, len(parts.Proof)-1)))
+				wantError(t, "a damaged proof", err, ErrBadProof)
+			}
+		})
+	}
+	voters.Wait()
 }
 
 func TestChallenge(t *testing.T) {

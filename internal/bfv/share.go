@@ -54,7 +54,7 @@ func (v *ShareVerifier) Verify(total *Ciphertext, share Share) error {
 
 // A ShareProver holds the work on a share that can be done before the close,
 // which is most of it: the witness does not depend on the total. It takes
-// several megabytes, holds secrets, and makes one share.
+// over a megabyte, holds secrets, and makes one share.
 type ShareProver struct {
 	verifier   *ShareVerifier
 	keyShare   *KeyShare
