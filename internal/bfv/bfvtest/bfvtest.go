@@ -61,7 +61,7 @@ func Fuzz(f *testing.F, valid []byte, decode func([]byte) ([]byte, error), named
 // ReportNTTs reports a finished benchmark's time in a unit that varies less
 // between machines: one Lattigo NTT of degree 2048, timed now.
 func ReportNTTs(b *testing.B) {
-	const degree, rounds, perRound = 2048, 51, 100
+	const degree, rounds, perRound = 2048, 200, 100
 	r, err := ring.NewRing(degree, []uint64{field.Q})
 	if err != nil {
 		b.Fatal(err)
@@ -76,8 +76,8 @@ func ReportNTTs(b *testing.B) {
 		}
 		times[i] = time.Since(start)
 	}
-	slices.Sort(times)
-	ntt := float64(times[rounds/2]) / perRound
+	// The fastest round is taken, so that a busy machine cannot flatter the result.
+	ntt := float64(slices.Min(times)) / perRound
 	b.ReportMetric(ntt, "ns/NTT")
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/ntt, "NTTs/op")
 }
