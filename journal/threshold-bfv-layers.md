@@ -58,6 +58,6 @@ The prover and the verifier share one transpose, so an equation that is missing 
 - Fuzzing ran at zero inputs a second after its first moments. Pooled memory makes coverage vary between calls, we think, and the fuzzer
   sat minimizing such inputs. With `-fuzzminimizetime 10x`, the four verifiers each took 115,000 to 180,000 inputs in 30 s, with no finding.
 - The benchmarks' unit was at first the median NTT. On a busy machine that doubled to 34 µs in some runs and made the code look quicker
-  than it is. It is now the fastest of 200 rounds, which is steadier though not immune (one run in 48 still gave 32 µs).
+  than it is. It is now the fastest of 200 rounds, which is steadier though not immune (one run in 54 still gave 32 µs).
 - Belenios at first seemed to take 172 ms to make a ballot. Three quarters of that was its checking the trustees again; the comparison uses a
   one-trustee poll for that row, at 41 to 51 ms.
