@@ -14,7 +14,7 @@ const (
 	// The collector's usual pace would start a cycle for nearly every large
 	// batch, since an operator's live heap is only a few megabytes.
 	restingGCPercent = 100
-	busyGCPercent    = 400
+	busyGCPercent    = 200
 
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
