@@ -13,8 +13,6 @@ import (
 const (
 	// turnoutInterval spaces the updates that only bring a new turnout.
 	turnoutInterval = 250 * time.Millisecond
-	// keepaliveGrid spaces the instants at which keepalives are sent.
-	keepaliveGrid = 100 * time.Millisecond
 	// maxUnsent bounds the final jobs that a stalled watcher can keep in memory.
 	maxUnsent = 10_000
 )
@@ -123,11 +121,6 @@ func drain(c chan struct{}) {
 // record of every job that has changed, and the position that this brings the
 // watcher to.
 func (w *Watcher) Next(ctx context.Context, patience time.Duration) ([]Update, Position, error) {
-	// Waking an idle process costs more than a keepalive does, so thousands of
-	// watchers end their waits a little early, at the same few instants.
-	if early := (time.Duration(time.Now().UnixNano()) + patience) % keepaliveGrid; early < patience/2 {
-		patience -= early
-	}
 	deadline := time.Now().Add(patience)
 	timer := time.NewTimer(patience)
 	defer timer.Stop()

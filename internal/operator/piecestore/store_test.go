@@ -171,8 +171,10 @@ func TestFailedDiskConfirmsNothing(t *testing.T) {
 			t.Skip(err)
 		}
 		os.Symlink(device, s.path(job))
-		if s.Put(job, piece(0)) == nil || s.Put(job, piece(0)) == nil {
-			t.Errorf("a piece written to %s was confirmed", device)
+		for attempt := range 2 {
+			if s.Put(job, piece(0)) == nil {
+				t.Errorf("attempt %d: a piece written to %s was confirmed", attempt, device)
+			}
 		}
 	}
 }
