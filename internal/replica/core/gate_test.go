@@ -271,7 +271,7 @@ func forgottenVoteForAnAbsentee(w *world) {
 }
 
 // The case that the first design of the gate lost. b acknowledges an entry and
-// forgets it. c answers b's poll and only then stores the entry, which commits.
+// forgets it. e answers b's poll and only then stores the entry, which commits.
 // The leader loses its disk too, and answers last. Nobody has reported the entry.
 func commitBetweenAnswers(w *world) {
 	s := direct(w)
@@ -280,11 +280,11 @@ func commitBetweenAnswers(w *world) {
 	s.drop = func(m Message) bool { return m.From == a }
 	w.machines[b].restartWith(blankDisk)
 	w.run(moment)
-	s.drop = func(m Message) bool { return m.From == a && m.To != c || between(m, b, c) }
+	s.drop = func(m Message) bool { return m.From == a && m.To != e || between(m, b, e) }
 	w.run(150 * time.Millisecond)
 	w.machines[a].restartWith(blankDisk)
 	s.drop = nil
-	w.isolate(c)
+	w.isolate(e)
 	w.run(200 * time.Millisecond)
 	s.finish()
 }

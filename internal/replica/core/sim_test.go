@@ -48,12 +48,12 @@ func randomSchedule(w *world) {
 		straggle:  pick(w, 0, 0.01, 0.1),
 	}
 	s.faults = []func(*machine){s.spoilDisk}
-	for _, fault := range []func(*machine){s.restart, s.powerCut, s.pause, s.partition, s.cutLinks, s.hangUp, s.jumpClock} {
+	for _, fault := range []func(*machine){s.restart, s.powerCut, s.pause, s.partition, s.cutLinks, s.hangUp, s.snapElection, s.jumpClock} {
 		for range w.rand.IntN(3) {
 			s.faults = append(s.faults, fault)
 		}
 	}
-	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02))
+	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
 	w.bootAll()
 	s.every(pick(w, 20*ms, 200*ms), func(m *machine) { m.propose() })
 	s.every(100*ms, (*machine).read)
@@ -80,8 +80,9 @@ func (s *storm) every(most time.Duration, act func(*machine)) {
 	})
 }
 
-// ambush takes a machine's disk just after it has made a promise.
-func (s *storm) ambush(afterVote, afterAppend float64) func(Message) bool {
+// ambush takes a machine's disk just after it has made a promise, and holds up
+// votes for long enough that a machine can restart in the middle of an election.
+func (s *storm) ambush(afterVote, afterAppend, slowVote float64) func(Message) bool {
 	return func(m Message) bool {
 		kind := m.Raft.GetType()
 		if kind == raftpb.MsgVoteResp && s.chance(afterVote) || kind == raftpb.MsgAppResp && s.chance(afterAppend) {
@@ -90,6 +91,10 @@ func (s *storm) ambush(afterVote, afterAppend float64) func(Message) bool {
 					s.spoilDisk(s.machines[m.From])
 				}
 			})
+		}
+		if (kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp) && s.chance(slowVote) {
+			s.after(s.upTo(500*time.Millisecond), func() { s.carry(m) })
+			return true
 		}
 		return false
 	}
@@ -168,6 +173,14 @@ func (s *storm) hangUp(m *machine) {
 		if other != m {
 			other.step(func(n *Node) { n.Disconnected(m.id) })
 		}
+	}
+}
+
+// snapElection runs out the followers' timers at once, so that they compete.
+func (s *storm) snapElection(*machine) {
+	s.tracef("snap election")
+	for _, m := range s.machines {
+		m.step(func(n *Node) { n.election.silence, n.election.campaignAt = loyalty, loyalty })
 	}
 }
 

@@ -186,7 +186,9 @@ func (w *world) heal() {
 			violated("replica %d does not catch up: %+v", m.id, m.node.Status())
 		}
 	}
-	w.judge.checkBlobs(w.machines)
+	if w.tamper == nil { // a weakened gate must be caught by what it does to the log
+		w.judge.checkBlobs(w.machines)
+	}
 }
 
 // play runs a scenario, and returns what it violated. A panic, raft's above
