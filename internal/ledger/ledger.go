@@ -172,6 +172,8 @@ func open(life context.Context, cfg Config) (*node, error) {
 	settings.NewClient = n.dialer.Client
 	settings.Application = n.state
 	settings.Logger = n.log
+	// A network with a short retention wants its disks back about as soon.
+	settings.BlobGrace = min(max(cfg.Genesis.Retention()/2, time.Minute), replica.DefaultBlobGrace)
 	if cfg.testingOnlyAdjust != nil {
 		cfg.testingOnlyAdjust(&settings)
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// DefaultBlobGrace is what a zero Config.BlobGrace stands for.
+const DefaultBlobGrace = 10 * time.Minute
+
 // A Member is one of a network's replicas.
 type Member struct {
 	Identity ed25519.PublicKey
@@ -42,7 +45,6 @@ type Config struct {
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// BlobGrace is the least time for which a blob with no reference is kept.
-	// It defaults to ten minutes.
 	BlobGrace time.Duration
 	// LogBytes is roughly how much applied log is kept for peers that lag.
 	// One that lags by more gets a snapshot. It defaults to 256 MiB.
@@ -64,7 +66,7 @@ func (cfg Config) withDefaults() (_ Config, self int, err error) {
 	}
 	cfg.Address = cmp.Or(cfg.Address, cfg.Members[self].Address)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	cfg.BlobGrace = cmp.Or(cfg.BlobGrace, 10*time.Minute)
+	cfg.BlobGrace = cmp.Or(cfg.BlobGrace, DefaultBlobGrace)
 	cfg.LogBytes = cmp.Or(cfg.LogBytes, 256<<20)
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default

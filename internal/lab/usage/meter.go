@@ -113,7 +113,7 @@ func (m *Meter) Total() history.Usage {
 			Read:    since(now.read, p.before.read),
 			Written: since(now.written, p.before.written),
 			Disk:    since(now.disk, p.before.disk),
-			Kept:    folderSize(p.DataDir),
+			Kept:    FolderSize(p.DataDir),
 		})
 	}
 	return total

@@ -78,7 +78,8 @@ func bytesSent() (total uint64) {
 	return total
 }
 
-func folderSize(dir string) (total uint64) {
+// FolderSize returns the bytes in all the files under dir.
+func FolderSize(dir string) (total uint64) {
 	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			if info, err := entry.Info(); err == nil {

@@ -27,6 +27,17 @@ func read[T any](s *State, f func(db pebble.Reader) (T, error)) (T, error) {
 	return f(s.db)
 }
 
+// DatabaseMemory is the memory that the database's cache and memtables hold.
+func (s *State) DatabaseMemory() uint64 {
+	s.dbMu.RLock()
+	defer s.dbMu.RUnlock()
+	if s.db == nil {
+		return 0
+	}
+	m := s.db.Metrics()
+	return uint64(m.BlockCache.Size) + m.MemTable.Size + m.MemTable.ZombieSize
+}
+
 func (s *State) get(key []byte) ([]byte, error) {
 	return read(s, func(db pebble.Reader) ([]byte, error) { return get(db, key) })
 }
