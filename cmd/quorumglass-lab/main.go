@@ -40,5 +40,6 @@ it could not be made.`,
 		SilenceErrors: true,
 	}
 	root.AddCommand(runCommand(), checkCommand(), prepareCommand(), hostCommand(), playCommand())
+	root.AddCommand(soakCommand())
 	return root
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -13,12 +14,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/report"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 func runCommand() *cobra.Command {
-	var s settings
-	var reportPath string
-	var keep bool
+	var r runner
 	cmd := &cobra.Command{
 		Use:   "run WORKLOAD.json",
 		Short: "Start a network on this machine, play a workload, check it and clean up",
@@ -28,43 +28,60 @@ With --report NAME.json it also writes NAME.html, a page with plots, and
 NAME.history.jsonl, which "check" can judge again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			w, err := s.workload(cmd, args[0])
+			w, err := r.workload(cmd, args[0])
 			if err != nil {
 				return err
 			}
-			options, err := s.options(cmd)
+			h, err := r.play(cmd, w, lab.Run)
 			if err != nil {
 				return err
 			}
-			if keep && reportPath == "" {
-				options.KeepLogs = w.Name + ".logs"
-			} else if keep {
-				options.KeepLogs = beside(reportPath, ".logs")
-			}
-			file, err := historyFile(reportPath)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			options.History = file
-			if err := lab.Run(cmd.Context(), w, options); err != nil {
-				return err
-			}
-			if _, err := file.Seek(0, io.SeekStart); err != nil {
-				return err
-			}
-			h, err := history.Read(file)
-			if err != nil {
-				return err
-			}
-			return judge(cmd.OutOrStdout(), h, reportPath)
+			return judge(cmd.OutOrStdout(), h, r.reportPath)
 		},
 	}
-	s.addFounding(cmd)
-	s.addNodes(cmd)
-	cmd.Flags().StringVar(&reportPath, "report", "", "write the report to this JSON `file`")
-	cmd.Flags().BoolVar(&keep, "keep", false, "keep the nodes' logs, in a folder NAME.logs")
+	r.addFlags(cmd)
 	return cmd
+}
+
+// A runner holds the flags of a command that plays a workload on this machine.
+type runner struct {
+	settings
+	reportPath string
+	keep       bool
+}
+
+func (r *runner) addFlags(cmd *cobra.Command) {
+	r.addFounding(cmd)
+	r.addNodes(cmd)
+	cmd.Flags().StringVar(&r.reportPath, "report", "", "write the report to this JSON `file`")
+	cmd.Flags().BoolVar(&r.keep, "keep", false, "keep the nodes' logs, in a folder NAME.logs")
+}
+
+// play plays a workload with run, which is lab.Run or something built on it, and
+// returns the history.
+func (r *runner) play(cmd *cobra.Command, w *workload.Workload, run func(context.Context, *workload.Workload, lab.Options) error) (*history.History, error) {
+	options, err := r.options(cmd)
+	if err != nil {
+		return nil, err
+	}
+	if r.keep && r.reportPath == "" {
+		options.KeepLogs = w.Name + ".logs"
+	} else if r.keep {
+		options.KeepLogs = beside(r.reportPath, ".logs")
+	}
+	file, err := historyFile(r.reportPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	options.History = file
+	if err := run(cmd.Context(), w, options); err != nil {
+		return nil, err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	return history.Read(file)
 }
 
 // historyFile is beside the report. With no report it has no name, and so goes
