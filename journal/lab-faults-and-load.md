@@ -33,7 +33,7 @@ seconds later, every replica is copied.
 
 ## Voters
 
-Making a ballot costs about ten times what checking it does. Made on demand, the surge of `full-poll` (2,000 a second)
+In the earlier prototype, making a ballot took 5.4 ms, ten times what checking it did. Made on demand, the surge of `full-poll` (2,000 a second)
 would take about ten cores just when receipts are being timed. Made as soon as keys appear, they would take the cores
 from the other polls' keys. So they are made earliest first, on a quarter of the cores, only while no poll is making
 a key or closing, and within a bound on memory; one that is due within a second is made regardless. `send_lag` reports

@@ -151,7 +151,7 @@ func TestManyMachines(t *testing.T) {
 	var hosts, players sync.WaitGroup
 	hosting, stopHosts := context.WithCancel(t.Context())
 	machine(hosting, &hosts, "host", folder, east, "--bin", bin)
-	machine(hosting, &hosts, "host", folder, west, "--bin", bin)
+	machine(hosting, &hosts, "host", folder, west, "--bin", bin, "--data", filepath.Join(out, "west"))
 	machine(t.Context(), &players, "play", folder, "--part", "0/2")
 	machine(t.Context(), &players, "play", folder, "--part", "1/2")
 	players.Wait()

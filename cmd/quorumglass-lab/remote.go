@@ -87,6 +87,7 @@ func parseStart(text string) (time.Time, error) {
 
 func hostCommand() *cobra.Command {
 	var s settings
+	var data string
 	cmd := &cobra.Command{
 		Use:   "host FOLDER HOST --start TIME --history FILE",
 		Short: "Run one machine's nodes of a prepared network, and strike and measure them",
@@ -98,9 +99,10 @@ before --start. It keeps the nodes up until it is stopped: do that once part 0 o
 	}
 	s.addBinary(cmd)
 	s.addNodes(cmd)
+	cmd.Flags().StringVar(&data, "data", "", "keep the nodes' data in this `folder` for good, and carry on from it if it has been used, as after a power cut")
 	cmd.Flags().StringVar(&s.KeepLogs, "keep", "", "keep the nodes' logs in this `folder`")
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {
-		return lab.Host(cmd.Context(), args[0], args[1], start, options)
+		return lab.Host(cmd.Context(), args[0], lab.Machine{Host: args[1], Data: data}, start, options)
 	})
 }
 

@@ -2,13 +2,11 @@ package lab
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
-	"github.com/quorumglass/quorumglass/internal/lab/plan"
 )
 
 // These are in seconds.
@@ -57,7 +55,7 @@ func (s *session) play(ctx context.Context, p *player) error {
 	}
 	if ctx.Err() == nil {
 		site.reportCrashes()
-	} else if p != nil || !s.allFinal() { // a host may be stopped as soon as the polls are over
+	} else if p != nil { // a host is meant to be stopped, and its history is whole up to then
 		return ctx.Err()
 	}
 	cancel()
@@ -79,10 +77,6 @@ func (s *session) track(ctx context.Context, record bool) {
 func (s *session) sighted(sighting history.Sighting, job *api.Job) {
 	sighting.At, sighting.Record = s.log.Now(), history.NewRecord(job, s.log.Clock, s.names)
 	s.log.Add(history.Event{Sighting: &sighting})
-}
-
-func (s *session) allFinal() bool {
-	return !slices.ContainsFunc(s.plan.Polls, func(poll *plan.Poll) bool { return !s.tracker.Job(poll.Index).GetStage().Final() })
 }
 
 func (s *session) awaitAllFinal(ctx context.Context) {

@@ -8,7 +8,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/devnet"
@@ -63,16 +65,26 @@ func openPrepared(dir string, options Options) (*session, error) {
 	return s, s.open(dir, nil)
 }
 
-// Host runs the nodes that were placed on host, and from start on strikes and
-// measures them. Its history is whole soon after the last poll ends; it then keeps
-// the nodes up for the audits, until ctx ends.
-func Host(ctx context.Context, dir, host string, start time.Time, options Options) (err error) {
+// Machine is a place for some of a prepared network's nodes.
+type Machine struct {
+	Host string
+	// Data, if set, is a folder in which the nodes' data outlives the lab. If it has
+	// been used before, the nodes carry on from what it holds, even after the start:
+	// that is how a machine returns from a power cut.
+	Data string
+}
+
+// Host runs a machine's nodes, and from start on strikes and measures them. Its
+// history is whole soon after the last poll ends; it then keeps the nodes up for
+// the audits, until ctx ends.
+func Host(ctx context.Context, dir string, machine Machine, start time.Time, options Options) (err error) {
 	s, err := openPrepared(dir, options)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.close()) }()
-	if err := s.takeNodes(dir, host); err != nil {
+	resumed, err := s.takeNodes(machine)
+	if err != nil {
 		return err
 	}
 	if err := s.connect(); err != nil {
@@ -84,7 +96,10 @@ func Host(ctx context.Context, dir, host string, start time.Time, options Option
 			return err
 		}
 	}
-	if err := s.beginBefore(host, start); err != nil {
+	if resumed {
+		s.begin(machine.Host, start)
+		s.plan.Strikes = slices.DeleteFunc(s.plan.Strikes, func(strike *plan.Strike) bool { return strike.Expected < s.log.Now() })
+	} else if err := s.beginBefore(machine.Host, start); err != nil {
 		return err
 	}
 	if err := s.play(ctx, nil); err != nil {
@@ -95,32 +110,43 @@ func Host(ctx context.Context, dir, host string, start time.Time, options Option
 	return nil
 }
 
-// takeNodes moves the session to a fresh copy of the prepared folder, and makes a
-// host's nodes its own.
-func (s *session) takeNodes(prepared, host string) error {
-	nodesOn := func() (nodes []*devnet.Node) {
-		for _, node := range s.network.Nodes() {
-			if hostOf(node) == host {
-				nodes = append(nodes, node)
-			}
+// takeNodes moves the session from the prepared folder to the machine's own copy
+// of it, and makes that machine's nodes local.
+func (s *session) takeNodes(machine Machine) (resumed bool, err error) {
+	elsewhere := func(node *devnet.Node) bool { return hostOf(node) != machine.Host }
+	share := float64(len(slices.DeleteFunc(s.network.Nodes(), elsewhere))) / float64(len(s.network.Nodes()))
+	if share == 0 {
+		return false, fmt.Errorf("no node was placed on %q", machine.Host)
+	}
+	dir := machine.Data
+	if dir == "" {
+		if err := s.makeScratch(share); err != nil {
+			return false, err
 		}
-		return nodes
+		dir = s.scratch.dir
 	}
-	if len(nodesOn()) == 0 {
-		return fmt.Errorf("no node was placed on %q", host)
+	_, err = os.Stat(filepath.Join(dir, workloadFile))
+	if resumed = err == nil; !resumed {
+		if err := copyNetwork(s.network, dir); err != nil {
+			return false, err
+		}
 	}
-	if err := s.makeScratch(float64(len(nodesOn())) / float64(len(s.network.Nodes()))); err != nil {
+	if err := s.open(dir, nil); err != nil {
+		return false, err
+	}
+	s.local, s.listenAnywhere = slices.DeleteFunc(s.network.Nodes(), elsewhere), !net.ParseIP(machine.Host).IsLoopback()
+	if machine.Data != "" {
+		syscall.Sync() // a power cut must test the nodes' writes, and not ours
+	}
+	return resumed, nil
+}
+
+func copyNetwork(network *devnet.Network, dir string) error {
+	// Some ways of carrying a folder leave out the empty ones in it, such as this.
+	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o700); err != nil {
 		return err
 	}
-	if err := os.CopyFS(s.scratch.dir, os.DirFS(prepared)); err != nil {
-		return err
-	}
-	if err := s.open(s.scratch.dir, nil); err != nil {
-		return err
-	}
-	s.local, s.listenAnywhere = nodesOn(), !net.ParseIP(host).IsLoopback()
-	// Some ways of copying a folder leave out the empty ones in it.
-	return os.MkdirAll(filepath.Dir(s.local[0].LogPath), 0o700)
+	return os.CopyFS(dir, os.DirFS(network.Dir))
 }
 
 // Play runs one part of the voters, from start on, against a prepared network that

@@ -189,7 +189,7 @@ func (s *session) close() (err error) {
 	if s.log != nil {
 		err = s.log.Flush()
 	}
-	// Their data is about to go, so there is no use in a graceful stop.
+	// The run is over, so there is no use in a graceful stop.
 	forEach(s.local, 64, (*devnet.Node).Kill)
 	if s.direct != nil {
 		s.direct.Close()
@@ -198,13 +198,13 @@ func (s *session) close() (err error) {
 	if s.relay != nil {
 		s.relay.Close()
 	}
-	if s.scratch == nil {
-		return err
-	}
-	if s.KeepLogs != "" && s.network != nil {
+	if s.KeepLogs != "" {
 		err = errors.Join(err, s.keepLogs())
 	}
-	return errors.Join(err, s.scratch.remove())
+	if s.scratch != nil {
+		err = errors.Join(err, s.scratch.remove())
+	}
+	return err
 }
 
 func (s *session) keepLogs() error {

@@ -92,9 +92,10 @@ func (s *site) run(ctx context.Context) {
 	var injector sync.WaitGroup
 	injector.Go(func() { s.injector.Run(striking) })
 
-	for next := 0.0; s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
+	for next := max(0, s.log.Now()); s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
 		s.sample()
 		s.reportCrashes()
+		s.log.Flush() // in case the machine is about to fail; an error comes again at the end
 	}
 	s.sample()
 	total := s.meter.Total()

@@ -194,6 +194,10 @@ func TestCatchesPlantedHistories(t *testing.T) {
 
 var rightHistories = []planted{
 	{name: "nothing goes wrong"},
+	{name: "a host that lost its power", history: func(h *history.History) {
+		h.Unfinished = []string{"east"}
+		h.Faults = append(h.Faults, history.Fault{Do: workload.Kill, Hosts: []string{"east"}, Nodes: operators(11, 11), From: 30})
+	}},
 	{name: "too few members, failed on time", world: func(w *world) {
 		fiveDead(w)
 		w.fail(decryptionTimeout, deadline+1.9, operators(1, 5))

@@ -12,7 +12,10 @@ import (
 // traffic checks that the lab itself did its part. An idle run breaks no promise.
 func (j *judge) traffic() {
 	for _, part := range j.history.Unfinished {
-		j.violate(FairRun, "the history of %s was cut short", part)
+		lostPower := func(f history.Fault) bool { return f.Do.EndsProcess() && slices.Contains(f.Hosts, part) }
+		if !slices.ContainsFunc(j.history.Faults, lostPower) {
+			j.violate(FairRun, "the history of %s was cut short", part)
+		}
 	}
 	for _, trouble := range j.history.Troubles {
 		j.violate(FairRun, "at %.2f s: %s", trouble.At, trouble.What)
@@ -73,11 +76,12 @@ type Strike struct {
 func (j *judge) strikes() {
 	logged := map[string]*history.Fault{}
 	for _, fault := range j.history.Faults {
-		if joined := logged[fault.ID]; joined != nil {
+		switch joined := logged[fault.ID]; {
+		case joined == nil || len(joined.Nodes) == 0:
+			logged[fault.ID] = &fault
+		case fault.ID != "" && len(fault.Nodes) > 0:
 			joined.Nodes = slices.Concat(joined.Nodes, fault.Nodes)
 			joined.Due, joined.From = max(joined.Due, fault.Due), max(joined.From, fault.From)
-		} else {
-			logged[fault.ID] = &fault
 		}
 	}
 	for _, planned := range j.plan.Strikes {

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -26,7 +27,9 @@ type Log struct {
 
 // NewLog begins a history with run.
 func NewLog(w io.Writer, run Run) *Log {
-	l := &Log{Clock: Clock{run.Start}, Part: run.Part, buffer: bufio.NewWriterSize(w, 1<<20)}
+	// Counting from now by the monotonic clock, a jump of this machine's own time changes nothing.
+	now := time.Now()
+	l := &Log{Clock: Clock{now.Add(run.Start.Sub(now))}, Part: run.Part, buffer: bufio.NewWriterSize(w, 1<<20)}
 	l.Add(Event{Run: &run})
 	return l
 }
@@ -124,7 +127,9 @@ func (h *History) read(r io.Reader) error {
 	decoder.DisallowUnknownFields()
 	for line := 1; decoder.More(); line++ {
 		var event Event
-		if err := decoder.Decode(&event); err != nil {
+		if err := decoder.Decode(&event); errors.Is(err, io.ErrUnexpectedEOF) && line > 1 && len(h.Unfinished) > 0 {
+			return nil // its writer was killed, which the missing End shows
+		} else if err != nil {
 			return fmt.Errorf("line %d: %w", line, err)
 		}
 		if err := h.add(event); err != nil {

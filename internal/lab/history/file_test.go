@@ -34,7 +34,7 @@ func part(t *testing.T, name string, start time.Time, finish bool) string {
 
 func TestMergesPartsAndOutsideFaults(t *testing.T) {
 	outside := fmt.Sprintf(`{"fault": {"do": "cut", "hosts": ["east"], "from": %d.5, "to": 9}}`, start.Unix()+3)
-	h, err := Read(strings.NewReader(outside + part(t, "whole", start, true) + part(t, "killed", start, false)))
+	h, err := Read(strings.NewReader(outside + part(t, "whole", start, true) + part(t, "killed", start, false) + `{"cast": {"po`))
 	if err != nil {
 		t.Fatal(err)
 	}
