@@ -38,10 +38,11 @@ func (a Ext) Powers(dst Matrix) {
 	for done := 1; done < dst.Cols; done *= 2 {
 		n := min(done, dst.Cols-done)
 		known, next := dst.ColRange(0, n), dst.ColRange(done, done+n)
-		twice1, twice2 := Add(a[1], a[1]), Add(a[2], a[2])
-		combine(next.Row(0), []Element{a[0], twice2, twice1}, known)
-		combine(next.Row(1), []Element{a[1], a[0], twice2}, known)
-		combine(next.Row(2), []Element{a[2], a[1], a[0]}, known)
+		// The rows of the matrix that multiplies by a are runs of three of these.
+		weights := []Element{a[2], a[1], a[0], Add(a[2], a[2]), Add(a[1], a[1])}
+		for k := range a {
+			kernels.combine(next.Row(k), weights[2-k:5-k], known)
+		}
 		a = a.Mul(a)
 	}
 }

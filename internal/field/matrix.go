@@ -59,7 +59,7 @@ func Dots(dst, a, b Matrix) {
 	checkLengths(a.Cols, b.Cols)
 	checkLengths(dst.Rows, a.Rows)
 	checkLengths(dst.Cols, b.Rows)
-	dots(dst, a, b)
+	kernels.dots(dst, a, b)
 }
 
 // Combine sets dst to the sum over i of weights[i] times row i of m.
@@ -67,7 +67,7 @@ func Combine(dst, weights []Element, m Matrix) {
 	checkLengths(len(dst), m.Cols)
 	checkLengths(len(weights), m.Rows)
 	checkRange(0, m.Rows, maxProducts)
-	combine(dst, weights, m)
+	kernels.combine(dst, weights, m)
 }
 
 // SumProducts sets dst to the sum over i of the entry-by-entry product of row
@@ -76,5 +76,5 @@ func SumProducts(dst []Element, a, b Matrix) {
 	checkLengths(len(dst), a.Cols, b.Cols)
 	checkLengths(a.Rows, b.Rows)
 	checkRange(0, a.Rows, maxProducts)
-	sumProducts(dst, a, b)
+	kernels.sumProducts(dst, a, b)
 }

@@ -70,8 +70,8 @@ func Block(total, size, index int) *Domain {
 
 func newDomain(size, node int) *Domain {
 	d := &Domain{Constant: constant(node), size: size, node: node}
-	d.forward = sync.OnceValue(func() transform { return newForward(d) })
-	d.inverse = sync.OnceValue(func() transform { return newInverse(d) })
+	d.forward = sync.OnceValue(func() transform { return kernels.newForward(d) })
+	d.inverse = sync.OnceValue(func() transform { return kernels.newInverse(d) })
 	d.points = sync.OnceValue(func() []Element {
 		x := make([]Element, size)
 		x[1] = 1
@@ -111,7 +111,7 @@ func (d *Domain) Evaluate(dst, coefficients []Element) {
 	}
 	for power := d.Constant; len(high) > 0; power = Mul(power, d.Constant) {
 		n := min(len(high), d.size)
-		scaleAddVec(dst[:n], high[:n], power)
+		kernels.scaleAddVec(dst[:n], high[:n], power)
 		high = high[n:]
 	}
 	d.forward()(dst, low)

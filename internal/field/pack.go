@@ -21,7 +21,7 @@ func PackedLen(n int) int { return (n*Bits + 7) / 8 }
 func AppendPacked(dst []byte, v []Element) []byte {
 	start, size := len(dst), PackedLen(len(v))
 	dst = slices.Grow(dst, size)[:start+size]
-	pack(dst[start:], v)
+	kernels.pack(dst[start:], v)
 	return dst
 }
 
@@ -34,7 +34,7 @@ func Unpack(dst []Element, src []byte) error {
 	if used := len(dst) * Bits % 8; used != 0 && src[len(src)-1]>>used != 0 {
 		return ErrPadding
 	}
-	if !unpack(dst, src) {
+	if !kernels.unpack(dst, src) {
 		return ErrRange
 	}
 	return nil
@@ -45,7 +45,7 @@ func Unpack(dst []Element, src []byte) error {
 // many elements it wrote. There must be 8 bytes for each entry of dst.
 func Sample(dst []Element, random []byte) int {
 	checkLengths(8*len(dst), len(random))
-	return sample(dst, random)
+	return kernels.sample(dst, random)
 }
 
 func pack(dst []byte, v []Element) {
