@@ -27,7 +27,7 @@ func accelerate(k *kernelSet) {
 			sumProductsAVX512(dst, a.Rows, &a.data[0], a.stride, &b.data[0], b.stride)
 		},
 
-		pack: packByGroups, unpack: unpackByGroups, sample: sampleAll,
+		pack: packByGroups, unpack: unpackByGroups, sample: sampleAll, putColumn: putColumn,
 		newForward: newVectorForward, newInverse: newVectorInverse,
 	}
 }

@@ -40,6 +40,16 @@ func Unpack(dst []Element, src []byte) error {
 	return nil
 }
 
+// ByteLen is the number of whole bytes that an element needs.
+const ByteLen = (Bits + 7) / 8
+
+// PutColumn fills dst with column j of m, at ByteLen little-endian bytes an
+// element. That is looser than the wire form, and quicker to hash.
+func PutColumn(dst []byte, m Matrix, j int) {
+	checkLengths(ByteLen*m.Rows, len(dst))
+	kernels.putColumn(dst, m.ColRange(j, j+1))
+}
+
 // Sample fills dst from random bytes: it takes 8 at a time, little-endian,
 // keeps the low 51 bits, and skips a value that is not below Q. It returns how
 // many elements it wrote. There must be 8 bytes for each entry of dst.
@@ -103,4 +113,16 @@ func sample(dst []Element, random []byte) int {
 		}
 	}
 	return n
+}
+
+func putColumn(dst []byte, column Matrix) {
+	at := 0
+	for ; len(dst) > ByteLen; dst = dst[ByteLen:] {
+		// The next element overwrites the eighth byte.
+		binary.LittleEndian.PutUint64(dst, column.data[at])
+		at += column.stride
+	}
+	for i := range dst {
+		dst[i] = byte(column.data[at] >> (8 * i))
+	}
 }

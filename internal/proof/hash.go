@@ -3,7 +3,9 @@ package proof
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
+	"github.com/quorumglass/quorumglass/internal/batchhash"
 	"github.com/quorumglass/quorumglass/internal/chain"
 	"github.com/quorumglass/quorumglass/internal/field"
 )
@@ -15,9 +17,6 @@ const (
 
 	leafTag = 0
 	nodeTag = 1
-
-	// entrySize is the number of bytes, little-endian, of an element in a leaf.
-	entrySize = 7
 )
 
 type hash = [hashSize]byte
@@ -25,44 +24,59 @@ type hash = [hashSize]byte
 // hashColumns sets leaves[j] to the leaf for salt j and column j of m.
 func hashColumns(leaves []hash, salts []byte, m field.Matrix) {
 	const header = 1 + saltSize
-	rows := make([][]field.Element, m.Rows)
-	for i := range rows {
-		rows[i] = m.Row(i)
-	}
-	size := header + entrySize*m.Rows
-	message := make([]byte, size+1) // Entries are written as whole words.
-	defer clear(message)
-	message[0] = leafTag
-	for j := range leaves {
-		copy(message[1:header], salts[j*saltSize:])
-		for i, row := range rows {
-			binary.LittleEndian.PutUint64(message[header+entrySize*i:], row[j])
+	batch := batchhash.New(header + field.ByteLen*m.Rows)
+	defer batch.Wipe()
+	j := 0
+	for leaves := range slices.Chunk(leaves, batchhash.Lanes) {
+		for lane := range leaves {
+			message := batch.Message(lane)
+			message[0] = leafTag
+			copy(message[1:header], salts[j*saltSize:])
+			field.PutColumn(message[header:], m, j)
+			j++
 		}
-		leaves[j] = sha256.Sum256(message[:size])
+		batch.Sum(leaves)
 	}
 }
 
-// hashNodes sets parents[i] to the node above children 2i and 2i+1.
-func hashNodes(parents, children []hash) {
-	message := [1 + 2*hashSize]byte{nodeTag}
-	for i := range parents {
-		copy(message[1:], children[2*i][:])
-		copy(message[1+hashSize:], children[2*i+1][:])
-		parents[i] = sha256.Sum256(message[:])
+// A nodeHasher hashes levels of a Merkle tree.
+type nodeHasher struct{ batch batchhash.Batch }
+
+func newNodeHasher() nodeHasher { return nodeHasher{batchhash.New(1 + 2*hashSize)} }
+
+// hashLevel sets parents[i] to the node above children 2i and 2i+1.
+func (h *nodeHasher) hashLevel(parents, children []hash) {
+	for parents := range slices.Chunk(parents, batchhash.Lanes) {
+		for lane := range parents {
+			message := h.batch.Message(lane)
+			message[0] = nodeTag
+			*(*hash)(message[1:]), *(*hash)(message[1+hashSize:]) = children[0], children[1]
+			children = children[2:]
+		}
+		h.batch.Sum(parents)
 	}
 }
 
 // grind returns the least nonce, read as a little-endian number, whose
 // absorption in the given state leaves zeroBits leading bits zero.
 func grind(state hash, zeroBits int) [nonceSize]byte {
-	message := [1 + hashSize + nonceSize]byte{chain.AbsorbTag}
-	copy(message[1:], state[:])
-	nonce := message[1+hashSize:]
+	const nonceAt = 1 + hashSize
+	batch := batchhash.New(nonceAt + nonceSize)
+	var digests [batchhash.Lanes]hash
+	for lane := range digests {
+		batch.Message(lane)[0] = chain.AbsorbTag
+		copy(batch.Message(lane)[1:], state[:])
+	}
 	// At 12 bits, the odds that all 2^32 nonces fail are e^-1048576.
-	for n := uint32(0); ; n++ {
-		binary.LittleEndian.PutUint32(nonce, n)
-		if hasZeroBits(sha256.Sum256(message[:]), zeroBits) {
-			return [nonceSize]byte(nonce)
+	for first := uint32(0); ; first += batchhash.Lanes {
+		for lane := range digests {
+			binary.LittleEndian.PutUint32(batch.Message(lane)[nonceAt:], first+uint32(lane))
+		}
+		batch.Sum(digests[:])
+		for lane := range digests {
+			if hasZeroBits(digests[lane], zeroBits) {
+				return [nonceSize]byte(batch.Message(lane)[nonceAt:])
+			}
 		}
 	}
 }

@@ -28,8 +28,9 @@ func (t tree) root() hash { return t.levels[len(t.levels)-1][0] }
 
 // build hashes from the leaves up to the root.
 func (t tree) build() {
+	hasher := newNodeHasher()
 	for i, level := range t.levels[:len(t.levels)-1] {
-		hashNodes(t.levels[i+1][:len(level)/2], level)
+		hasher.hashLevel(t.levels[i+1][:len(level)/2], level)
 	}
 }
 
@@ -62,7 +63,7 @@ func toParents(indexes []int) []int {
 // path that appendPath writes for them. It overwrites leaves.
 func rootFromPath(leafCount int, indexes []int, leaves []hash, path []byte) (hash, error) {
 	known, nodes := slices.Clone(indexes), leaves
-	children := make([]hash, 0, 2*len(known))
+	hasher, children := newNodeHasher(), make([]hash, 0, 2*len(known))
 	for width := leafCount; width > 1; width = (width + 1) / 2 {
 		children = children[:0]
 		for i := 0; i < len(known); i++ {
@@ -83,7 +84,7 @@ func rootFromPath(leafCount int, indexes []int, leaves []hash, path []byte) (has
 		}
 		known = toParents(known)
 		nodes = nodes[:len(known)]
-		hashNodes(nodes, children)
+		hasher.hashLevel(nodes, children)
 	}
 	if len(path) > 0 {
 		return hash{}, fmt.Errorf("%w: %d bytes follow the Merkle path", ErrMalformed, len(path))

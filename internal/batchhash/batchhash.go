@@ -1,0 +1,58 @@
+// Package batchhash computes SHA-256 of sixteen messages of one length at once.
+// With AVX-512, each message takes one lane of the vector registers. Elsewhere,
+// or when built with -tags purego, they go through crypto/sha256 in turn.
+package batchhash
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Lanes is the number of messages in a Batch.
+const Lanes = 16
+
+// A Digest is a SHA-256 hash.
+type Digest = [sha256.Size]byte
+
+// A Batch is room for Lanes messages. It can be refilled and summed again.
+type Batch struct {
+	size   int // of a message
+	stride int // of a message with its padding
+	buffer []byte
+}
+
+// New returns a Batch of messages of size bytes, all zero.
+func New(size int) Batch {
+	// SHA-256 pads with a marker byte, zeros, and the length in bits.
+	const lengthSize = 8
+	blocks := (size + 1 + lengthSize + sha256.BlockSize - 1) / sha256.BlockSize
+	b := Batch{size: size, stride: blocks * sha256.BlockSize}
+	b.buffer = make([]byte, Lanes*b.stride)
+	for lane := range Lanes {
+		padded := b.buffer[lane*b.stride:][:b.stride]
+		padded[size] = 0x80
+		binary.BigEndian.PutUint64(padded[b.stride-lengthSize:], 8*uint64(size))
+	}
+	return b
+}
+
+// Message returns the message in a lane, to be written in place.
+func (b *Batch) Message(lane int) []byte {
+	start := lane * b.stride
+	return b.buffer[start : start+b.size : start+b.size]
+}
+
+// Sum sets dst to the digests of the first len(dst) messages.
+func (b *Batch) Sum(dst []Digest) {
+	if !b.sumTogether(dst) {
+		for lane := range dst {
+			dst[lane] = sha256.Sum256(b.Message(lane))
+		}
+	}
+}
+
+// Wipe erases the messages. The Batch cannot be used afterward.
+func (b *Batch) Wipe() {
+	clear(b.buffer)
+	b.buffer = nil
+}

@@ -1,0 +1,162 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// This is SHA-256 as in FIPS 180-4, section 6.2.2, with a register for each
+// variable and a lane for each message. Z0 to Z7 are a to h, and Z8 to Z23 are
+// the last sixteen words of the message schedule.
+
+#define T0        Z24
+#define T1        Z25
+#define T2        Z26
+#define ZIP_LOWER Z27
+#define ZIP_UPPER Z28
+#define BYTE_SWAP Z29
+
+// Truth tables for VPTERNLOGD.
+#define XOR3     $0x96
+#define CHOOSE   $0xca
+#define MAJORITY $0xe8
+
+// ADD_SIGMA adds to sum the XOR of two rotations of x and a third rotation or shift.
+#define ADD_SIGMA(x, r0, r1, third, r2, sum) \
+	VPRORD     $r0, x, T0       \
+	VPRORD     $r1, x, T1       \
+	third      $r2, x, T2       \
+	VPTERNLOGD XOR3, T2, T1, T0 \
+	VPADDD     T0, sum, sum
+
+#define ADD_LOGIC(table, x, y, z, sum) \
+	VMOVDQA32  x, T0           \
+	VPTERNLOGD table, z, y, T0 \
+	VPADDD     T0, sum, sum
+
+// ROUND uses round constant i from R8. It leaves the new a in h and the new e in
+// d, and the next round names the registers accordingly.
+#define ROUND(a, b, c, d, e, f, g, h, w, i) \
+	VPADDD.BCST (4*i)(R8), w, T0       \
+	VPADDD      T0, h, h               \
+	ADD_LOGIC(CHOOSE, e, f, g, h)      \
+	ADD_SIGMA(e, 6, 11, VPRORD, 25, h) \
+	VPADDD      h, d, d                \
+	ADD_LOGIC(MAJORITY, a, b, c, h)    \
+	ADD_SIGMA(a, 2, 13, VPRORD, 22, h)
+
+// SCHEDULE replaces a word with the one sixteen on, given those 1, 9 and 14 on.
+#define SCHEDULE(w, w1, w9, w14) \
+	VPADDD w9, w, w                    \
+	ADD_SIGMA(w1, 7, 18, VPSRLD, 3, w) \
+	ADD_SIGMA(w14, 17, 19, VPSRLD, 10, w)
+
+// ZIP interleaves the lanes of x and y. Zipping registers 8 apart, then 4, 2 and
+// 1, moves the bits of the register number one by one into the lane number,
+// and the other way round: it transposes.
+#define ZIP(x, y) \
+	VMOVDQA32 x, T0            \
+	VPERMT2D  y, ZIP_LOWER, x  \
+	VPERMT2D  y, ZIP_UPPER, T0 \
+	VMOVDQA32 T0, y
+
+// LOAD_BLOCK reads a block at AX, and moves AX on to the next message.
+#define LOAD_BLOCK(z) \
+	VMOVDQU32 (AX), z         \
+	VPSHUFB   BYTE_SWAP, z, z \
+	ADDQ      DX, AX
+
+#define EACH_OF_STATE(op) \
+	op(Z0, 0); op(Z1, 1); op(Z2, 2); op(Z3, 3) \
+	op(Z4, 4); op(Z5, 5); op(Z6, 6); op(Z7, 7)
+
+// The room for the digests holds the state from before each block.
+#define INITIALIZE(z, i) VPBROADCASTD (tables_initialState+4*i)(BX), z
+#define SAVE(z, i)       VMOVDQU32 z, (64*i)(DI)
+#define ADD_SAVED(z, i)  VPADDD (64*i)(DI), z, z
+#define SWAP_BYTES(z, i) VPSHUFB BYTE_SWAP, z, z
+
+// func sumAVX512(digests *[16][32]byte, messages *byte, blocks int, t *tables)
+TEXT ·sumAVX512(SB), NOSPLIT, $0-32
+	MOVQ            digests+0(FP), DI
+	MOVQ            messages+8(FP), SI
+	MOVQ            blocks+16(FP), CX
+	MOVQ            t+24(FP), BX
+	MOVQ            CX, DX
+	SHLQ            $6, DX // the length of a message
+	VMOVDQU32       tables_zipLower(BX), ZIP_LOWER
+	VMOVDQU32       tables_zipUpper(BX), ZIP_UPPER
+	VBROADCASTI32X4 tables_byteSwap(BX), BYTE_SWAP
+	EACH_OF_STATE(INITIALIZE)
+
+block:
+	EACH_OF_STATE(SAVE)
+	MOVQ SI, AX
+	LOAD_BLOCK(Z8); LOAD_BLOCK(Z9); LOAD_BLOCK(Z10); LOAD_BLOCK(Z11)
+	LOAD_BLOCK(Z12); LOAD_BLOCK(Z13); LOAD_BLOCK(Z14); LOAD_BLOCK(Z15)
+	LOAD_BLOCK(Z16); LOAD_BLOCK(Z17); LOAD_BLOCK(Z18); LOAD_BLOCK(Z19)
+	LOAD_BLOCK(Z20); LOAD_BLOCK(Z21); LOAD_BLOCK(Z22); LOAD_BLOCK(Z23)
+
+	ZIP(Z8, Z16); ZIP(Z9, Z17); ZIP(Z10, Z18); ZIP(Z11, Z19)
+	ZIP(Z12, Z20); ZIP(Z13, Z21); ZIP(Z14, Z22); ZIP(Z15, Z23)
+	ZIP(Z8, Z12); ZIP(Z9, Z13); ZIP(Z10, Z14); ZIP(Z11, Z15)
+	ZIP(Z16, Z20); ZIP(Z17, Z21); ZIP(Z18, Z22); ZIP(Z19, Z23)
+	ZIP(Z8, Z10); ZIP(Z9, Z11); ZIP(Z12, Z14); ZIP(Z13, Z15)
+	ZIP(Z16, Z18); ZIP(Z17, Z19); ZIP(Z20, Z22); ZIP(Z21, Z23)
+	ZIP(Z8, Z9); ZIP(Z10, Z11); ZIP(Z12, Z13); ZIP(Z14, Z15)
+	ZIP(Z16, Z17); ZIP(Z18, Z19); ZIP(Z20, Z21); ZIP(Z22, Z23)
+
+	LEAQ tables_roundConstants(BX), R8
+	MOVL $4, R9
+
+sixteenRounds:
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z8, 0)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z9, 1)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z10, 2)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z11, 3)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z12, 4)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z13, 5)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z14, 6)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z15, 7)
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z16, 8)
+	ROUND(Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z17, 9)
+	ROUND(Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z5, Z18, 10)
+	ROUND(Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z4, Z19, 11)
+	ROUND(Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z3, Z20, 12)
+	ROUND(Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z2, Z21, 13)
+	ROUND(Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z1, Z22, 14)
+	ROUND(Z1, Z2, Z3, Z4, Z5, Z6, Z7, Z0, Z23, 15)
+	DECL R9
+	JZ   blockDone
+
+	SCHEDULE(Z8, Z9, Z17, Z22)
+	SCHEDULE(Z9, Z10, Z18, Z23)
+	SCHEDULE(Z10, Z11, Z19, Z8)
+	SCHEDULE(Z11, Z12, Z20, Z9)
+	SCHEDULE(Z12, Z13, Z21, Z10)
+	SCHEDULE(Z13, Z14, Z22, Z11)
+	SCHEDULE(Z14, Z15, Z23, Z12)
+	SCHEDULE(Z15, Z16, Z8, Z13)
+	SCHEDULE(Z16, Z17, Z9, Z14)
+	SCHEDULE(Z17, Z18, Z10, Z15)
+	SCHEDULE(Z18, Z19, Z11, Z16)
+	SCHEDULE(Z19, Z20, Z12, Z17)
+	SCHEDULE(Z20, Z21, Z13, Z18)
+	SCHEDULE(Z21, Z22, Z14, Z19)
+	SCHEDULE(Z22, Z23, Z15, Z20)
+	SCHEDULE(Z23, Z8, Z16, Z21)
+	ADDQ $64, R8
+	JMP  sixteenRounds
+
+blockDone:
+	EACH_OF_STATE(ADD_SAVED)
+	ADDQ $64, SI
+	DECQ CX
+	JNZ  block
+
+	// Transpose back, which leaves two digests in each register.
+	ZIP(Z0, Z4); ZIP(Z1, Z5); ZIP(Z2, Z6); ZIP(Z3, Z7)
+	ZIP(Z0, Z2); ZIP(Z1, Z3); ZIP(Z4, Z6); ZIP(Z5, Z7)
+	ZIP(Z0, Z1); ZIP(Z2, Z3); ZIP(Z4, Z5); ZIP(Z6, Z7)
+	EACH_OF_STATE(SWAP_BYTES)
+	EACH_OF_STATE(SAVE)
+	VZEROUPPER
+	RET
