@@ -5,6 +5,9 @@
 // Arithmetic never branches on or indexes by the value of an element, so it
 // may be given secrets. Operands of the wrong length are a bug in the caller,
 // and panic.
+//
+// The hot loops are a small set of kernels. Each exists in plain Go, and in
+// assembly for processors with AVX-512 IFMA; the choice is made at start-up.
 package field
 
 import "math/bits"

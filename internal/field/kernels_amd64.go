@@ -27,7 +27,9 @@ func accelerate(k *kernelSet) {
 			sumProductsAVX512(dst, a.Rows, &a.data[0], a.stride, &b.data[0], b.stride)
 		},
 
-		pack: packByGroups, unpack: unpackByGroups, sample: sampleAll, putColumn: putColumn,
+		pack: packByGroups, unpack: unpackByGroups, sample: sampleAll,
+		putColumn: func(dst []byte, column Matrix) { putColumnAVX512(dst, &column.data[0], column.stride) },
+
 		newForward: newVectorForward, newInverse: newVectorInverse,
 	}
 }
@@ -122,6 +124,9 @@ func packAVX512(dst []byte, v []Element)
 
 //go:noescape
 func unpackAVX512(dst []Element, src []byte) (largest uint64)
+
+//go:noescape
+func putColumnAVX512(dst []byte, column *Element, stride int)
 
 // maskWordsAVX512 sets dst to the low 51 bits of each word of src.
 //

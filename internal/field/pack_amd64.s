@@ -135,3 +135,53 @@ loop:
 	VMOVQ   X1, largest+48(FP)
 	VZEROUPPER
 	RET
+
+// The bytes of a register, without the top one of each lane.
+DATA dropEighths<>+0(SB)/8, $0x0806050403020100
+DATA dropEighths<>+8(SB)/8, $0x11100e0d0c0b0a09
+DATA dropEighths<>+16(SB)/8, $0x1a19181615141312
+DATA dropEighths<>+24(SB)/8, $0x232221201e1d1c1b
+DATA dropEighths<>+32(SB)/8, $0x2c2b2a2928262524
+DATA dropEighths<>+40(SB)/8, $0x3534333231302e2d
+DATA dropEighths<>+48(SB)/8, $0x3e3d3c3b3a393836
+DATA dropEighths<>+56(SB)/8, $0x0000000000000000
+GLOBL dropEighths<>(SB), RODATA|NOPTR, $64
+
+// func putColumnAVX512(dst []byte, column *Element, stride int)
+TEXT ·putColumnAVX512(SB), NOSPLIT, $0-40
+	MOVQ      dst_base+0(FP), DI
+	MOVQ      dst_len+8(FP), CX
+	MOVQ      column+24(FP), SI
+	MOVQ      stride+32(FP), DX
+	VMOVDQU64 dropEighths<>(SB), Z3
+
+	// Z2 is 0 to 7 times the stride.
+	MOVQ         $0x0706050403020100, AX
+	VMOVQ        AX, X2
+	VPMOVZXBQ    X2, Z2
+	VPBROADCASTQ DX, Z1
+	VPMULLQ      Z1, Z2, Z2
+	SHLQ         $6, DX                  // eight rows, in bytes
+	MOVQ         $0x0002040810204081, R8 // every seventh bit
+
+loop:
+	// K1 has a bit for each of the next 56 bytes that exists, and K2 for each element.
+	MOVL    $56, BX
+	CMPQ    CX, BX
+	CMOVQLT CX, BX
+	MOVQ    $-1, AX
+	BZHIQ   BX, AX, AX
+	KMOVQ   AX, K1
+	PEXTQ   R8, AX, AX
+	KMOVB   AX, K2
+
+	ZERO(Z0)
+	VPGATHERQQ (SI)(Z2*8), K2, Z0
+	VPERMB     Z0, Z3, Z0
+	VMOVDQU8   Z0, K1, (DI)
+	ADDQ       DX, SI
+	ADDQ       $56, DI
+	SUBQ       $56, CX
+	JG         loop
+	VZEROUPPER
+	RET

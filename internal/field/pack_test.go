@@ -81,6 +81,21 @@ func TestSampleSkipsValuesFromTheModulusUp(t *testing.T) {
 	}
 }
 
+func TestPutColumn(t *testing.T) {
+	for rows := 1; rows <= 40; rows++ {
+		for _, m := range testMatrices(rows, 3) {
+			var want []byte
+			for _, x := range column(m, 2) {
+				want = append(want, binary.LittleEndian.AppendUint64(nil, x)[:7]...)
+			}
+			got := make([]byte, len(want))
+			if PutColumn(got, m, 2); !bytes.Equal(got, want) {
+				t.Fatalf("%d rows: got %x, want %x", rows, got, want)
+			}
+		}
+	}
+}
+
 func FuzzUnpack(f *testing.F) {
 	f.Add(AppendPacked(nil, edges))
 	f.Add(bytes.Repeat([]byte{0xff}, 51))

@@ -143,6 +143,12 @@ func (v *verifier) atZeta(poly []field.Element) (value field.Ext) {
 	return value
 }
 
+// combineExt returns the weighted sum of extension elements, one to a row.
+func combineExt(weights []field.Element, values field.Matrix) (sum field.Ext) {
+	field.Combine(sum[:], weights, values)
+	return sum
+}
+
 // checkSums is step 3.
 func (v *verifier) checkSums() error {
 	for c := range repetitions {
@@ -155,13 +161,11 @@ func (v *verifier) checkSums() error {
 
 // checkTests is step 4.
 func (v *verifier) checkTests() error {
-	var defects [repetitions]field.Ext
+	defects := v.scratch.Matrix(v.witnessRows, extDegree)
 	for i := range v.witnessRows {
 		w := v.claim(i)
 		defect := w.Mul(w).Mul(w).Sub(w)
-		for c := range defects {
-			defects[c] = defects[c].Add(defect.Scale(v.alpha.Row(c)[i]))
-		}
+		copy(defects.Row(i), defect[:])
 	}
 	z := v.zetaTo(v.rowLen).Add(field.Ext{1})
 	for c := range repetitions {
@@ -169,7 +173,7 @@ func (v *verifier) checkTests() error {
 		for m, shift := range v.maskShifts() {
 			quotient = quotient.Sub(v.zetaTo(shift).Mul(v.claim(v.maskRow(c, m))))
 		}
-		if z.Mul(quotient) != defects[c] {
+		if z.Mul(quotient) != combineExt(v.alpha.Row(c), defects) {
 			return errTrits
 		}
 	}
@@ -178,11 +182,9 @@ func (v *verifier) checkTests() error {
 
 // checkFolds is step 5.
 func (v *verifier) checkFolds() error {
+	claims := field.AsMatrix(v.claims, extDegree).RowRange(0, v.foldedRows())
 	for d := range foldCount {
-		want := v.claim(v.foldedRows() + d)
-		for i, gamma := range v.gamma.Row(d) {
-			want = want.Add(v.claim(i).Scale(gamma))
-		}
+		want := combineExt(v.gamma.Row(d), claims).Add(v.claim(v.foldedRows() + d))
 		if v.atZeta(v.fold(d)) != want {
 			return errFold
 		}
