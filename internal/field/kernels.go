@@ -13,10 +13,9 @@ type kernelSet struct {
 	combine     func(dst, weights []Element, m Matrix)
 	sumProducts func(dst []Element, a, b Matrix)
 
-	pack      func(dst []byte, v []Element)
-	unpack    func(dst []Element, src []byte) (inRange bool)
-	sample    func(dst []Element, random []byte) int
-	putColumn func(dst []byte, column Matrix)
+	pack   func(dst []byte, v []Element)
+	unpack func(dst []Element, src []byte) (inRange bool)
+	sample func(dst []Element, random []byte) int
 
 	newForward, newInverse func(*Domain) transform
 }
@@ -34,7 +33,7 @@ func portableKernels() kernelSet {
 		addVec: addVec, subVec: subVec, mulVec: mulVec, mulAddVec: mulAddVec,
 		scaleVec: scaleVec, scaleAddVec: scaleAddVec, tritDefects: tritDefects, fromTrits: fromTrits,
 		dot: dot, dots: dots, combine: combine, sumProducts: sumProducts,
-		pack: pack, unpack: unpack, sample: sample, putColumn: putColumn,
+		pack: pack, unpack: unpack, sample: sample,
 		newForward: newForward, newInverse: newInverse,
 	}
 }

@@ -28,8 +28,6 @@ func accelerate(k *kernelSet) {
 		},
 
 		pack: packByGroups, unpack: unpackByGroups, sample: sampleAll,
-		putColumn: func(dst []byte, column Matrix) { putColumnAVX512(dst, &column.data[0], column.stride) },
-
 		newForward: newVectorForward, newInverse: newVectorInverse,
 	}
 }
@@ -124,9 +122,6 @@ func packAVX512(dst []byte, v []Element)
 
 //go:noescape
 func unpackAVX512(dst []Element, src []byte) (largest uint64)
-
-//go:noescape
-func putColumnAVX512(dst []byte, column *Element, stride int)
 
 // maskWordsAVX512 sets dst to the low 51 bits of each word of src.
 //

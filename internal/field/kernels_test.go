@@ -46,14 +46,13 @@ func kernelResults(t *testing.T, k kernelSet, x, y []Element) map[string]any {
 		trits[i] = int8(x[i])
 	}
 	raw := unsafe.Slice((*byte)(unsafe.Pointer(&a[0])), 8*n)
-	packed, loose := fenced(t, make([]byte, PackedLen(n))), fenced(t, make([]byte, ByteLen*n))
+	packed := fenced(t, make([]byte, PackedLen(n)))
 	products := fenced(t, make([]Element, rows*rows))
 	k.pack(packed, a)
-	k.putColumn(loose, AsMatrix(a, 1))
 	k.dots(AsMatrix(products, rows), left, right)
 
 	tail := max(0, n-maxProducts)
-	results := map[string]any{"pack": packed, "putColumn": loose, "dots": products, "dot": k.dot(a[tail:], b[tail:])}
+	results := map[string]any{"pack": packed, "dots": products, "dot": k.dot(a[tail:], b[tail:])}
 	for name, run := range map[string]func(dst []Element){
 		"addVec":      func(dst []Element) { k.addVec(dst, a, b) },
 		"subVec":      func(dst []Element) { k.subVec(dst, a, b) },

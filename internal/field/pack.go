@@ -47,7 +47,16 @@ const ByteLen = (Bits + 7) / 8
 // element. That is looser than the wire form, and quicker to hash.
 func PutColumn(dst []byte, m Matrix, j int) {
 	checkLengths(ByteLen*m.Rows, len(dst))
-	kernels.putColumn(dst, m.ColRange(j, j+1))
+	checkRange(j, j+1, m.Cols)
+	data, stride := m.data, m.stride
+	for ; len(dst) > ByteLen; dst = dst[ByteLen:] {
+		// The next element overwrites the eighth byte.
+		binary.LittleEndian.PutUint64(dst, data[j])
+		j += stride
+	}
+	for i := range dst {
+		dst[i] = byte(data[j] >> (8 * i))
+	}
 }
 
 // Sample fills dst from random bytes: it takes 8 at a time, little-endian,
@@ -113,16 +122,4 @@ func sample(dst []Element, random []byte) int {
 		}
 	}
 	return n
-}
-
-func putColumn(dst []byte, column Matrix) {
-	at := 0
-	for ; len(dst) > ByteLen; dst = dst[ByteLen:] {
-		// The next element overwrites the eighth byte.
-		binary.LittleEndian.PutUint64(dst, column.data[at])
-		at += column.stride
-	}
-	for i := range dst {
-		dst[i] = byte(column.data[at] >> (8 * i))
-	}
 }
