@@ -2,7 +2,8 @@
 
 Figures are mine unless marked: one core of a 32-core Xeon that other work was sharing, standard profile, 6 of 10,
 16 counters, plain Go. "Counted" means worked out on paper and not built.
-To repeat: `go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot ./internal/proof`.
+[vector-instructions.md](vector-instructions.md) has the later, faster figures. To repeat these, with
+`GODEBUG=cpu.avx512f=off` set: `go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot ./internal/proof`.
 
 ## The problem
 
