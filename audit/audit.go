@@ -105,7 +105,7 @@ type source interface {
 // eachBatch loads and handles batches side by side. Memory follows the number
 // under way, at some megabytes each, and not the size of the poll.
 func eachBatch(ctx context.Context, s source, handle func(name string, batch folder) error) error {
-	const waitingForNetwork, most = 8, 48
+	const waitingForNetwork, most = 8, 40
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0)+waitingForNetwork, most))
 	listErr := s.batches(ctx, func(name string, load func() (folder, error)) {

@@ -64,6 +64,8 @@ func TestScale(t *testing.T) {
 	}
 }
 
+// peakMB is never below what the test itself held when it started the process,
+// since Linux carries the peak across exec. So it overstates a quick audit.
 func peakMB(state *os.ProcessState) int64 {
 	peak := int64(state.SysUsage().(*syscall.Rusage).Maxrss)
 	if runtime.GOOS == "darwin" {
