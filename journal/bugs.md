@@ -6,3 +6,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - The first `rush` made 2 keys in 40 s: 3,000 dealings were read side by side, each was refused partway in, and all were sent again. Large requests now wait their turn unread. `TestBurstBeyondTheBudgetTakesTurns`.
 - replica: raft's notice of a snapshot carried no list of voters, so a follower that already held the entry ignored it, and it and the leader traded notices for ever. Found by the simulation's first hundred schedules (seed 40). Test: `core.TestSnapshotNoticeForEntriesAlreadyHeld`.
 - replica: a data folder whose parents were made with it could vanish in a power cut, since only the nearest parent was synced; and blobs were written through a call that Pebble's file interface allows to alter its buffer. Both found by, and kept out by, `replica.TestPowerLoss` (the second under -race).
+- replica: with five replicas, a peer could answer the gate's poll, lose its disk, and then list no blobs; two such recoveries left a blob on one disk. Found by 5 of the simulation's first 100,000 schedules. The gate now checks afterward that the same processes are running. Test: `core.TestBlobsAreListedByTheProcessesThatWerePolled`.
+- replica: a stream to a paused peer never ended, since net/http ignores a cancelled request while it is blocked writing, so a replacement for that peer was never dialled. Sessions now close their sockets. Tests: `replica.TestReplacedProcessStopsWhenItWakes`, `TestPausedReplicaHoldsUpNothingAndCatchesUp`.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,11 +10,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
 )
 
-// The gate's copying of a log or a snapshot, which is done with raft stopped.
+// The gate's copying of a log, a snapshot and blobs, which is done with raft stopped.
 
 const (
-	chunkRetry   = 400 * time.Millisecond
-	chunkTimeout = 3 * time.Second
+	chunkRetry    = 400 * time.Millisecond
+	answerTimeout = 3 * time.Second
 )
 
 func (n *Node) startCopy() {
@@ -40,7 +41,7 @@ func (n *Node) copyLog() {
 		g.since = n.now.Mono
 	case !n.log.last.behind(g.target):
 		n.copyBlobs()
-	case n.now.Mono-g.since > chunkTimeout:
+	case n.now.Mono-g.since > answerTimeout:
 		n.startGate()
 	case n.now.Mono >= g.retryAt:
 		g.retryAt = n.now.Mono + chunkRetry
@@ -59,7 +60,42 @@ func (n *Node) copyBlobs() {
 	}
 	n.enter(fetchingBlobs)
 	g.waiting = fmt.Sprintf("copying blobs from replicas %v", g.witnesses)
-	n.out.BlobsFrom = g.witnesses
+	n.out.BlobsFrom = slices.Clone(g.witnesses)
+}
+
+// BlobsCopied reports that Output.BlobsFrom was carried out.
+func (n *Node) BlobsCopied() {
+	n.enter(checkingWitnesses)
+	n.checkWitnesses()
+}
+
+// checkWitnesses makes sure that the blobs were listed by the processes that
+// answered the poll. One that restarted in between may have listed an empty disk.
+func (n *Node) checkWitnesses() {
+	g := n.gate
+	switch {
+	case len(g.witnesses) == 0:
+		n.spendVote()
+	case n.now.Mono-g.since > answerTimeout:
+		n.startGate()
+	case n.now.Mono >= g.retryAt:
+		g.retryAt = n.now.Mono + pollInterval
+		for _, peer := range g.witnesses {
+			n.askStatus(peer)
+		}
+	}
+}
+
+func (n *Node) receiveWitness(from int, status *peerpb.Status) {
+	g := n.gate
+	switch {
+	case status.GetId() != g.request:
+	case status.GetBoot() != g.answers[from].GetBoot():
+		n.startGate()
+	default:
+		g.witnesses = slices.DeleteFunc(g.witnesses, func(peer int) bool { return peer == from })
+		n.checkWitnesses()
+	}
 }
 
 func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {

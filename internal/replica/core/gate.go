@@ -29,6 +29,7 @@ const (
 	needingSnapshot // until the outstanding Writes and Applies are done
 	fetchingSnapshot
 	fetchingBlobs
+	checkingWitnesses
 	spendingVote
 )
 
@@ -94,6 +95,8 @@ func (n *Node) tickGate() {
 			g.stage = fetchingSnapshot
 			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
 		}
+	case checkingWitnesses:
+		n.checkWitnesses()
 	case spendingVote:
 		if len(n.writes) == 0 {
 			n.startEngine()
@@ -105,9 +108,8 @@ func (n *Node) poll() {
 	g := n.gate
 	n.ping() // so that every clock has been heard by the time the gate opens
 	// Those who have answered are asked again, to see them open or restart.
-	request := &peerpb.StatusRequest{Id: g.request}
 	for peer := range n.peers {
-		n.send(peer, &peerpb.Control{Kind: &peerpb.Control_StatusRequest{StatusRequest: request}})
+		n.askStatus(peer)
 	}
 	if n.now.Mono-g.since >= markerAfter {
 		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", n.silent())
@@ -119,6 +121,11 @@ func (n *Node) poll() {
 		}
 	}
 	n.concludePoll() // a lone replica has nobody to wait for
+}
+
+func (n *Node) askStatus(peer int) {
+	request := &peerpb.StatusRequest{Id: n.gate.request}
+	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_StatusRequest{StatusRequest: request}})
 }
 
 func (n *Node) silent() (members []int) {
@@ -162,6 +169,8 @@ func (n *Node) sendStatus(to int, id uint64) {
 func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 	g := n.gate
 	switch {
+	case g != nil && g.stage == checkingWitnesses:
+		n.receiveWitness(from, status)
 	case g == nil || g.stage > secondPoll:
 	case status.GetId() == g.marker:
 		// A majority without us stored an entry made after we started, so the
@@ -210,9 +219,6 @@ func (n *Node) concludePoll() {
 	}
 	n.startCopy()
 }
-
-// BlobsCopied reports that Output.BlobsFrom was carried out.
-func (n *Node) BlobsCopied() { n.spendVote() }
 
 // spendVote records a vote for itself in any term in which this replica may
 // have voted and forgotten. Once that is durable, the gate opens.

@@ -35,7 +35,7 @@ func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
 					t.Errorf("seed %d, the real gate: %v", seed, err)
 				}
 				w := newWorld(seed, weak.members)
-				w.tamper = weak.tamper
+				w.tamper, w.logOnly = weak.tamper, true
 				if err := w.play(weak.script); err == nil {
 					t.Errorf("seed %d: the weakened gate was not caught", seed)
 				} else if seed == 0 {
@@ -54,7 +54,7 @@ func TestRandomSchedulesCatchWeakenedGates(t *testing.T) {
 		var caught atomic.Int64
 		eachSeed(func(seed uint64) {
 			w := newWorld(seed, weak.members)
-			w.tamper = weak.tamper
+			w.tamper, w.logOnly = weak.tamper, true
 			if w.play(randomSchedule) != nil {
 				caught.Add(1)
 			}
@@ -88,8 +88,10 @@ func askMajority(m *machine) {
 // spareAbsentees keeps the copying of blobs from doing the missing part's job,
 // by noticing that a member is out of reach.
 func spareAbsentees(m *machine) {
-	out := &m.node.out
-	out.BlobsFrom = slices.DeleteFunc(out.BlobsFrom, func(id int) bool { return !m.reaches(id) })
+	if n := m.node; n.out.BlobsFrom != nil {
+		n.gate.witnesses = slices.DeleteFunc(n.gate.witnesses, func(id int) bool { return !m.reaches(id) })
+		n.out.BlobsFrom = append([]int{}, n.gate.witnesses...)
+	}
 }
 
 func ignoreTerms(m *machine) {
@@ -287,6 +289,34 @@ func commitBetweenAnswers(w *world) {
 	w.isolate(e)
 	w.run(200 * time.Millisecond)
 	s.finish()
+}
+
+// a, b and c hold a blob. b loses its disk and cannot reach c. a answers b's poll,
+// and loses its own disk before it lists its blobs. b once took that empty list
+// for the truth, and then vouched for a in the same way.
+func TestBlobsAreListedByTheProcessesThatWerePolled(t *testing.T) {
+	err := newWorld(0, 5).play(func(w *world) {
+		s := direct(w)
+		w.machines[a].crash()
+		w.machines[a].boot()
+		w.run(markerAfter)
+		s.campaign(d)
+		w.run(moment)
+		for _, id := range []int{a, b, c} {
+			w.machines[id].disk.changeAndSync(func(im *image) { im.blobs = 1 })
+		}
+		w.judge.blobs = 1
+		w.cut[b][c], w.cut[a][c] = true, true
+		w.machines[b].restartWith(blankDisk)
+		if !w.runUntil(time.Second, func() bool { return w.machines[b].node.gate.stage == copyingLog }) {
+			violated("the script missed its case: %+v", w.machines[b].node.Status())
+		}
+		w.machines[a].restartWith(blankDisk)
+		s.finish()
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestTooManyBlankDisksStayClosed(t *testing.T) {

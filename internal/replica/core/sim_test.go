@@ -60,7 +60,7 @@ func randomSchedule(w *world) {
 	s.every(400*ms, (*machine).putBlob)
 	s.every(400*ms, func(m *machine) { m.backups = append(m.backups, m.disk.versions[0]) })
 	s.every(pick(w, 200*ms, 800*ms, 2000*ms), func(m *machine) { pick(w, s.faults...)(m) })
-	w.run(8 * time.Second)
+	w.run(10 * time.Second)
 	s.over = true
 	w.heal()
 }

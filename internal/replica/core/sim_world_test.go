@@ -42,7 +42,10 @@ type world struct {
 	intercept func(Message) (taken bool)
 	// tamper runs before each Output; see the weakenings.
 	tamper func(*machine)
-	trace  func(format string, args ...any)
+	// logOnly leaves blobs unchecked, so that a weakened gate has to be caught
+	// by what it does to the log.
+	logOnly bool
+	trace   func(format string, args ...any)
 }
 
 type appointment struct {
@@ -186,7 +189,7 @@ func (w *world) heal() {
 			violated("replica %d does not catch up: %+v", m.id, m.node.Status())
 		}
 	}
-	if w.tamper == nil { // a weakened gate must be caught by what it does to the log
+	if !w.logOnly {
 		w.judge.checkBlobs(w.machines)
 	}
 }

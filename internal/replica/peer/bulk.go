@@ -33,7 +33,7 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 	watchdog := time.AfterFunc(stallAfter, cancel)
 	defer watchdog.Stop()
 
-	request, err := n.request(ctx, s.address, method, name, body)
+	request, err := n.request(ctx, s, method, name, body)
 	if err != nil {
 		release()
 		return nil, err

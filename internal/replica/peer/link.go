@@ -2,11 +2,14 @@ package peer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -40,6 +43,19 @@ type session struct {
 	boot    string
 	outbox  *outbox
 	bulk    *http.Client
+	conns   sync.Map // the connections in use, as a set
+}
+
+// own closes a connection when the session ends. Cancelling its requests is not
+// enough: net/http does not notice that while it waits to write to a paused peer.
+func (s *session) own(got httptrace.GotConnInfo) {
+	conn := got.Conn
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn() // whose Close writes nothing
+	}
+	if _, known := s.conns.LoadOrStore(got.Conn, true); !known {
+		context.AfterFunc(s.ctx, func() { conn.Close() })
+	}
 }
 
 func newLink(n *Network, member int) *link {
@@ -98,12 +114,12 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	s.ctx, s.end = context.WithCancelCause(l.n.ctx)
 	s.outbox = newOutbox(s.ctx)
 	l.dialing.Store(s)
-	defer hangUp(client)
+	defer client.CloseIdleConnections()
 	defer s.end(nil)
 	watchdog := time.AfterFunc(deadAfter, func() { s.end(errSilent) })
 	defer watchdog.Stop()
 
-	request, err := l.n.request(s.ctx, address, "POST", "stream", s.outbox)
+	request, err := l.n.request(s.ctx, s, "POST", "stream", s.outbox)
 	if err != nil {
 		return false, err
 	}
@@ -115,7 +131,7 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	defer response.Body.Close()
 	l.n.book.learn(l.member, response.Header.Values(addressesHeader))
 	s.boot, s.bulk = response.Header.Get(bootHeader), l.n.cfg.NewClient(identity)
-	defer hangUp(s.bulk)
+	defer s.bulk.CloseIdleConnections()
 	l.session.Store(s)
 	defer l.session.Store(nil)
 
@@ -127,15 +143,9 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	return true, context.Cause(s.ctx)
 }
 
-// hangUp closes a client's connections, once now and once after the cancelled
-// requests on them have had time to unwind.
-func hangUp(client *http.Client) {
-	client.CloseIdleConnections()
-	time.AfterFunc(time.Second, client.CloseIdleConnections)
-}
-
-func (n *Network) request(ctx context.Context, address, method, name string, body io.Reader) (*http.Request, error) {
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+Path+name, body)
+func (n *Network) request(ctx context.Context, s *session, method, name string, body io.Reader) (*http.Request, error) {
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: s.own})
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+s.address+Path+name, body)
 	if err != nil {
 		return nil, err
 	}
