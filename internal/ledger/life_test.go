@@ -23,11 +23,11 @@ func TestAJobsLife(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	c.register(5)
 	p := c.request(c.spec(time.Now().Add(votingTime))).makeKey()
-	first, firstProof := p.vote([]uint64{2, 0, 1, 0}, 7, 8, 999)
+	first, firstProof := p.vote([]uint64{2, 0, 1, 0}, 7, 8, 4999)
 	p.vote([]uint64{0, 0, 0, 1}, 0)
 
 	voting := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithSerials: true, WithTotal: true}))
-	if s := voting.Serials; len(s) != 125 || s[0] != 0x81 || s[1] != 1 || s[124] != 0x80 || voting.Total != nil {
+	if s := voting.Serials; len(s) != 625 || s[0] != 0x81 || s[1] != 1 || s[624] != 0x80 || voting.Total != nil {
 		t.Errorf("while voting, the serials are %x and the total has %d bytes", s, len(voting.Total))
 	}
 	early := c.checkpoint()
@@ -120,10 +120,10 @@ func TestRestartInEveryStage(t *testing.T) {
 	c.accept(p.dealBy(2))
 	restart()
 	c.accept(p.dealBy(3))
-	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 1)
+	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 4321)
 	restart()
 	p.vote([]uint64{0, 1, 0, 0}, 2)
-	_, err := c.client.SubmitBatch(c.ctx, p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 1))
+	_, err := c.client.SubmitBatch(c.ctx, p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 4321))
 	wantRefusal(t, "a serial from before the restart", err, api.Reason_REASON_ALREADY_VOTED)
 	p.await(api.Stage_STAGE_DECRYPTING)
 	c.accept(p.shareBy(1))

@@ -236,7 +236,7 @@ func TestBadBatchesSharesAndResults(t *testing.T) {
 			"no such job":          {altered(good, func(r *api.SubmitBatchRequest) { r.Job = 99 }), api.Reason_REASON_NOT_FOUND},
 			"a sum that is none":   {other.batch([]byte("sum"), 2), api.Reason_REASON_MALFORMED},
 			"a second vote":        {other.batch(sum, 1, 2), api.Reason_REASON_ALREADY_VOTED},
-			"a serial beyond them": {other.batch(sum, 1000), api.Reason_REASON_INELIGIBLE},
+			"a serial beyond them": {other.batch(sum, 5000), api.Reason_REASON_INELIGIBLE},
 			"after the close":      {p.batch(sum, 2), api.Reason_REASON_TOO_LATE},
 		} {
 			_, err := c.client.SubmitBatch(c.ctx, test.request)

@@ -180,7 +180,7 @@ func (w *world) spec(closes time.Time) *api.JobSpec {
 		Committee:       3,
 		Threshold:       2,
 		Registrar:       keyfile.Public(w.treasury),
-		MaxVoters:       1000,
+		MaxVoters:       5000,
 		MaxWeight:       1000,
 		MinBallots:      1,
 		ClosesMs:        closes.UnixMilli(),

@@ -107,7 +107,7 @@ func loadRecord(db pebble.Reader, id uint64) (record job.Record, err error) {
 	if record.Sum, err = get(db, sums.at(id)); err != nil {
 		return record, err
 	}
-	record.Serials, err = get(db, serials.at(id))
+	record.Serials, err = loadSerials(db, record.Job)
 	return record, err
 }
 

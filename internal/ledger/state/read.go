@@ -80,10 +80,7 @@ func (s *State) Total(record *api.Job) ([]byte, error) {
 
 // Serials returns who has voted, or nil if the record's stage is not Voting.
 func (s *State) Serials(record *api.Job) ([]byte, error) {
-	if record.Stage != api.Stage_STAGE_VOTING {
-		return nil, nil
-	}
-	return s.get(serials.at(record.Id))
+	return read(s, func(db pebble.Reader) ([]byte, error) { return loadSerials(db, record) })
 }
 
 // Registry returns the encoded registry with this hash, or nil.

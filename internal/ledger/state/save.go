@@ -16,6 +16,8 @@ import (
 type writer struct {
 	tx  *replica.Tx
 	err error
+	// voted has, for each job, the chunks of its serials that have changed.
+	voted map[uint64][]uint64
 }
 
 func (w *writer) fail(err error) {
@@ -61,6 +63,7 @@ func (w *writer) index(event *api.Event, leaf uint64) {
 		w.setNumber(batchLeaves.at(event.Job, uint64(kind.Batch.Number)), leaf)
 		for _, entry := range kind.Batch.Certificate.Entries {
 			w.setNumber(serialLeaves.at(event.Job, uint64(entry.Serial)), leaf)
+			w.noteVote(event.Job, entry.Serial)
 		}
 	}
 }
@@ -105,7 +108,7 @@ func (w *writer) saveJob(record job.Record) {
 		w.set(sums.at(id), record.Sum)
 	}
 	if record.Serials != nil {
-		w.set(serials.at(id), record.Serials)
+		w.saveSerials(id, record.Serials)
 	}
 	if record.Job.Stage.Final() {
 		w.archive(record.Job)
@@ -117,7 +120,7 @@ func (w *writer) saveJob(record job.Record) {
 func (w *writer) archive(record *api.Job) {
 	w.delete(openJobs.at(record.Id))
 	w.setNumber(finalJobs.at(record.Revision, record.Id), uint64(record.Final.TimeMs))
-	w.delete(serials.at(record.Id))
+	w.deleteSerials(record.Id)
 	if record.Keyed == nil {
 		w.delete(jobKeys.at(record.Id))
 	}

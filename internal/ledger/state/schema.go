@@ -23,7 +23,7 @@ const (
 	jobs      table = 'J' // job → api.Job
 	jobKeys   table = 'K' // job → the sum of its dealings' key parts
 	sums      table = 'S' // job → the sum of its batches
-	serials   table = 'V' // job → who has voted, until it is final
+	serials   table = 'V' // job, chunk → part of the map of who has voted, until it is final
 	registry  table = 'R' // hash → api.Registry
 )
 

@@ -60,6 +60,7 @@ func (s *Store) Write(writes []core.Write) {
 		if w.Base != nil {
 			s.check(batch.Set(baseKey, encode(w.Base), nil))
 			s.check(batch.DeleteRange(entryKey(0), entryKey(w.Base.Index+1), nil))
+			s.logStart.Store(w.Base.Index + 1)
 		}
 	}
 	s.check(batch.Commit(pebble.Sync))

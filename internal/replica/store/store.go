@@ -4,12 +4,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -52,6 +54,8 @@ type Store struct {
 	db      *pebble.DB
 	options *pebble.Options
 	last    uint64 // the index of the log's last entry
+	// logStart is the index below which the log has been deleted, for tableEnd.
+	logStart atomic.Uint64
 }
 
 // Open locks a folder, making and stamping it if need be, and reads its state.
@@ -143,8 +147,24 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Nearly all the bytes are ciphertexts and hashes.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, s.tableEnd(start), nil
+	}
 	options.EnsureDefaults()
 	return options
+}
+
+// tableEnd keeps keys with different first bytes in different files, and the
+// log's deleted start apart from its new end. Then a file of log entries
+// overlaps no other, and is dropped in time without ever being rewritten.
+func (s *Store) tableEnd(start []byte) []byte {
+	if len(start) == 0 || start[0] == prefixEnd {
+		return nil
+	}
+	if live := entryKey(s.logStart.Load()); start[0] == prefixLog && bytes.Compare(start, live) < 0 {
+		return live
+	}
+	return []byte{start[0] + 1}
 }
 
 // check stops the disk on any error, and leaves word of corruption.
