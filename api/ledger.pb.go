@@ -868,8 +868,11 @@ type ListJobsRequest struct {
 	Limit    uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	OpenOnly bool   `protobuf:"varint,3,opt,name=open_only,json=openOnly,proto3" json:"open_only,omitempty"`
 	// If set, only the jobs whose committee has this operator.
-	Operator      []byte `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
-	Requester     []byte `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
+	Operator  []byte `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Requester []byte `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
+	// Give only each job's id, stage, deadline, turnout, title, number of voters
+	// and closing time, and when and why it ended: a twentieth of the bytes.
+	Brief         bool `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +940,13 @@ func (x *ListJobsRequest) GetRequester() []byte {
 		return x.Requester
 	}
 	return nil
+}
+
+func (x *ListJobsRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type ListJobsResponse struct {
@@ -1875,13 +1885,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
-	"\aserials\x18\x05 \x01(\fR\aserials\"\x96\x01\n" +
+	"\aserials\x18\x05 \x01(\fR\aserials\"\xac\x01\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
 	"\topen_only\x18\x03 \x01(\bR\bopenOnly\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\fR\boperator\x12\x1c\n" +
-	"\trequester\x18\x05 \x01(\fR\trequester\"O\n" +
+	"\trequester\x18\x05 \x01(\fR\trequester\x12\x14\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc1\x01\n" +

@@ -135,12 +135,28 @@ func (s *State) ListJobs(request *api.ListJobsRequest, limit, maxBytes int) (*ap
 			}
 			record, err := s.job(db, id)
 			if err == nil && listed(record, request) {
+				if request.Brief {
+					record = brief(record)
+				}
 				list.Jobs = append(list.Jobs, record)
 				maxBytes -= proto.Size(record)
 			}
 			return err
 		})
 	})
+}
+
+// brief returns what a line in a list of jobs needs.
+func brief(record *api.Job) *api.Job {
+	spec := record.Spec()
+	short := &api.Job{
+		Id: record.Id, Stage: record.Stage, DeadlineMs: record.DeadlineMs, Turnout: record.Turnout,
+		Requested: &api.Requested{Spec: &api.JobSpec{Title: spec.Title, MaxVoters: spec.MaxVoters, ClosesMs: spec.ClosesMs}},
+	}
+	if final := record.Final; final != nil {
+		short.Final = &api.Final{TimeMs: final.TimeMs, Failure: final.Failure}
+	}
+	return short
 }
 
 // jobIndexRange picks the index that should be shortest.
