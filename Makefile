@@ -2,9 +2,13 @@
 # pinned in tools/go.mod.
 TOOL := go tool -modfile=tools/go.mod
 
-.PHONY: build demo test lint generate clean
+.PHONY: wasm build demo test lint generate clean
 
-build:
+# The gateway embeds the voting page's WebAssembly.
+wasm:
+	go run ./web/build
+
+build: wasm
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 demo: build
@@ -22,6 +26,7 @@ test-drand:
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
 	go vet ./...
+	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(TOOL) staticcheck ./...
 	$(TOOL) buf lint
 
@@ -30,4 +35,4 @@ generate:
 	go generate ./...
 
 clean:
-	rm -rf bin
+	rm -rf bin web/built/*.gz web/module/engine.wasm web/module/wasm_exec.js

@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/web"
 )
 
 const (
@@ -30,6 +31,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux.Handle("/"+apiconnect.LedgerServiceName+"/", crossOrigin(http.HandlerFunc(g.relay)))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, crossOrigin(connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
+	mux.Handle("/", web.Handler())
 
 	limiter := newLimiter(config.Rate, config.ClientHeader)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

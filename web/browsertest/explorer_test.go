@@ -1,0 +1,129 @@
+package browsertest
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func (w *world) explore(t *testing.T) {
+	spec := townMeeting(time.Hour)
+	spec.Title = "Lighthouse keepers' election"
+	poll := w.open(t, spec)
+	line := newWire(t, w.gateway)
+	page := w.browser.open(t, desktop, line.url)
+	page.await("section:has(.filters) tr", spec.Title)
+	page.inspect("polls")
+
+	// The turnout moves while the search keeps its text and the focus.
+	page.do(chromedp.SendKeys(chromedp.CSS("[type=search]"), "lighthouse"))
+	page.await("section:has(.filters) tbody tr:only-child", "0 of 40")
+	w.voteInTownMeeting(t, poll)
+	page.await("section:has([type=search]:focus) tbody tr:only-child", "5 of 40")
+	line.set("ListJobs", loseRequest)
+	page.await("#connection", "Reconnecting")
+	line.set("ListJobs", nil)
+	page.await("#connection", "Live")
+
+	page.click("section:has(.filters) .row-link")
+	page.await("h1", spec.Title)
+	page.await(".state", "Closes in")
+	if dealt := evaluate[int](page, `document.querySelectorAll(".mark.good").length`); dealt != int(spec.Threshold) {
+		t.Errorf("%d members are shown to have answered, not %d", dealt, spec.Threshold)
+	}
+	page.inspect("live-poll")
+	page.click("a.operator")
+	page.await("tbody", spec.Title)
+	page.await(".card", "Key epoch")
+	page.inspect("operator")
+
+	for _, width := range []int64{desktop, phone} {
+		page = w.browser.open(t, width, line.url+"/operators")
+		page.await(".tiles", "of 5 registered")
+		page.inspect("operators")
+		page.click("nav [href='/network']")
+		page.await("#health", "The network is healthy")
+		page.inspect("network")
+	}
+	line.set("GetCheckpoint", loseRequest)
+	page.await("#health", "no quorum")
+	w.browser.open(t, desktop, line.url+"/polls/999").await("h1", "Nothing here")
+}
+
+func (w *world) verifyAResult(t *testing.T) {
+	w.awaitResult(t, w.briefPoll)
+	id := fmt.Sprint(w.briefPoll.Job.Id)
+	var page *tab
+	for _, width := range []int64{phone, desktop} {
+		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
+		page.click("#verify")
+		page.await("#verdict", "Verified in this browser")
+		page.inspect("result")
+	}
+	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
+
+	csv, err := os.ReadFile(page.download("#csv", "poll-"+id+"-result.csv"))
+	must(t, err)
+	if diff := cmp.Diff(w.cli(t, "results", id, "--csv"), string(csv)); diff != "" {
+		t.Errorf("the CSV is not the command's:\n%s", diff)
+	}
+	text, err := os.ReadFile(page.download("#json", "poll-"+id+"-result.json"))
+	must(t, err)
+	var got, want any
+	must(t, json.Unmarshal(text, &got))
+	must(t, json.Unmarshal([]byte(w.cli(t, "results", id, "--json")), &want))
+	if diff := cmp.Diff(want, got); diff != "" {
+		t.Errorf("the JSON is not the command's:\n%s", diff)
+	}
+}
+
+func (w *world) tamperedResult(t *testing.T) {
+	w.awaitResult(t, w.briefPoll)
+	spoilProof := func(forward func() []byte) []byte {
+		response := new(api.GetBlobsResponse)
+		if protojson.Unmarshal(forward(), response) == nil && len(response.Blobs[0]) > 50_000 { // not an operator's key
+			response.Blobs[0][len(response.Blobs[0])/2] ^= 1
+		}
+		return []byte(protojson.Format(response))
+	}
+	for _, lie := range []struct {
+		name, method string
+		fault        fault
+		why          string
+	}{
+		{"counts", "GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Final.Counts[0]++ }), "not the ones in the signed log"},
+		{"options", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			options := r.Job.Spec().Questions[0].Options
+			options[0], options[1] = options[1], options[0]
+		}), "not the ones in the signed log"},
+		{"log", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			if leaves := r.GetProof().GetLeaves(); len(leaves) > 0 {
+				final := leaves[len(leaves)-2].Data
+				final[len(final)-1]++
+			}
+		}), "inclusion proof"},
+		{"total", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			if len(r.Total) > 0 {
+				r.Total[0] ^= 1
+			}
+		}), "wrong share"},
+		{"proof", "GetBlobs", spoilProof, "wrong share"},
+	} {
+		t.Run(lie.name, func(t *testing.T) {
+			line := newWire(t, w.gateway)
+			line.set(lie.method, lie.fault)
+			page := w.browser.open(t, desktop, fmt.Sprint(line.url, "/polls/", w.briefPoll.Job.Id))
+			page.click("#verify")
+			page.await("#verdict .notice:not(.busy)", "")
+			wantAll(t, page.text("#verdict"), "This result is refused", lie.why)
+		})
+	}
+}

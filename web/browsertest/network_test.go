@@ -1,0 +1,112 @@
+package browsertest
+
+import (
+	"os"
+	"os/exec"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+
+	// The import makes a change to the pages run these tests again.
+	_ "github.com/quorumglass/quorumglass/web"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+var buildWasm = sync.OnceValue(func() error {
+	build := exec.Command("go", "run", "../build")
+	build.Stderr = os.Stderr
+	return build.Run()
+})
+
+// A network is a running devnet whose gateway has its pages.
+type network struct {
+	*devnet.Network
+	binary, gateway string
+	client          *client.Client
+}
+
+func startNetwork(t testing.TB, profile string, operators int) *network {
+	must(t, buildWasm())
+	n := &network{binary: devnettest.Binary(t)}
+	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Gateways: 1, Stakes: devnet.EqualStakes(operators)})
+	n.gateway = n.GatewayURLs()[0]
+	var err error
+	n.client, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})
+	must(t, err)
+	t.Cleanup(n.client.Close)
+	return n
+}
+
+// townMeeting has every kind of question.
+func townMeeting(open time.Duration) *api.JobSpec {
+	return &api.JobSpec{
+		Title: "Harbour district: spring ballot",
+		Questions: []*api.Question{
+			{Text: "What should the old boathouse become?", Options: []string{"A library", "A market hall", "A sauna"}, Min: 0, Max: 1},
+			{Text: "Which streets should close to cars?", Options: []string{"Quay Street", "Net Lane", "Mill Road"}, Min: 1, Max: 2},
+			{Text: "How were last year's changes?", Options: []string{"The ferry", "The cycle path"}, MaxScore: 4},
+		},
+		Committee: 5, Threshold: 3, MaxVoters: 40, MaxWeight: 100, MinBallots: 2, Fee: 1000,
+		ClosesMs: time.Now().Add(open).UnixMilli(), KeygenWindowMs: 120_000, DecryptWindowMs: 120_000,
+	}
+}
+
+func (n *network) open(t testing.TB, spec *api.JobSpec) *client.Poll {
+	t.Helper()
+	spec.Registrar = keyfile.Public(n.Treasury)
+	id, err := n.client.Request(t.Context(), n.Treasury, spec)
+	must(t, err)
+	poll, err := n.client.Open(t.Context(), id)
+	must(t, err)
+	return poll
+}
+
+func (n *network) pass(poll *client.Poll, serial uint32) client.Pass {
+	return n.client.Issue(n.Treasury, poll.Job.Id, serial, 1)
+}
+
+// voteInTownMeeting casts five weighted ballots, with serials from 30.
+func (n *network) voteInTownMeeting(t testing.TB, poll *client.Poll) {
+	for i, answers := range [][]client.Answer{
+		{{0}, {0, 1}, {4, 1}},
+		{{1}, {0}, {3, 2}},
+		{{}, {2}, {0, 4}},
+		{{1}, {0, 2}, {4, 2}},
+		{{2}, {1}, {2, 3}},
+	} {
+		made, err := poll.Make(n.client.Issue(n.Treasury, poll.Job.Id, uint32(30+i), uint32(1+i%2*2+i/4)), answers)
+		must(t, err)
+		_, err = n.client.Cast(t.Context(), made.Data)
+		must(t, err)
+	}
+}
+
+func (n *network) awaitResult(t testing.TB, poll *client.Poll) {
+	observer := n.client.NewObserver()
+	defer observer.Close()
+	_, err := observer.Await(t.Context(), poll.Job.Id)
+	must(t, err)
+}
+
+// cli runs the product's own command, and returns what it prints.
+func (n *network) cli(t testing.TB, args ...string) string {
+	t.Helper()
+	command := exec.Command(n.binary, args...)
+	command.Env = append(os.Environ(), "QUORUMGLASS_GENESIS="+n.GenesisPath, "QUORUMGLASS_GATEWAY="+n.gateway)
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	must(t, err)
+	return string(output)
+}

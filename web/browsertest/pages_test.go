@@ -1,0 +1,65 @@
+package browsertest
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/client"
+)
+
+// briefly is how long a poll stays open that a test needs to see closed. It must
+// be enough, on a busy machine, to make the key and cast five ballots.
+const briefly = 15 * time.Second
+
+// A world is what the tests of the pages share.
+type world struct {
+	*network
+	browser *browser
+	// Every test of the open poll has serials of its own.
+	openPoll, briefPoll *client.Poll
+	// whileOpen is what the gateway said of the brief poll before it closed.
+	whileOpen *api.GetJobResponse
+}
+
+func TestPages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector has nothing to see in a browser")
+	}
+	w := &world{browser: startBrowser(t)}
+	w.network = startNetwork(t, "standard", 5)
+	w.briefPoll = w.open(t, townMeeting(briefly))
+	var err error
+	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, w.gateway)
+	w.whileOpen, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: w.briefPoll.Job.Id, WithProof: true, WithKey: true})
+	must(t, err)
+	w.voteInTownMeeting(t, w.briefPoll)
+	w.openPoll = w.open(t, townMeeting(time.Hour))
+
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T)
+	}{
+		{"VoteOnAPhone", w.voteOnAPhone},
+		{"VoteByKeyboard", w.voteByKeyboard},
+		{"LoseTheConnection", w.loseTheConnection},
+		{"VoteTwice", w.voteTwice},
+		{"TwoTabs", w.twoTabs},
+		{"Challenge", w.challenge},
+		{"BadLinks", w.badLinks},
+		{"LyingGateway", w.lyingGateway},
+		{"HostileText", w.hostileText},
+		{"FailedPoll", w.failedPoll},
+		{"Explore", w.explore},
+		{"VoteLate", w.voteLate},
+		{"VerifyAResult", w.verifyAResult},
+		{"TamperedResult", w.tamperedResult},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			test.run(t)
+		})
+	}
+}

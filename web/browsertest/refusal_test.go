@@ -1,0 +1,118 @@
+package browsertest
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func (page *tab) awaitRefusal(heading string) {
+	page.t.Helper()
+	page.await("main[data-screen=refused] h1", heading)
+}
+
+func (w *world) voteLate(t *testing.T) {
+	w.awaitResult(t, w.briefPoll)
+	pass := w.pass(w.briefPoll, 0)
+	w.browser.booth(t, newWire(t, w.gateway), pass).awaitRefusal("This poll has closed")
+
+	// This voter got the questions while the poll was open, and then dawdled.
+	line := newWire(t, w.gateway)
+	line.set("GetJob", func(func() []byte) []byte { return []byte(protojson.Format(w.whileOpen)) })
+	page := w.browser.booth(t, line, pass)
+	page.answer()
+	page.encrypt()
+	page.click("#cast")
+	page.awaitRefusal("This poll has closed")
+	page.inspect("late")
+	if evaluate[int](page, "localStorage.length") > 0 {
+		t.Error("the refused ballot is still waiting to be sent")
+	}
+}
+
+func (w *world) badLinks(t *testing.T) {
+	page := w.browser.open(t, phone, w.gateway+"/vote#"+w.pass(w.openPoll, 6).Text()[:100])
+	page.awaitRefusal("not a whole voting link")
+	forged := w.pass(w.openPoll, 6)
+	forged.Weight = 9
+	for fragment, heading := range map[string]string{
+		forged.Text(): "This link cannot vote in this poll",
+		w.client.Issue(w.Treasury, 999, 0, 1).Text(): "This poll does not exist here",
+		fmt.Sprint(w.openPoll.Job.Id, "/7"):          "No ballot has been counted",
+	} {
+		evaluate[string](page, fmt.Sprintf("location.hash = %q", fragment))
+		page.awaitRefusal(heading)
+	}
+}
+
+func (w *world) lyingGateway(t *testing.T) {
+	pass := w.pass(w.openPoll, 8)
+	for name, change := range map[string]func(*api.GetJobResponse){
+		"another poll's key": func(r *api.GetJobResponse) { r.Key = w.whileOpen.Key },
+		"other questions": func(r *api.GetJobResponse) {
+			r.Proof.Leaves[0].Data = bytes.Replace(r.Proof.Leaves[0].Data, []byte("A sauna"), []byte("A tower"), 1)
+		},
+	} {
+		t.Log(name)
+		line := newWire(t, w.gateway)
+		line.set("GetJob", tamperWithJob(change))
+		w.browser.booth(t, line, pass).awaitRefusal("false answer")
+	}
+
+	// What is said beside the proof is not even read.
+	line := newWire(t, w.gateway)
+	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Spec().Questions[0].Options[2] = "A tower" }))
+	page := w.browser.booth(t, line, pass)
+	page.await("form", "A sauna")
+
+	// A receipt that is not in the log is no reason to give up the ballot.
+	line.set("Cast", func(func() []byte) []byte {
+		return fmt.Appendf(nil, `{"receipt": {"job": %d, "serial": %d}}`, pass.Job, pass.Serial)
+	})
+	page.answer()
+	fingerprint := page.encrypt()
+	page.click("#cast")
+	page.awaitRefusal("false answer")
+	line.set("Cast", nil)
+	page.click("button.primary")
+	page.wantReceipt("counted", fingerprint)
+}
+
+func (w *world) hostileText(t *testing.T) {
+	const markup = `"><img src=x onerror=alert(1)><script>alert(2)</script>`
+	spec := townMeeting(time.Hour)
+	spec.Title = markup + "\u202e" + strings.Repeat("W", 150)
+	spec.Questions[0].Text, spec.Questions[0].Options[1], spec.Questions[2].Options[0] = markup, spec.Title, markup
+	poll := w.open(t, spec)
+	check := func(page *tab, name string) {
+		page.await("main", markup)
+		if evaluate[int](page, `document.querySelectorAll("main img, main script").length`) > 0 {
+			t.Errorf("%s: the poll's text became markup", name)
+		}
+		page.inspect(name)
+	}
+	page := w.browser.booth(t, newWire(t, w.gateway), w.pass(poll, 0))
+	check(page, "hostile-questions")
+	page.answer()
+	page.encrypt()
+	check(page, "hostile-review")
+	check(w.browser.open(t, phone, fmt.Sprint(w.gateway, "/polls/", poll.Job.Id)), "hostile-poll")
+	check(w.browser.open(t, phone, w.gateway), "hostile-polls")
+}
+
+func (w *world) failedPoll(t *testing.T) {
+	poll := w.open(t, townMeeting(time.Hour))
+	page := w.browser.open(t, desktop, fmt.Sprint(w.gateway, "/polls/", poll.Job.Id))
+	page.await(".state", "Voting")
+	must(t, w.client.Cancel(t.Context(), w.Treasury, poll.Job.Id))
+	page.await(".notice", "This poll failed: Cancelled")
+	page.await(".card", "1,000 refunded to the requester")
+	page.inspect("failed-poll")
+	w.browser.booth(t, newWire(t, w.gateway), w.pass(poll, 0)).await("main[data-screen=failed]", "cancelled it")
+}

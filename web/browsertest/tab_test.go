@@ -1,0 +1,209 @@
+package browsertest
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/emulation"
+	cdplog "github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+)
+
+var screenshots = flag.String("screenshots", "", "save a picture of every inspected screen in this `folder`")
+
+// patience is long, since no test here is about speed.
+const patience = 2 * time.Minute
+
+// The widths of screens.
+const (
+	phone   = 360
+	desktop = 1280
+)
+
+type browser struct {
+	ctx       context.Context
+	downloads string
+}
+
+func startBrowser(t testing.TB, more ...chromedp.ExecAllocatorOption) *browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(needChromium(t)),
+		chromedp.WSURLReadTimeout(patience),
+		chromedp.Flag("hide-scrollbars", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), // Chromium has no sandbox for root
+	)
+	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	b := &browser{ctx, t.TempDir()}
+	t.Cleanup(stop)
+	t.Cleanup(closeTab)
+	_, err := chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
+	must(t, err)
+	return b
+}
+
+// A tab fails its test if a page throws, logs an error or breaks its security policy.
+type tab struct {
+	t testing.TB
+	browser
+}
+
+func (b *browser) open(t testing.TB, width int64, url string) *tab {
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	var mu sync.Mutex
+	var problems []any
+	t.Cleanup(func() {
+		closeTab()
+		mu.Lock()
+		defer mu.Unlock()
+		for _, problem := range problems {
+			t.Errorf("the page complained: %+v", problem)
+		}
+	})
+	must(t, chromedp.Listen(ctx, func(event any) {
+		if problem := complaint(event); problem != nil {
+			mu.Lock()
+			defer mu.Unlock()
+			problems = append(problems, problem)
+		}
+	}))
+	page := &tab{t, browser{ctx, b.downloads}}
+	viewport := chromedp.EmulateViewport(width, 800)
+	if width == phone {
+		viewport = chromedp.EmulateViewport(width, 740, chromedp.EmulatePortrait, chromedp.EmulateMobile, chromedp.EmulateScale(2))
+	}
+	page.do(viewport, chromedp.Navigate(url))
+	return page
+}
+
+func complaint(event any) any {
+	switch event := event.(type) {
+	case *runtime.EventExceptionThrown:
+		return event.ExceptionDetails
+	case *runtime.EventConsoleAPICalled:
+		if event.Type == "error" {
+			return event.Args[0].Description
+		}
+	case *cdplog.EventEntryAdded:
+		if event.Entry.Level == "error" && event.Entry.Source != "network" { // a refusal is a network error
+			return event.Entry.Text
+		}
+	}
+	return nil
+}
+
+func run[T any](page *tab, action chromedp.Action[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(page.ctx, patience)
+	defer cancel()
+	return chromedp.Run(ctx, action)
+}
+
+func (page *tab) do(steps ...chromedp.Action[chromedp.Void]) {
+	page.t.Helper()
+	_, err := run(page, chromedp.Steps(steps...))
+	must(page.t, err)
+}
+
+func evaluate[T any](page *tab, script string) T {
+	page.t.Helper()
+	value, err := run(page, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
+	must(page.t, err)
+	return value
+}
+
+func (page *tab) text(selector string) string {
+	page.t.Helper()
+	return evaluate[string](page, fmt.Sprintf("document.querySelector(%q).textContent", selector))
+}
+
+func eventually(condition func() bool) bool {
+	for deadline := time.Now().Add(patience); !condition(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// await waits for an element that holds a text. It outlasts a reload.
+func (page *tab) await(selector, text string) {
+	page.t.Helper()
+	script := fmt.Sprintf("[...document.querySelectorAll(%q)].some(e => e.textContent.includes(%q))", selector, text)
+	if !eventually(func() bool {
+		found, _ := run(page, chromedp.Evaluate[bool](script))
+		return found
+	}) {
+		page.t.Fatalf("no %s with %q appeared; the page says: %s", selector, text, page.text("main"))
+	}
+}
+
+func (page *tab) click(selectors ...string) {
+	page.t.Helper()
+	for _, selector := range selectors {
+		page.await(selector, "")
+		page.do(chromedp.Click(chromedp.CSS(selector)))
+	}
+}
+
+// download clicks a button, and returns the path of the file that it saves.
+func (page *tab) download(selector, name string) string {
+	page.t.Helper()
+	page.click(selector)
+	path := filepath.Join(page.downloads, name)
+	if !eventually(func() bool {
+		info, err := os.Stat(path)
+		return err == nil && info.Size() > 0
+	}) {
+		page.t.Fatalf("%s was not saved", name)
+	}
+	return path
+}
+
+// inspect checks the present screen in light and in dark: that it fits the
+// width, asked nothing of another site, and gives axe-core nothing to report.
+func (page *tab) inspect(name string) {
+	page.t.Helper()
+	width := evaluate[int](page, "document.documentElement.clientWidth")
+	if needed := evaluate[int](page, "document.documentElement.scrollWidth"); needed > width {
+		page.t.Errorf("%s needs %d px of %d", name, needed, width)
+	}
+	const foreign = `performance.getEntriesByType("resource").map(r => r.name).filter(url => !url.startsWith(origin + "/"))`
+	if urls := evaluate[[]string](page, foreign); len(urls) > 0 {
+		page.t.Errorf("%s fetched %v", name, urls)
+	}
+	for _, scheme := range []string{"dark", "light"} {
+		features := []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}
+		_, err := chromedp.Call(page.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: features})
+		must(page.t, err)
+		if findings := page.scan(); len(findings) > 0 {
+			page.t.Errorf("%s, %s, is not accessible:\n%s", name, scheme, strings.Join(findings, "\n"))
+		}
+		if *screenshots != "" {
+			picture, err := run(page, chromedp.FullScreenshot(100))
+			must(page.t, err)
+			must(page.t, os.WriteFile(filepath.Join(*screenshots, fmt.Sprintf("%s-%d-%s.png", name, width, scheme)), picture, 0o644))
+		}
+	}
+}
+
+// scan returns axe-core's findings of every severity. TestTools reports its absence.
+func (page *tab) scan() []string {
+	axe, err := os.ReadFile(axePath)
+	if err != nil {
+		return nil
+	}
+	if !evaluate[bool](page, `"axe" in window`) {
+		evaluate[chromedp.Void](page, string(axe))
+	}
+	return evaluate[[]string](page, `axe.run({preload: false}).then(({violations}) =>
+		violations.flatMap(v => v.nodes.map(n => [v.impact, v.id, n.target, n.failureSummary].join(" "))))`)
+}

@@ -1,0 +1,71 @@
+// Run by module_test.go, which starts the network.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { connect } from "quorumglass";
+
+const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result } = JSON.parse(process.env.SETUP);
+const unreachable = "http://127.0.0.1:1";
+const answers = [[1], [0, 2], [4, 1]];
+
+const network = await connect({ gateways: [gateway], networkId });
+const poll = await network.open((await network.readPass(passes[0])).poll);
+
+test("only the named network is believed", async () => {
+  await assert.rejects(connect({ gateways: [gateway], networkId: "00".repeat(32) }), { reason: "WrongNetwork" });
+  await assert.rejects(connect({ gateways: [gateway] }), TypeError);
+});
+
+test("a ballot counts once, and its receipt checks offline", async () => {
+  assert.equal(await network.findReceipt(poll.id, 0), null);
+  const ballot = await poll.makeBallot(passes[0], answers);
+  const receipt = await network.cast(ballot.seal());
+  assert.equal(receipt.fingerprint, ballot.fingerprint);
+  assert.deepEqual(await network.cast(ballot.seal()), receipt);
+  assert.deepEqual(await network.findReceipt(poll.id, 0), receipt);
+  await assert.rejects(network.cast((await poll.makeBallot(passes[0], answers)).seal()), { reason: "AlreadyVoted", receipt });
+
+  const offline = await connect({ gateways: [unreachable], genesis });
+  assert.deepEqual(await offline.checkReceipt(receipt.file), receipt);
+  await assert.rejects(offline.checkReceipt(JSON.stringify({ ...JSON.parse(receipt.file), serial: 7 })), { reason: "FalseAnswer" });
+  offline.close();
+  await assert.rejects(offline.checkReceipt(receipt.file), { reason: "NoEngine" });
+});
+
+test("a ballot is cast or challenged, never both", async () => {
+  const sealed = await poll.makeBallot(passes[1], answers);
+  sealed.seal();
+  assert.throws(() => sealed.challenge(), { reason: "Sealed" });
+  const challenged = await poll.makeBallot(passes[1], answers);
+  const file = JSON.parse(challenged.challenge());
+  assert.throws(() => challenged.seal(), { reason: "Challenged" });
+  await assert.rejects(network.cast(file.ballot), { reason: "Challenged" });
+});
+
+test("refusals have names", async () => {
+  await assert.rejects(poll.makeBallot(passes[1], [[0, 1], [0], [0, 0]]), { reason: "InvalidAnswer" });
+  await assert.rejects(poll.makeBallot(closedPass, answers), { reason: "Ineligible" });
+  await assert.rejects((await network.poll(closedPoll)).makeBallot(closedPass, answers), { reason: "TooLate" });
+  await assert.rejects(network.readPass("qg1"), { reason: "Malformed" });
+  await assert.rejects(network.poll(999), { reason: "NotFound" });
+  await assert.rejects(network.verifyResult(poll.id), { reason: "TooEarly" });
+});
+
+test("gateways that are down or lie are passed over", async () => {
+  const wary = await connect({ gateways: [unreachable, liar, gateway], genesis });
+  const ballot = await (await wary.open(poll.id)).makeBallot(passes[1], answers);
+  assert.equal((await wary.cast(ballot.seal())).fingerprint, ballot.fingerprint);
+  await assert.rejects((await connect({ gateways: [liar], genesis })).poll(poll.id), { reason: "FalseAnswer" });
+});
+
+test("a call retries until it is aborted", async () => {
+  const stop = new AbortController();
+  let retries = 0;
+  const onRetry = () => ++retries === 2 && stop.abort();
+  await assert.rejects(connect({ gateways: [unreachable], networkId, signal: stop.signal, onRetry }), { name: "AbortError" });
+  assert.equal(retries, 2);
+});
+
+test("a verified result is the command's", async () => {
+  assert.deepEqual(await network.verifyResult(closedPoll), JSON.parse(result));
+});

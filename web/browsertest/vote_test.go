@@ -1,0 +1,241 @@
+package browsertest
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/quorumglass/quorumglass/client"
+)
+
+const maxFirstLoad = 2_500_000
+
+// booth opens a voting link on a phone.
+func (b *browser) booth(t testing.TB, line *wire, pass client.Pass) *tab {
+	return b.open(t, phone, line.url+"/vote#"+pass.Text())
+}
+
+func (page *tab) awaitScreen(name string) {
+	page.t.Helper()
+	page.await("main[data-screen="+name+"]", "")
+}
+
+func input(name string, value int) string { return fmt.Sprintf("[name=%s][value='%d']", name, value) }
+
+func (page *tab) answer() {
+	page.t.Helper()
+	page.click(input("q0", 1), input("q1", 0), input("q1", 2), input("q2-0", 4), input("q2-1", 1))
+}
+
+// encrypt returns the fingerprint of the ballot under review.
+func (page *tab) encrypt() string {
+	page.t.Helper()
+	page.click("#encrypt")
+	page.awaitScreen("review")
+	return page.text(".fingerprint code")
+}
+
+func (page *tab) wantReceipt(screen, fingerprint string) {
+	page.t.Helper()
+	page.awaitScreen(screen)
+	if shown := page.text(".fingerprint code"); shown != fingerprint {
+		page.t.Errorf("the receipt is for ballot %s, not %s", shown, fingerprint)
+	}
+}
+
+func (page *tab) stored() string {
+	return evaluate[string](page, "JSON.stringify([localStorage, sessionStorage, document.cookie])")
+}
+
+// counted returns the fingerprint of the ballot that the ledger counted for a pass.
+func (n *network) counted(t testing.TB, pass client.Pass) string {
+	t.Helper()
+	receipt, err := n.client.Receipt(t.Context(), pass.Job, pass.Serial)
+	must(t, err)
+	return hex.EncodeToString(receipt.BallotDigest)
+}
+
+func wantAll(t testing.TB, text string, parts ...string) {
+	t.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			t.Errorf("%q is missing from:\n%s", part, text)
+		}
+	}
+}
+
+func (w *world) voteOnAPhone(t *testing.T) {
+	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 0)
+	page := w.browser.booth(t, line, pass)
+	page.awaitScreen("questions")
+	if size := line.bytesReceived(); size > maxFirstLoad {
+		t.Errorf("the first load took %d bytes, of %d allowed", size, maxFirstLoad)
+	}
+	address := evaluate[string](page, "location.href")
+	if want := fmt.Sprintf("%s/vote#%d/0", line.url, pass.Job); address != want {
+		t.Errorf("the address bar shows %s, not %s", address, want)
+	}
+	wantAll(t, page.text("body"), "Harbour district", "Closes ", fmt.Sprintf("%x", w.Genesis.ID()))
+
+	page.do(chromedp.Reload()) // the pass is no longer in the address
+	page.click(input("q1", 0), input("q1", 1), input("q1", 2), "#encrypt")
+	page.await("#q1-problem", "at most 2")
+	page.await("#q2-problem", "2 to go")
+	page.inspect("mistakes")
+	page.click(input("q1", 0), input("q1", 1), input("q1", 2))
+	page.answer()
+	page.inspect("questions")
+	discarded := page.encrypt()
+	page.click("#change")
+	fingerprint := page.encrypt()
+	wantAll(t, page.text(".answers"), "A market hall", "Quay Street", "Mill Road", "The ferry: 4 of 4", "The cycle path: 1 of 4")
+	page.inspect("review")
+	page.click("#cast")
+	page.wantReceipt("counted", fingerprint)
+	page.inspect("receipt")
+	if counted := w.counted(t, pass); counted != fingerprint || counted == discarded {
+		t.Errorf("the ledger counted %s, not %s", counted, fingerprint)
+	}
+	file := page.download("#save", fmt.Sprintf("poll-%d-serial-0.receipt.json", pass.Job))
+	wantAll(t, w.cli(t, "receipt", "check", file), fingerprint)
+	wantSecretKept(t, line, pass, page.stored())
+
+	elsewhere := w.browser.open(t, phone, newWire(t, w.gateway).url+"/vote")
+	elsewhere.awaitScreen("lookup")
+	elsewhere.inspect("lookup")
+	elsewhere.do(chromedp.SendKeys(chromedp.CSS("[name=poll]"), fmt.Sprint(pass.Job, kb.Tab, "0", kb.Enter)))
+	elsewhere.wantReceipt("found", fingerprint)
+}
+
+func wantSecretKept(t *testing.T, line *wire, pass client.Pass, stored string) {
+	var cast struct{ Ballot []byte }
+	must(t, json.Unmarshal([]byte(line.sent("Cast")[0]), &cast))
+	everything := slices.Concat(line.everythingSent(), cast.Ballot, []byte(stored))
+	seed := pass.Seed[:]
+	for _, secret := range []string{pass.Text()[30:60], string(seed), hex.EncodeToString(seed), base64.RawStdEncoding.EncodeToString(seed)} {
+		if bytes.Contains(everything, []byte(secret)) {
+			t.Error("the pass's secret was sent, or is still stored")
+		}
+	}
+}
+
+func (w *world) voteByKeyboard(t *testing.T) {
+	pass := w.pass(w.openPoll, 1)
+	page := w.browser.booth(t, newWire(t, w.gateway), pass)
+	page.await("main[data-screen=questions] h1:focus", "")
+	page.do(chromedp.KeyEvent(kb.Tab + kb.ArrowDown + kb.ArrowDown + kb.ArrowDown + // blank
+		kb.Tab + kb.Tab + " " + kb.Tab + // the second street
+		kb.Tab + kb.ArrowRight + kb.Tab + " " + // scores of 1 and 0
+		kb.Tab + kb.Enter))
+	page.await("main[data-screen=review] h1:focus", "")
+	wantAll(t, page.text(".answers"), "Left blank", "Net Lane", "The ferry: 1 of 4", "The cycle path: 0 of 4")
+	page.do(chromedp.KeyEvent(kb.Tab + kb.Enter))
+	page.await("main[data-screen=counted] h1:focus", "")
+	page.wantReceipt("counted", w.counted(t, pass))
+}
+
+func (w *world) loseTheConnection(t *testing.T) {
+	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 2)
+	page := w.browser.booth(t, line, pass)
+	page.answer()
+	fingerprint := page.encrypt()
+	line.set("Cast", loseRequest)
+	page.click("#cast")
+	page.awaitScreen("retrying")
+	page.inspect("retrying")
+	var cast struct{ Ballot string }
+	must(t, json.Unmarshal([]byte(line.sent("Cast")[0]), &cast))
+	if stored, want := evaluate[[]string](page, "Object.values(localStorage)"), fmt.Sprintf(`{"ballot":%q}`, cast.Ballot); !slices.Equal(stored, []string{want}) {
+		t.Error("the device keeps something other than just the ballot")
+	}
+
+	// The ballot outlasts a reload, and then the tab. Then it is counted, but the receipt is lost.
+	page.do(chromedp.Reload())
+	page.await("main[data-screen=retrying]", "You cast it earlier")
+	page.do(chromedp.Navigate("about:blank"))
+	line.set("Cast", loseReply)
+	page = w.browser.open(t, phone, fmt.Sprintf("%s/vote#%d/2", line.url, pass.Job))
+	page.awaitScreen("retrying")
+	if !eventually(func() bool {
+		_, err := w.client.Receipt(t.Context(), pass.Job, pass.Serial)
+		return err == nil
+	}) {
+		t.Fatal("the ballot was not sent again")
+	}
+	line.set("Cast", nil)
+	page.wantReceipt("counted", fingerprint)
+	if sent := line.sent("Cast"); len(sent) < 4 || len(slices.Compact(sent)) != 1 {
+		t.Errorf("the %d attempts were not all of the same ballot", len(sent))
+	}
+}
+
+func (w *world) voteTwice(t *testing.T) {
+	pass := w.pass(w.openPoll, 3)
+	first, second := w.browser.booth(t, newWire(t, w.gateway), pass), w.browser.booth(t, newWire(t, w.gateway), pass)
+	first.answer()
+	second.answer()
+	fingerprint := first.encrypt()
+	second.encrypt()
+	first.click("#cast")
+	first.wantReceipt("counted", fingerprint)
+	second.click("#cast")
+	second.wantReceipt("used", fingerprint)
+	second.inspect("used")
+	w.browser.booth(t, newWire(t, w.gateway), pass).wantReceipt("used", fingerprint)
+}
+
+func (w *world) twoTabs(t *testing.T) {
+	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 4)
+	first, second := w.browser.booth(t, line, pass), w.browser.booth(t, line, pass)
+	first.answer()
+	second.answer()
+	fingerprint := first.encrypt()
+	second.encrypt()
+	line.set("Cast", loseRequest)
+	first.click("#cast")
+	second.await("main[data-screen=retrying]", "You cast it earlier")
+	line.set("Cast", nil)
+	first.wantReceipt("counted", fingerprint)
+	second.wantReceipt("counted", fingerprint)
+	if len(slices.Compact(line.sent("Cast"))) != 1 {
+		t.Error("the two tabs sent different ballots")
+	}
+}
+
+func (w *world) challenge(t *testing.T) {
+	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 5)
+	page := w.browser.booth(t, line, pass)
+	page.answer()
+	challenged := page.encrypt()
+	page.click("summary", "#challenge")
+	page.awaitScreen("challenged")
+	page.inspect("challenged")
+	file := page.download("#save", fmt.Sprintf("poll-%d-%s.challenge.json", pass.Job, challenged[:8]))
+	checked := w.cli(t, "ballot", "check", file)
+	wantAll(t, checked, challenged, "A market hall", "Quay Street", "Mill Road", "The ferry: 4", "The cycle path: 1")
+	if strings.Contains(checked, "Net Lane") || evaluate[int](page, "localStorage.length") > 0 {
+		t.Errorf("the challenged ballot was stored, or is not the voter's:\n%s", checked)
+	}
+
+	page.click("#again")
+	page.answer()
+	fresh := page.encrypt()
+	page.click("#cast")
+	page.wantReceipt("counted", fresh)
+	text, err := os.ReadFile(file)
+	must(t, err)
+	var opened struct{ Ballot string }
+	must(t, json.Unmarshal(text, &opened))
+	if fresh == challenged || bytes.Contains(line.everythingSent(), []byte(opened.Ballot)) {
+		t.Error("the challenged ballot was sent")
+	}
+}

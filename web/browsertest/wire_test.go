@@ -1,0 +1,134 @@
+package browsertest
+
+import (
+	"bytes"
+	"io"
+	"log"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A wire stands between a browser and the gateway. It records what passes, and
+// can lose or change it. Being an origin of its own, each wire is to the browser
+// a device with storage of its own.
+type wire struct {
+	url string
+
+	mu       sync.Mutex
+	faults   map[string]fault
+	requests []request
+	received int
+}
+
+type request struct {
+	method string // the last part of the path, such as "Cast"
+	whole  []byte
+	body   []byte
+}
+
+// A fault returns the body of an answer, which it may fetch with forward.
+type fault func(forward func() []byte) []byte
+
+func loseRequest(func() []byte) []byte { panic(http.ErrAbortHandler) }
+
+func loseReply(forward func() []byte) []byte {
+	forward()
+	panic(http.ErrAbortHandler)
+}
+
+func tamperWithJob(change func(*api.GetJobResponse)) fault {
+	return func(forward func() []byte) []byte {
+		response := new(api.GetJobResponse)
+		if err := protojson.Unmarshal(forward(), response); err != nil {
+			panic(err)
+		}
+		change(response)
+		return []byte(protojson.Format(response))
+	}
+}
+
+func newWire(t testing.TB, gateway string) *wire {
+	target, err := url.Parse(gateway)
+	must(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	w := &wire{faults: map[string]fault{}}
+	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		forward := func() []byte {
+			proxy.ServeHTTP(answer, r)
+			return answer.Body.Bytes()
+		}
+		body := w.admit(r)(forward)
+		w.mu.Lock()
+		w.received += len(body)
+		w.mu.Unlock()
+		maps.Copy(out.Header(), answer.Header())
+		out.Header().Del("Content-Length")
+		out.WriteHeader(answer.Code)
+		out.Write(body)
+	}))
+	t.Cleanup(server.Close)
+	w.url = server.URL
+	return w
+}
+
+// admit records a request, and returns what is to become of it.
+func (w *wire) admit(r *http.Request) fault {
+	whole, _ := httputil.DumpRequest(r, true)
+	_, body, _ := bytes.Cut(whole, []byte("\r\n\r\n"))
+	method := path.Base(r.URL.Path)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.requests = append(w.requests, request{method, whole, body})
+	if f := w.faults[method]; f != nil {
+		return f
+	}
+	return func(forward func() []byte) []byte { return forward() }
+}
+
+// set applies a fault to a method from now on; nil mends it.
+func (w *wire) set(method string, f fault) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.faults[method] = f
+}
+
+// sent returns the bodies of all calls of a method so far.
+func (w *wire) sent(method string) (bodies []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.requests {
+		if r.method == method {
+			bodies = append(bodies, string(r.body))
+		}
+	}
+	return bodies
+}
+
+// everythingSent returns all requests, with their addresses and headers.
+func (w *wire) everythingSent() (all []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.requests {
+		all = append(all, r.whole...)
+	}
+	return all
+}
+
+// bytesReceived counts the answers' bodies as they travel, compressed.
+func (w *wire) bytesReceived() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.received
+}

@@ -1,0 +1,46 @@
+// Reads the API's JSON, in which zeros are left out and 64-bit numbers are strings.
+
+/** Turns "STAGE_KEYGEN" into "KeyGen", and "FAILURE_TOO_FEW_BALLOTS" into "TooFewBallots". */
+export function nameOf(constant) {
+  const words = constant.replace("KEYGEN", "KEY_GEN").split("_").slice(1);
+  return words.map((word) => word[0] + word.slice(1).toLowerCase()).join("");
+}
+
+export function questionsOf(job) {
+  return job.requested.spec.questions.map(({ text = "", options, min = 0, max = 0, maxScore = 0 }) => ({
+    text,
+    options,
+    min,
+    max,
+    maxScore,
+  }));
+}
+
+/** Lays out a complete job's counts by question, as "quorumglass results --json" does. */
+export function resultOf(job) {
+  const counts = job.final.counts.map(Number);
+  const weight = Number(job.final.turnout?.weight ?? 0);
+  const questions = questionsOf(job).map(({ text, options, min, max, maxScore }) => {
+    if (maxScore > 0) {
+      return { text, score: maxScore, options: options.map((option) => scored(option, counts.splice(0, maxScore + 1))) };
+    }
+    const totals = counts.splice(0, options.length);
+    const question = { text, options: options.map((option, i) => ({ option, total: totals[i] })) };
+    return min === 0 && max === 1 ? { ...question, blank: weight - sum(totals) } : question;
+  });
+  const title = job.requested.spec.title ?? "";
+  return { poll: Number(job.id), title, ballots: job.final.turnout?.ballots ?? 0, weight, questions };
+}
+
+function scored(option, counts) {
+  const weight = sum(counts);
+  const total = sum(counts.map((count, score) => count * score));
+  if (weight === 0) return { option, total, mean: 0, median: 0, counts };
+  const scoreAt = (rank) => counts.findIndex((_, score) => sum(counts.slice(0, score + 1)) > rank);
+  const median = (scoreAt(Math.floor((weight - 1) / 2)) + scoreAt(Math.floor(weight / 2))) / 2;
+  return { option, total, mean: total / weight, median, counts };
+}
+
+function sum(numbers) {
+  return numbers.reduce((a, b) => a + b, 0);
+}

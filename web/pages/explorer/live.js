@@ -1,0 +1,66 @@
+// Keeps a page fresh. Pages ask again rather than watch: a watch sends each
+// job's whole record several times a second, and holds one of a browser's six
+// connections to a site.
+
+import { call, pause } from "/module/gateways.js";
+import { h, patch } from "../shared/dom.js";
+import { duration } from "../shared/format.js";
+
+let ledgerAheadMs = 0;
+
+export function ask(method, request) {
+  return call(location.origin, method, request);
+}
+
+/** Also sets the clock that deadlines are shown by, since this device's may be wrong. */
+export async function status() {
+  const answer = await ask("GetStatus");
+  if (answer.timeMs) ledgerAheadMs = Number(answer.timeMs) - Date.now();
+  return answer;
+}
+
+/** Fetches every page of a list. The cursor is the request's field that takes a page's "next". */
+export async function listAll(method, request, field, cursor) {
+  const items = [];
+  let next;
+  do {
+    const page = await ask(method, { ...request, [cursor]: next });
+    items.push(...(page[field] ?? []));
+    next = page.next;
+  } while (next);
+  return items;
+}
+
+export function until(ms) {
+  const left = Number(ms) - Date.now() - ledgerAheadMs;
+  return left < 500 ? "now" : `in ${duration(left)}`;
+}
+
+export function since(ms) {
+  return `${duration(Math.max(0, Date.now() + ledgerAheadMs - Number(ms)))} ago`;
+}
+
+function showConnection(tone, text) {
+  patch(document.getElementById("connection"), h(`span.pill.${tone}`, text));
+}
+
+/** Runs refresh again and again while the tab is in view, until it returns false or is refused for good. */
+export async function keepFresh(main, everyMs, refresh) {
+  for (;;) {
+    while (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+    try {
+      const again = await refresh();
+      showConnection("good", "Live");
+      if (again === false) return;
+    } catch (error) {
+      if (error.reason === "NotFound" || error.reason === "Malformed") return showMissing(main, error);
+      if (!error.reason) console.error(error);
+      showConnection("bad", "Reconnecting");
+    }
+    await pause(everyMs);
+  }
+}
+
+export function showMissing(main, error) {
+  patch(main, h("div.heading", h("h1", "Nothing here"), h("p.muted", error.message), h("p", h("a", { href: "/" }, "See all polls"))));
+}

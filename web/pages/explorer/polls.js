@@ -1,0 +1,85 @@
+// The front page: the polls that are live, and those that have ended.
+
+import { nameOf } from "/module/records.js";
+import { fill, h, patch } from "../shared/dom.js";
+import { number } from "../shared/format.js";
+import { ask, keepFresh, listAll, status } from "./live.js";
+import { heading, paged, pager, pollTable, searchBox, stages, tiles } from "./parts.js";
+
+const rowsPerPage = 12;
+
+export function pollsPage(main) {
+  const view = { page: 0, search: "", stage: null };
+  const [summary, filters, list] = [h("div"), h("div.filters", { role: "group", "aria-label": "Stage" }), h("div")];
+  const history = pollHistory({});
+  let live = [];
+
+  function draw() {
+    patch(filters, stageFilters(live, view, draw));
+    const { shown, controls } = paged(live.filter((job) => matches(job, view)), rowsPerPage, view, draw);
+    patch(list, pollTable("Live polls", shown, live.length > 0 ? "No live poll matches." : "No poll is live just now."), controls);
+  }
+
+  fill(main,
+    heading("Polls", "Each one draws its own committee, which decrypts the total and nothing else."),
+    summary,
+    h("section.card.stack", h("div.card-head", h("h2", "Live"), filters, searchBox("Find a live poll", view, draw)), list),
+    h("section.card.stack", h("h2", "All polls, newest first"), history.element),
+  );
+  keepFresh(main, 2000, async () => {
+    const open = listAll("ListJobs", { openOnly: true, brief: true, limit: 500 }, "jobs", "before");
+    const [ledger, jobs] = await Promise.all([status(), open, history.refresh()]);
+    live = jobs.sort((a, b) => a.requested.spec.closesMs - b.requested.spec.closesMs || a.id - b.id);
+    patch(summary, summaryOf(ledger, live));
+    draw();
+  });
+}
+
+function matches(job, { search, stage }) {
+  const isFound = job.id === search || (job.requested.spec.title ?? "").toLowerCase().includes(search);
+  return isFound && (!stage || nameOf(job.stage) === stage);
+}
+
+function stageFilters(live, view, draw) {
+  const filter = (stage, label, jobs) => {
+    const onclick = () => {
+      Object.assign(view, { page: 0, stage });
+      draw();
+    };
+    return h("button", { onclick, "aria-pressed": String(view.stage === stage) }, label, h("span.muted", number(jobs.length)));
+  };
+  const liveStages = Object.entries(stages).filter(([, { deadline }]) => deadline);
+  return [
+    filter(null, "All", live),
+    liveStages.map(([stage, { label }]) => filter(stage, label, live.filter((job) => nameOf(job.stage) === stage))),
+  ];
+}
+
+function summaryOf({ jobs, operators = 0, operatorsAway = 0, head }, live) {
+  const ballots = live.reduce((sum, job) => sum + (job.turnout?.ballots ?? 0), 0);
+  return tiles(
+    ["Live polls", number(live.length), `of ${number(jobs)} ever requested`],
+    ["Ballots counted", number(ballots), "in live polls"],
+    ["Operators present", number(operators - operatorsAway), `of ${number(operators)} registered`],
+    ["Signed log", number(head?.size), "events"],
+  );
+}
+
+/** The polls that match a filter, newest first, fetched a page at a time. */
+export function pollHistory(filter) {
+  const element = h("div");
+  let cursors = [undefined];
+
+  async function refresh() {
+    const asked = cursors;
+    const { jobs = [], next } = await ask("ListJobs", { ...filter, brief: true, limit: rowsPerPage, before: asked.at(-1) });
+    if (asked !== cursors) return;
+    const turnTo = (trail) => () => {
+      cursors = trail;
+      refresh().catch(() => {}); // the page's own loop asks again, and says so if it cannot
+    };
+    const controls = pager(`Page ${asked.length}`, asked.length > 1 && turnTo(asked.slice(0, -1)), next && turnTo([...asked, next]));
+    patch(element, pollTable("Polls, newest first", jobs, "There are none yet."), controls);
+  }
+  return { element, refresh };
+}

@@ -1,0 +1,48 @@
+const numbers = new Intl.NumberFormat("en");
+const dates = new Intl.DateTimeFormat(undefined, {
+  day: "numeric",
+  month: "short",
+  year: "numeric",
+  hour: "numeric",
+  minute: "2-digit",
+  timeZoneName: "short",
+});
+const clock = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
+
+/** Takes the API's 64-bit strings too, and its missing zeros. */
+export function number(value = 0) {
+  return numbers.format(BigInt(value));
+}
+
+export function count(value = 0, noun, plural = `${noun}s`) {
+  return `${number(value)} ${Number(value) === 1 ? noun : plural}`;
+}
+
+export function percent(part, whole) {
+  return `${((100 * part) / (whole || 1)).toFixed(1)}%`;
+}
+
+export function date(ms) {
+  return dates.format(Number(ms));
+}
+
+export function timeOfDay(ms) {
+  return clock.format(Number(ms));
+}
+
+export function duration(ms) {
+  const seconds = Math.round(ms / 1000);
+  const [minutes, hours, days] = [60, 3600, 86400].map((unit) => Math.floor(seconds / unit));
+  if (days > 0) return `${days} d ${hours % 24} h`;
+  if (hours > 0) return `${hours} h ${minutes % 60} min`;
+  if (minutes > 0) return `${minutes} min ${seconds % 60} s`;
+  return `${seconds} s`;
+}
+
+export function hex(base64) {
+  return Array.from(atob(base64), (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+}
+
+export function base64(hexDigits) {
+  return btoa(hexDigits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16))));
+}
