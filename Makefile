@@ -1,6 +1,7 @@
 # Building needs only Go and make. Linters and generators are Go programs too,
 # pinned in tools/go.mod.
 TOOL := go tool -modfile=tools/go.mod
+AXE := web/browsertest/node_modules
 
 .PHONY: wasm build demo test lint generate clean
 
@@ -14,8 +15,14 @@ build: wasm
 demo: build
 	bin/quorumglass demo
 
-test:
+# go test hides the skips of a package that passes, so the last line repeats them.
+test: wasm $(AXE)
 	go test -timeout 30m ./...
+	@go test -v -count=1 -run '^TestTools$$' ./web/browsertest | grep -o 'SKIPPED.*' || true
+
+# The browser tests' accessibility scanner. Without npm, that scan is skipped.
+$(AXE): web/browsertest/package-lock.json
+	-if command -v npm >/dev/null; then cd web/browsertest && npm ci --ignore-scripts --no-audit --no-fund; fi
 
 # Runs a poll against real drand nodes on loopback. drand has a module file of its
 # own, to keep its dependencies out of ours.
