@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,6 +19,13 @@ import (
 )
 
 const treasuryFunds = 1_000_000
+
+// These tests mostly wait for ledger time to pass, so even two processors can
+// run several at once. A -parallel flag is parsed later, and still counts.
+func TestMain(m *testing.M) {
+	flag.Set("test.parallel", "8")
+	m.Run()
+}
 
 // A cluster is a network whose replicas run inside the test, on real sockets and disks.
 type cluster struct {

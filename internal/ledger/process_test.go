@@ -276,6 +276,7 @@ func TestProcessesUnderFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes, and takes half a minute")
 	}
+	t.Parallel()
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()

@@ -36,6 +36,8 @@ type Hub struct {
 	position Position
 	open     map[uint64]Update
 
+	// unclosed counts ended watchers too, whose owners may be stuck in a send.
+	unclosed   int
 	watchers   set
 	unfiltered set
 	byID       index[uint64]
@@ -158,11 +160,11 @@ func sortByID(updates []Update) {
 	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Job.Id, b.Job.Id) })
 }
 
-// Watchers counts the present watchers.
+// Watchers counts the watchers that have not been closed.
 func (h *Hub) Watchers() int {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return len(h.watchers)
+	return h.unclosed
 }
 
 // EndAll ends every present watcher with err.

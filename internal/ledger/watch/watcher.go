@@ -50,7 +50,7 @@ type Watcher struct {
 func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 	w := &Watcher{hub: h, filter: filter, now: make(chan struct{}, 1), soon: make(chan struct{}, 1)}
 	h.mu.Lock()
-	if len(h.watchers) >= MaxWatchers {
+	if h.unclosed >= MaxWatchers {
 		h.mu.Unlock()
 		return nil, Position{}, nil, api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has %d watchers", MaxWatchers)
 	}
@@ -67,6 +67,7 @@ func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 }
 
 func (h *Hub) add(w *Watcher) {
+	h.unclosed++
 	h.watchers[w] = struct{}{}
 	if w.filter.All() {
 		h.unfiltered[w] = struct{}{}
@@ -79,10 +80,11 @@ func (h *Hub) add(w *Watcher) {
 	}
 }
 
-// Close frees the watcher.
+// Close frees the watcher. It must be called once.
 func (w *Watcher) Close() {
 	w.hub.mu.Lock()
 	defer w.hub.mu.Unlock()
+	w.hub.unclosed--
 	w.hub.end(w, errClosed)
 }
 
