@@ -7,18 +7,19 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 )
 
 const (
 	// defaultPatience is how long a gateway has before the next is asked as well.
 	defaultPatience = time.Second
+	// urgentSilence is how long a gateway may answer nobody before an urgent
+	// question goes to the next as well. One that is only busy keeps answering.
+	urgentSilence = 200 * time.Millisecond
 	// attemptTimeout is how long a gateway has before its attempt is given up.
 	attemptTimeout = 30 * time.Second
 	// maxAttempts bounds the attempts under way at once for one question, so
@@ -45,21 +46,6 @@ func falseAnswer(err error) error {
 	return fmt.Errorf("%w: %w", ErrFalseAnswer, err)
 }
 
-type gateway struct {
-	url     string
-	ledger  apiconnect.LedgerServiceClient
-	ballots apiconnect.GatewayServiceClient
-
-	shunnedUntil atomic.Pointer[time.Time]
-}
-
-func (g *gateway) shun() { g.shunnedUntil.Store(new(time.Now().Add(shunPeriod))) }
-
-func (g *gateway) shunned() bool {
-	until := g.shunnedUntil.Load()
-	return until != nil && time.Now().Before(*until)
-}
-
 // A question can be put to any gateway, any number of times.
 type question[T any] struct {
 	// put asks one gateway, and marks an answer that fails its check with falseAnswer.
@@ -68,6 +54,8 @@ type question[T any] struct {
 	first uint64
 	// patience, if set, replaces defaultPatience.
 	patience time.Duration
+	// urgent cuts patience short for a gateway that has fallen silent.
+	urgent bool
 	// doubt, if set, picks out the answers that carry no proof and so need a
 	// second gateway as their witness.
 	doubt func(T) bool
@@ -98,20 +86,6 @@ func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
 	return final.value, final.err
 }
 
-// order lists the gateways from the first, with the shunned ones last.
-func (c *Client) order(first uint64) []*gateway {
-	start := first % uint64(len(c.gateways))
-	var trusted, shunned []*gateway
-	for _, g := range slices.Concat(c.gateways[start:], c.gateways[:start]) {
-		if g.shunned() {
-			shunned = append(shunned, g)
-		} else {
-			trusted = append(trusted, g)
-		}
-	}
-	return append(trusted, shunned...)
-}
-
 // An inquiry is one question under way.
 type inquiry[T any] struct {
 	question[T]
@@ -131,12 +105,20 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 	defer next.Stop()
 	var witnessDue <-chan time.Time
 	var overdue bool
+	var checkSilence <-chan time.Time
+	if in.urgent {
+		checkSilence = time.Tick(urgentSilence)
+	}
 	in.askNext(ctx)
 	for len(in.queue)+len(in.pending) > 0 && !(overdue && in.restUnreachable()) {
 		select {
 		case <-next.C:
 			in.askNext(ctx)
 			next.Reset(in.patience)
+		case <-checkSilence:
+			if len(in.pending) > 0 && in.pending[len(in.pending)-1].silent() {
+				in.askNext(ctx)
+			}
 		case a := <-in.answers:
 			if ctx.Err() != nil && a.err != nil {
 				return in.interrupted(ctx) // the error may be of our own making
@@ -172,6 +154,9 @@ func (in *inquiry[T]) askNext(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		value, err := in.put(ctx, g)
+		if err == nil {
+			g.heardAt.Store(new(time.Now()))
+		}
 		in.answers <- answer[T]{g, value, err}
 	}()
 }

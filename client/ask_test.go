@@ -143,3 +143,23 @@ func TestRetriesBackOff(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgencyPassesOverThePausedAndNotTheBusy(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Client{gateways: []*gateway{{url: "slow"}, {url: "quick"}}}
+			if busy {
+				c.gateways[0].heardAt.Store(new(time.Now().Add(time.Hour))) // it keeps answering others
+			}
+			got, _ := ask(t.Context(), c, question[string]{urgent: true, put: func(ctx context.Context, g *gateway) (string, error) {
+				if g.url == "slow" {
+					return after(defaultPatience*9/10, answers(g.url))(ctx)
+				}
+				return g.url, nil
+			}})
+			if (got == "slow") != busy {
+				t.Errorf("busy is %v, and the %s gateway answered", busy, got)
+			}
+		})
+	}
+}

@@ -17,18 +17,13 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/evidence"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 // Genesis is the file that founds a network. Its ID method gives the network's id.
@@ -112,18 +107,6 @@ func newHTTPClient() *http.Client {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, 512
 	transport.DisableCompression = true
 	return &http.Client{Transport: transport}
-}
-
-func newGateway(address string, httpClient *http.Client) (*gateway, error) {
-	address = strings.TrimRight(address, "/")
-	if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-		return nil, fmt.Errorf("%q is not a gateway's URL, such as https://vote.example.org", address)
-	}
-	return &gateway{
-		url:     address,
-		ledger:  apiconnect.NewLedgerServiceClient(httpClient, address, rpc.ClientOptions()),
-		ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
-	}, nil
 }
 
 // Genesis returns the file that the client trusts. Do not change it.

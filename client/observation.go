@@ -101,8 +101,12 @@ func (o *observation) takeHint(ctx context.Context) error {
 // prove fetches the job's proven record, expecting it to have reached a stage.
 func (o *observation) prove(ctx context.Context, expected api.Stage) error {
 	c, withTotal := o.observer.client, len(o.total) == 0
-	job, err := read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
-		return c.jobFrom(ctx, g, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
+	job, err := ask(ctx, c, question[provenJob]{
+		first:  rand.Uint64(),
+		urgent: expected.Final(),
+		put: func(ctx context.Context, g *gateway) (provenJob, error) {
+			return c.jobFrom(ctx, g, &api.GetJobRequest{Id: o.id, WithTotal: withTotal, AtLeast: expected})
+		},
 	})
 	if err != nil {
 		return err
@@ -157,8 +161,10 @@ func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
 	}
 	check, total := o.check, o.total
 	o.verifying.Go(func() {
-		proofs, err := read(ctx, o.observer.client, func(ctx context.Context, g *gateway) ([][]byte, error) {
-			return proofsFrom(ctx, g, fresh)
+		proofs, err := ask(ctx, o.observer.client, question[[][]byte]{
+			first:  o.id,
+			urgent: true,
+			put:    func(ctx context.Context, g *gateway) ([][]byte, error) { return proofsFrom(ctx, g, fresh) },
 		})
 		if err == nil {
 			verifyShares(check, total, fresh, proofs)

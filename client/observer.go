@@ -2,17 +2,24 @@ package client
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/failover"
 )
 
-// maxPreparing bounds the polls whose keys and slices, most of a megabyte for
-// each, are being fetched at once.
-const maxPreparing = 8
+const (
+	// maxPreparing bounds the polls whose keys and slices, most of a megabyte
+	// for each, are being fetched at once.
+	maxPreparing = 8
+	// observerStreams is how many gateways send the same watch. Noticing that
+	// the only one had paused would take longer than a tally does.
+	observerStreams = 2
+)
 
 // An Observer waits for the results of many polls at once, and has each verified
-// soon after it is published. It learns of all of them from one stream, and
+// soon after it is published. It learns of all of them from one watch, and
 // fetches before a poll's close all that exists before it.
 type Observer struct {
 	client    *Client
@@ -41,11 +48,14 @@ func (c *Client) NewObserver() *Observer {
 		preparing: make(chan struct{}, maxPreparing),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
-	go c.watch(ctx, &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
+	first := rand.Uint64N(uint64(len(c.gateways)))
+	for i := range uint64(min(observerStreams, len(c.gateways))) {
+		go c.watch(failover.Prefer(ctx, first+i), &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
+	}
 	return o
 }
 
-// Close ends the observer's stream. Calls of Await end with their own contexts.
+// Close ends the observer's watch. Calls of Await end with their own contexts.
 func (o *Observer) Close() { o.stop() }
 
 // Await waits until a poll is final, and returns what [Client.Result] would.
@@ -82,11 +92,13 @@ func (o *Observer) dispatch(response *api.WatchJobsResponse) {
 	defer o.mu.Unlock()
 	for _, update := range response.GetUpdates() {
 		for w := range o.waiters[update.GetJob().GetId()] {
-			w.job = update.GetJob()
 			if total := update.GetTotal(); len(total) > 0 {
 				w.total = total
 			}
-			w.wake()
+			if w.job == nil || update.GetJob().GetRevision() > w.job.GetRevision() {
+				w.job = update.GetJob()
+				w.wake()
+			}
 		}
 	}
 	if response.GetSynced() && !o.synced {

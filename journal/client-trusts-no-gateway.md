@@ -39,3 +39,11 @@ the code verifies whatever shares an update carries, so `Detail: true` is all it
 Slices are the one input that the log does not name. A false slice cannot make a wrong result
 pass, but it makes a right share fail. So `Result` takes everything from one gateway and
 blames that gateway, and the observer falls back to it.
+
+**A paused gateway at the close.** The lab found that one cost the observer a whole second: its
+patience before asking another. Less patience for all would double the traffic just when
+gateways are busiest. Instead the two last fetches move on once their gateway has answered
+nobody for 200 ms, and the watch comes from two gateways at once. With 12 toy polls and one of
+two gateways paused 0.1 s before the close, on the shared machine, the worst tally wait went
+from 1.03 s (two runs) to 0.23 s (three runs). What the second watch costs in `rush` was not
+measured.
