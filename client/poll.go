@@ -18,8 +18,10 @@ type Pass = ballot.Pass
 // from 0, or, if the question asks for scores, one score for each option.
 type Answer = ballot.Answer
 
-// An Opening reveals what a ballot holds. Its Bytes method encodes it.
-type Opening = ballot.Opening
+// A Challenge reveals what a ballot holds, and cannot be cast. Its JSON is the
+// file that "quorumglass ballot check" takes, and its Digest method gives the
+// [BallotDigest] of the ballot.
+type Challenge = ballot.Challenge
 
 // Errors of making and checking ballots, for [errors.Is].
 var (
@@ -29,9 +31,6 @@ var (
 
 // ParsePass decodes the text of a pass.
 func ParsePass(text string) (Pass, error) { return ballot.ParsePass(text) }
-
-// ParseOpening decodes an opening.
-func ParseOpening(data []byte) (Opening, error) { return ballot.ParseOpening(data) }
 
 // Issue makes a pass for a poll whose spec names the registrar's public key.
 // The serial is below the poll's MaxVoters, and only one ballot counts for each
@@ -98,7 +97,7 @@ type Ballot struct {
 	// ballot from the same pass cannot.
 	Data []byte
 
-	opening Opening
+	opening ballot.Opening
 }
 
 // Make encrypts one answer for each of the poll's questions. It sends nothing.
@@ -117,17 +116,18 @@ func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
 	return &Ballot{Data: data, opening: opening}, nil
 }
 
-// Challenge returns what another device needs, with Data, to check that this
-// one encrypted the right answers. The ballot is then no secret: never cast it.
-func (b *Ballot) Challenge() Opening { return b.opening }
+// Challenge returns what another device needs to check that this one encrypted
+// the right answers. The ballot is then no secret: never cast or show its Data.
+func (b *Ballot) Challenge() Challenge { return ballot.NewChallenge(b.Data, b.opening) }
 
-// CheckOpening checks that a challenged ballot is valid and holds the opening's
-// vote, and returns that vote's answers.
-func (p *Poll) CheckOpening(data []byte, opening Opening) ([]Answer, error) {
-	if err := p.crypto.CheckOpening(data, opening); err != nil {
+// CheckChallenge checks that a challenged ballot holds the vote that is claimed
+// for it, and returns that vote's answers.
+func (p *Poll) CheckChallenge(challenge Challenge) ([]Answer, error) {
+	vote, err := p.crypto.CheckChallenge(challenge)
+	if err != nil {
 		return nil, fmt.Errorf("poll %d: %w", p.Job.GetId(), err)
 	}
-	return ballot.Decode(poll.Contests(p.Job.Spec()), opening.Vote)
+	return ballot.Decode(poll.Contests(p.Job.Spec()), vote)
 }
 
 // Crypto returns the poll's cryptographic context, for this module's own tools.

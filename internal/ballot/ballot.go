@@ -3,6 +3,7 @@ package ballot
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -55,7 +56,7 @@ func (p *Poll) CheckCredential(c Credential) error {
 }
 
 // Make encrypts, proves and signs a vote. The opening reveals the vote: keep
-// it only for a ballot that will be challenged instead of cast.
+// it only for [NewChallenge].
 //
 // Make does not check the pass; [Poll.CheckCredential] does.
 func (p *Poll) Make(pass Pass, vote bfv.Vote) ([]byte, Opening, error) {
@@ -76,14 +77,27 @@ func Seal(pass Pass, ciphertext, proof []byte) []byte {
 	return data
 }
 
+// cutSignature returns all of a ballot that its voter signs, and the rest.
+func cutSignature(data []byte) (body, signature []byte) {
+	at := max(0, len(data)-ed25519.SignatureSize)
+	return data[:at], data[at:]
+}
+
 // hashBallot reads a ballot once, and returns both the short message that its
 // voter signs and its digest, which covers the signature too.
 func hashBallot(data []byte) (message []byte, digest bfv.Digest) {
-	body := max(0, len(data)-ed25519.SignatureSize)
+	body, signature := cutSignature(data)
+	signatureHash := sha256.Sum256(signature)
+	return hashParts(body, signatureHash[:])
+}
+
+// hashParts takes the signature by its hash, so that a [Challenge] can show a
+// ballot's digest and yet withhold the signature.
+func hashParts(body, signatureHash []byte) (message []byte, digest bfv.Digest) {
 	state := chain.New(ballotDigestLabel)
-	state.Absorb(data[:body])
+	state.Absorb(body)
 	bodyDigest := state.Digest()
-	state.Absorb(data[body:])
+	state.Absorb(signatureHash)
 	return append([]byte(ballotSignatureLabel), bodyDigest[:]...), state.Digest()
 }
 
@@ -139,15 +153,23 @@ func (p *Poll) Verify(data []byte) (*Ballot, error) {
 	if !verifySignature(credential.Voter[:], message, parts.Signature) {
 		return nil, ErrBadSignature
 	}
-	ciphertext, err := p.Job.VerifyVote(p.Key, data[:CredentialSize], parts.Ciphertext, parts.Proof)
+	ciphertext, err := p.verifyVote(parts)
+	if err != nil {
+		return nil, err
+	}
+	entry := Entry{Serial: credential.Serial, Weight: credential.Weight, Digest: digest}
+	return &Ballot{Entry: entry, Ciphertext: ciphertext}, nil
+}
+
+func (p *Poll) verifyVote(parts Parts) (*bfv.Ciphertext, error) {
+	ciphertext, err := p.Job.VerifyVote(p.Key, parts.Credential.Bytes(), parts.Ciphertext, parts.Proof)
 	switch {
 	case errors.Is(err, bfv.ErrMalformed):
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
 	case err != nil:
 		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
 	}
-	entry := Entry{Serial: credential.Serial, Weight: credential.Weight, Digest: digest}
-	return &Ballot{Entry: entry, Ciphertext: ciphertext}, nil
+	return ciphertext, nil
 }
 
 // verifySignature is [ed25519.Verify], which would panic on a key of the wrong length.

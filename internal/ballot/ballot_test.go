@@ -105,7 +105,7 @@ func TestPollServesManyGoroutines(t *testing.T) {
 			pass := testPass(serial, 1)
 			for range 10 {
 				data, opening, err := e.Make(pass, testVote)
-				wantError(t, "a valid ballot", errors.Join(err, e.CheckOpening(data, opening)), nil)
+				wantError(t, "a valid ballot", errors.Join(err, e.checkOpening(data, opening)), nil)
 				parts := must(Split(e.Job.Params(), data))
 				_, err = e.Verify(Seal(pass, parts.Ciphertext, flipped(parts.Proof, len(parts.Proof)-1)))
 				wantError(t, "a damaged proof", err, ErrBadProof)
@@ -115,19 +115,33 @@ func TestPollServesManyGoroutines(t *testing.T) {
 	voters.Wait()
 }
 
+func (e *election) checkOpening(data []byte, opening Opening) error {
+	_, err := e.CheckChallenge(NewChallenge(data, opening))
+	return err
+}
+
 func TestChallenge(t *testing.T) {
 	e := toyElection()
 	data, opening, err := e.Make(testPass(1, 1), testVote)
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantError(t, "the true opening", e.CheckOpening(data, must(ParseOpening(opening.Bytes()))), nil)
+	challenge := NewChallenge(data, opening)
+	if vote := must(e.CheckChallenge(challenge)); !slices.Equal(vote, testVote) || challenge.Digest() != Digest(data) {
+		t.Errorf("the challenge shows %v, or another digest than its ballot's", vote)
+	}
+	if bytes.Contains(slices.Concat(challenge.Ballot, challenge.SignatureHash, challenge.Opening), data[len(data)-32:]) {
+		t.Error("the challenge gives away the signature")
+	}
 
 	otherVote := must(Encode(testContests, []Answer{{1}, {0, 3}, {3, 1}}))
-	wantError(t, "another vote", e.CheckOpening(data, Opening{opening.Seed, otherVote}), ErrWrongOpening)
-	wantError(t, "a short vote", e.CheckOpening(data, Opening{opening.Seed, testVote[1:]}), ErrWrongOpening)
-	wantError(t, "another ballot", e.CheckOpening(e.cast(testPass(1, 1), testVote), opening), ErrWrongOpening)
-	wantError(t, "an invalid ballot", e.CheckOpening(flipped(data, len(data)-40), opening), ErrBadSignature)
+	wantError(t, "another vote", e.checkOpening(data, Opening{opening.Seed, otherVote}), ErrWrongOpening)
+	wantError(t, "a short vote", e.checkOpening(data, Opening{opening.Seed, testVote[1:]}), ErrWrongOpening)
+	wantError(t, "another ballot", e.checkOpening(e.cast(testPass(1, 1), testVote), opening), ErrWrongOpening)
+	wantError(t, "a bad credential", e.checkOpening(flipped(data, CredentialSize-1), opening), ErrIneligible)
+	wantError(t, "a bad proof", e.checkOpening(flipped(data, len(data)-80), opening), ErrBadProof)
+	_, err = e.CheckChallenge(Challenge{Ballot: data, Opening: challenge.Opening})
+	wantError(t, "a ballot that can be cast", err, ErrMalformed)
 }
 
 func TestPassText(t *testing.T) {

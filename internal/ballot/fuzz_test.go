@@ -22,7 +22,7 @@ func FuzzPass(f *testing.F) {
 
 func FuzzOpening(f *testing.F) {
 	bfvtest.Fuzz(f, Opening{seedOf("opening"), testVote}.Bytes(), func(data []byte) ([]byte, error) {
-		opening, err := ParseOpening(data)
+		opening, err := parseOpening(data)
 		return opening.Bytes(), err
 	}, ErrMalformed)
 }

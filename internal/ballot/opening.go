@@ -2,14 +2,15 @@ package ballot
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/bfv"
 )
 
-// An Opening shows what a ballot holds. A voter who doubts their device asks
-// it for the opening instead of casting, and checks it on another device.
-// An opened ballot is no longer secret and must never be cast.
+// An Opening shows what a ballot holds. It is as secret as the vote.
 type Opening struct {
 	Seed [bfv.SeedSize]byte // the encryption's randomness
 	Vote bfv.Vote
@@ -24,8 +25,7 @@ func (o Opening) Bytes() []byte {
 	return data
 }
 
-// ParseOpening decodes an opening.
-func ParseOpening(data []byte) (Opening, error) {
+func parseOpening(data []byte) (Opening, error) {
 	counters := len(data) - bfv.SeedSize
 	if counters < 1 || counters > bfv.Standard.MaxCounters() {
 		return Opening{}, fmt.Errorf("%w: an opening cannot have %d bytes", ErrMalformed, len(data))
@@ -40,32 +40,55 @@ func ParseOpening(data []byte) (Opening, error) {
 	return opening, nil
 }
 
-// Reencrypt returns the digest of the ciphertext that an opening describes.
-// It lets a voter check a ballot without carrying it to the other device, if
-// the first device showed that digest before it knew of the challenge.
-func (p *Poll) Reencrypt(opening Opening) (bfv.Digest, error) {
-	if err := p.Job.Params().CheckVote(opening.Vote); err != nil {
-		return bfv.Digest{}, fmt.Errorf("%w: %w", ErrWrongOpening, err)
-	}
-	ciphertext, err := p.Job.Encrypt(p.Key, opening.Vote, opening.Seed)
-	if err != nil {
-		return bfv.Digest{}, fmt.Errorf("%w: %w", ErrWrongOpening, err)
-	}
-	return ciphertext.Digest(), nil
+// A Challenge is what a voter who doubts their device asks it for instead of
+// casting, and checks on another device. It lacks the voter's signature: with
+// that, whoever saw it could cast the test vote, and the first ballot counts.
+//
+// Its JSON is the file that the command line and the voting page save.
+type Challenge struct {
+	// Ballot is the encoded ballot up to its signature.
+	Ballot        []byte `json:"ballot"`
+	SignatureHash []byte `json:"signature_hash"`
+	Opening       []byte `json:"opening"`
 }
 
-// CheckOpening checks that data is a valid ballot that holds the opening's vote.
-func (p *Poll) CheckOpening(data []byte, opening Opening) error {
-	ballot, err := p.Verify(data)
+// NewChallenge opens a ballot, which is then no secret and must never be cast.
+func NewChallenge(data []byte, opening Opening) Challenge {
+	body, signature := cutSignature(data)
+	signatureHash := sha256.Sum256(signature)
+	return Challenge{Ballot: bytes.Clone(body), SignatureHash: signatureHash[:], Opening: opening.Bytes()}
+}
+
+// Digest is the [Digest] of the ballot that was challenged. The voter compares
+// it with the one that their device showed before it knew of the challenge.
+func (c Challenge) Digest() bfv.Digest {
+	_, digest := hashParts(c.Ballot, c.SignatureHash)
+	return digest
+}
+
+// CheckChallenge returns the vote that a challenged ballot holds. It checks all
+// that [Poll.Verify] does but the voter's signature.
+func (p *Poll) CheckChallenge(c Challenge) (bfv.Vote, error) {
+	if len(c.SignatureHash) != sha256.Size {
+		return nil, fmt.Errorf("%w: a challenge needs the hash of its ballot's signature", ErrMalformed)
+	}
+	opening, err := parseOpening(c.Opening)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	claimed, err := p.Reencrypt(opening)
+	parts, err := Split(p.Job.Params(), slices.Concat(c.Ballot, make([]byte, ed25519.SignatureSize)))
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if claimed != ballot.Ciphertext.Digest() {
-		return ErrWrongOpening
+	if err := p.CheckCredential(parts.Credential); err != nil {
+		return nil, err
 	}
-	return nil
+	if _, err := p.verifyVote(parts); err != nil {
+		return nil, err
+	}
+	again, err := p.Job.Encrypt(p.Key, opening.Vote, opening.Seed)
+	if err != nil || !bytes.Equal(again.Bytes(), parts.Ciphertext) {
+		return nil, ErrWrongOpening
+	}
+	return opening.Vote, nil
 }

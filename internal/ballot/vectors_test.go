@@ -70,7 +70,6 @@ func replayKey(t *testing.T, v vectors, tr *transcript, e *election) {
 	for dealer := 1; dealer <= 2; dealer++ {
 		dealing := v.read(t, fmt.Sprintf("dealing-%d.bin", dealer), func() []byte { return must(e.Job.Deal(dealer, e.keys)) })
 		wantError(t, "recorded dealing", e.Job.VerifyDealing(dealer, e.keys, dealing), nil)
-		tr.noteHex(fmt.Sprint("dealing digest ", dealer), bfv.DealingDigest(dealing))
 		dealings = append(dealings, dealing)
 	}
 	e.accept(dealings)
@@ -87,7 +86,7 @@ func replayVoting(t *testing.T, v vectors, tr *transcript, e *election) *bfv.Cip
 		ciphertext, proof, err := e.Job.EncryptVote(e.Key, pass.Credential.Bytes(), opening.Vote, opening.Seed)
 		return must(Seal(pass, ciphertext, proof), err)
 	})
-	if err := e.CheckOpening(data, opening); err != nil {
+	if err := e.checkOpening(data, opening); err != nil {
 		t.Fatalf("recorded ballot: %v", err)
 	}
 	batch, total, err := e.NewBatch([]*Ballot{must(e.Verify(data))})

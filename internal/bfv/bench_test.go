@@ -16,7 +16,7 @@ func TestMessageSizes(t *testing.T) {
 	p, total := c.params, c.vote(randomVote(c.params))
 	share := must(c.prover(1).Finish(total))
 	for name, size := range map[string][2]int{
-		"operator key": {len(c.keys[0].Bytes()), Standard.OperatorKeySize()},
+		"operator key": {len(c.keys[0].Bytes()), 39_168},
 		"job key":      {len(c.key.Bytes()), Standard.KeySize()},
 		"slice":        {len(c.slices[0]), p.SliceSize()},
 		"ciphertext":   {len(total.Bytes()), p.CiphertextSize()},

@@ -2,7 +2,6 @@ package bfv
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/field"
 )
@@ -43,11 +42,6 @@ func (c *Ciphertext) Add(other *Ciphertext) { field.AddVec(c.elements, c.element
 // AddWeighted adds weight times other to c.
 func (c *Ciphertext) AddWeighted(other *Ciphertext, weight uint32) {
 	field.ScaleAddVec(c.elements, other.elements, field.Element(weight))
-}
-
-// Clone returns a copy.
-func (c *Ciphertext) Clone() *Ciphertext {
-	return &Ciphertext{profile: c.profile, elements: slices.Clone(c.elements)}
 }
 
 // Bytes encodes c1‖c0.

@@ -110,8 +110,12 @@ func (c *committee) verifier(member int) *ShareVerifier {
 	return must(c.NewShareVerifier(c.key.Digest(), member, c.keys[member-1], c.slices[member-1]))
 }
 
-func (c *committee) keyShare(member int) *KeyShare {
-	return must(c.params.OpenSlice(c.secrets[member-1], c.slices[member-1]))
+func (c *committee) open(member int, slice []byte) (*keyShare, error) {
+	return c.params.openSlice(c.secrets[member-1], slice, make([]int8, c.params.shareWitnessLen()))
+}
+
+func (c *committee) keyShare(member int) *keyShare {
+	return must(c.open(member, c.slices[member-1]))
 }
 
 // verifiedShares makes and checks the shares of the given members.

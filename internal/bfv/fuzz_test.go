@@ -65,7 +65,7 @@ func FuzzDealing(f *testing.F) {
 func FuzzSlice(f *testing.F) {
 	c := fuzzCommittee()
 	bfvtest.Fuzz(f, c.slices[0], func(data []byte) ([]byte, error) {
-		if _, err := c.params.OpenSlice(c.secrets[0], data); err != nil {
+		if _, err := c.open(1, data); err != nil {
 			return nil, err
 		}
 		return sumPacked(Toy, "a slice", c.params.sliceLen(), [][]byte{data})

@@ -12,7 +12,6 @@ const (
 	labelG              = "quorumglass/v1/polynomial-g"
 	labelOperatorSecret = "quorumglass/v1/operator-secret"
 	labelOperatorKey    = "quorumglass/v1/operator-key"
-	labelDealing        = "quorumglass/v1/dealing"
 	labelKey            = "quorumglass/v1/job-key"
 	labelEncryption     = "quorumglass/v1/encryption"
 	labelCiphertext     = "quorumglass/v1/ciphertext"
@@ -32,9 +31,6 @@ func chainOf(label string, fields ...[]byte) chain.Chain {
 
 // OperatorKeyDigest is the digest of an encoded operator key.
 func OperatorKeyDigest(data []byte) Digest { return chainOf(labelOperatorKey, data).Digest() }
-
-// DealingDigest is the digest of an encoded dealing.
-func DealingDigest(data []byte) Digest { return chainOf(labelDealing, data).Digest() }
 
 // KeyDigest is the digest of an encoded job key.
 func KeyDigest(data []byte) Digest { return chainOf(labelKey, data).Digest() }

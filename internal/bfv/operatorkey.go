@@ -3,6 +3,7 @@ package bfv
 import (
 	"crypto/rand"
 	"fmt"
+	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/field"
 )
@@ -12,7 +13,9 @@ import (
 type OperatorSecret struct {
 	profile Profile
 	network [32]byte
-	seed    [SeedSize]byte
+
+	mu   sync.Mutex
+	seed [SeedSize]byte
 }
 
 // GenerateOperatorSecret draws a new secret from the operating system.
@@ -34,15 +37,24 @@ func NewOperatorSecret(profile Profile, network [32]byte, seed []byte) (*Operato
 	return &OperatorSecret{profile: profile, network: network, seed: [SeedSize]byte(seed)}, nil
 }
 
-// Seed is the whole secret, SeedSize bytes. Clearing it erases the secret from memory.
+// Seed is the whole secret, SeedSize bytes, until Erase.
 func (s *OperatorSecret) Seed() []byte { return s.seed[:] }
+
+// Erase overwrites the secret. From then on it is the key of no member.
+func (s *OperatorSecret) Erase() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.seed[:])
+}
 
 // String leaves out the secret, so that it cannot leak through a log line.
 func (s *OperatorSecret) String() string { return "operator secret" }
 
 // derive fills trits with z1, z2, z3, f1, f2, f3.
 func (s *OperatorSecret) derive(trits []int8) {
+	s.mu.Lock()
 	random := secretStream(labelOperatorSecret, s.network[:], []byte(s.profile.String()), s.seed[:])
+	s.mu.Unlock()
 	defer random.Wipe()
 	random.Trits(trits)
 }

@@ -50,9 +50,9 @@ func TestFewerThanThresholdLearnNeitherKeyNorBallot(t *testing.T) {
 		// attack reports whether the members, with any further values, find the key and open the ballot.
 		attack := func(members []int, further ...MemberValue) (foundKey, openedBallot bool) {
 			for _, member := range members {
-				further = append(further, MemberValue{member, c.keyShare(member).Decrypt(ballot)})
+				further = append(further, MemberValue{member, c.keyShare(member).decrypt(ballot)})
 			}
-			counts := must(p.Interpolate(ballot.C0(), further))
+			counts := must(p.interpolate(ballot.C0(), further))
 			return c.isSecretKey(interpolate(c.keyShares(members), 0)[:n]), slices.Equal(counts, testVote)
 		}
 		if key, opened := attack(span(3, 8)); !key || !opened {

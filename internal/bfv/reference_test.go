@@ -271,7 +271,7 @@ func TestTransposesMatchTheSpecification(t *testing.T) {
 			total := c.vote(randomVote(c.params))
 			c.voteSystem(total.Bytes()).checkTranspose(t, "vote", c.voteStatement(c.key, testCredential, total, total.Bytes()))
 
-			value := c.keyShare(2).Decrypt(total)
+			value := c.keyShare(2).decrypt(total)
 			c.shareSystem(2, c.slices[1], total, value).checkTranspose(t, "share", must(c.verifier(2).statement(r, total, value)))
 		}
 	})

@@ -57,7 +57,7 @@ func (v *ShareVerifier) Verify(total *Ciphertext, share Share) error {
 // over a megabyte, holds secrets, and makes one share.
 type ShareProver struct {
 	verifier   *ShareVerifier
-	keyShare   *KeyShare
+	keyShare   *keyShare
 	commitment *proof.Commitment
 	spent      atomic.Bool
 }
@@ -100,7 +100,7 @@ func (p *ShareProver) Finish(total *Ciphertext) (Share, error) {
 	r := newRing(params.Profile)
 	defer r.Release()
 
-	value := p.keyShare.Decrypt(total)
+	value := p.keyShare.decrypt(total)
 	statement, err := p.verifier.statement(r, total, value)
 	if err != nil {
 		return Share{}, err

@@ -15,7 +15,7 @@ func TestBadSharesAreRefused(t *testing.T) {
 		p, total := c.params, c.vote(testVote)
 		type witness = shareWitness[int8]
 		// wrongV2 changes the last smudging entry's v2 by one, and the key share to match.
-		wrongV2 := func(w witness, s *KeyShare) {
+		wrongV2 := func(w witness, s *keyShare) {
 			last := p.width() - 1
 			step := int8(1)
 			if w.v2[last] == 1 {
@@ -27,19 +27,19 @@ func TestBadSharesAreRefused(t *testing.T) {
 		for _, test := range []struct {
 			name  string
 			owner int // of the secret and the slice that are passed off as member 1's
-			cheat func(witness, *KeyShare)
+			cheat func(witness, *keyShare)
 			flaws []string
 		}{
-			{"honest", 1, func(witness, *KeyShare) {}, nil},
-			{"a wrong d_j", 1, func(_ witness, s *KeyShare) { s.x[p.width()-1] = field.Add(s.x[p.width()-1], 1) }, []string{"d_j"}},
+			{"honest", 1, func(witness, *keyShare) {}, nil},
+			{"a wrong d_j", 1, func(_ witness, s *keyShare) { s.x[p.width()-1] = field.Add(s.x[p.width()-1], 1) }, []string{"d_j"}},
 			{"a wrong v2", 1, wrongV2, []string{"noise"}},
-			{"another member's key", 2, func(witness, *KeyShare) {}, []string{"P"}},
+			{"another member's key", 2, func(witness, *keyShare) {}, []string{"P"}},
 		} {
 			t.Run(test.name, func(t *testing.T) {
 				slice, trits := c.slices[test.owner-1], make([]int8, p.shareWitnessLen())
 				keyShare := must(p.openSlice(c.secrets[test.owner-1], slice, trits))
 				test.cheat(cutShareWitness(p, trits), keyShare)
-				value := keyShare.Decrypt(total)
+				value := keyShare.decrypt(total)
 
 				verifier := must(c.NewShareVerifier(c.key.Digest(), 1, c.keys[0], slice))
 				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), trits))
@@ -64,7 +64,7 @@ func TestShareIsBound(t *testing.T) {
 		return verifier.Verify(total, share)
 	}
 	key, slice := c.key.Digest(), c.slices[0]
-	otherC0 := total.Clone() // No equation mentions c0.
+	otherC0 := must(ParseCiphertext(total.profile, len(total.c0()), total.Bytes())) // No equation mentions c0.
 	otherC0.c0()[0] = field.Add(total.c0()[0], 1)
 
 	wantError(t, "unchanged", verify(&twins, key, 1, slice, total), nil)

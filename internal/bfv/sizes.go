@@ -8,9 +8,6 @@ import (
 // SeedSize is the length of the secret from which a key, or an encryption's randomness, is derived.
 const SeedSize = 32
 
-// OperatorKeySize is the exact size of an operator key.
-func (p Profile) OperatorKeySize() int { return field.PackedLen(3 * p.Degree()) }
-
 // KeySize is the exact size of a job key, and of a dealing's part of it.
 func (p Profile) KeySize() int { return field.PackedLen(p.Degree()) }
 

@@ -59,21 +59,14 @@ func (p *Params) SumSlice(dealings [][]byte, member int) ([]byte, error) {
 	return sumPacked(p.Profile, "a slice", p.sliceLen(), terms)
 }
 
-// A KeyShare is a member's Shamir share of a job's secret key and smudging noise.
-type KeyShare struct {
+// A keyShare is a member's Shamir share of a job's secret key and smudging noise.
+type keyShare struct {
 	profile Profile
 	x       vector // x_s‖x_E
 }
 
-// OpenSlice decrypts a member's slice. Members themselves use [Job.PrepareShare].
-func (p *Params) OpenSlice(secret *OperatorSecret, slice []byte) (*KeyShare, error) {
-	witness := make([]int8, p.shareWitnessLen())
-	defer clear(witness)
-	return p.openSlice(secret, slice, witness)
-}
-
-// openSlice also writes the witness of the member's share.
-func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) (*KeyShare, error) {
+// openSlice decrypts a member's slice, and writes the witness of its share.
+func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) (*keyShare, error) {
 	if secret.profile != p.Profile {
 		return nil, fmt.Errorf("%w: a %v secret for a %v job", ErrWrongKey, secret.profile, p.Profile)
 	}
@@ -106,13 +99,13 @@ func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) 
 	}
 	noiseDigits.split(w.v2, v2)
 	noiseDigits.split(w.v3, v3)
-	return &KeyShare{profile: p.Profile, x: x}, nil
+	return &keyShare{profile: p.Profile, x: x}, nil
 }
 
-// Decrypt returns d_j = [c1·x_s] + x_E, the value of a share of c, with no
+// decrypt returns d_j = [c1·x_s] + x_E, the value of a share of c, with no
 // proof. c must be of the key share's job. Two values from one key share
 // cancel its smudging, so whoever publishes them gives the key share away.
-func (s *KeyShare) Decrypt(c *Ciphertext) []byte {
+func (s *keyShare) decrypt(c *Ciphertext) []byte {
 	r := newRing(s.profile)
 	defer r.Release()
 	xs, xE := s.x[:r.degree], s.x[r.degree:]
@@ -122,4 +115,4 @@ func (s *KeyShare) Decrypt(c *Ciphertext) []byte {
 }
 
 // String leaves out the secret, so that it cannot leak through a log line.
-func (s *KeyShare) String() string { return "key share" }
+func (s *keyShare) String() string { return "key share" }

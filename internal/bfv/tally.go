@@ -19,11 +19,11 @@ func (p *Params) Tally(c0 []byte, shares []MemberValue) ([]uint64, error) {
 	if len(shares) != p.Threshold {
 		return nil, fmt.Errorf("%w: %d shares, and a tally takes %d", ErrThreshold, len(shares), p.Threshold)
 	}
-	return p.Interpolate(c0, shares)
+	return p.interpolate(c0, shares)
 }
 
-// Interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
-func (p *Params) Interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) {
+// interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
+func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) {
 	var members []int
 	for _, share := range shares {
 		if err := p.checkMember(share.Member); err != nil {

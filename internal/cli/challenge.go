@@ -14,13 +14,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/durable"
 )
 
-// A challengeFile is a ballot that was opened instead of cast. It is JSON with
-// both fields in base64, as the voting page saves it too.
-type challengeFile struct {
-	Ballot  []byte `json:"ballot"`
-	Opening []byte `json:"opening"`
-}
-
 type challengeView struct {
 	Poll         uint64       `json:"poll"`
 	BallotDigest hexBytes     `json:"ballot_digest"`
@@ -28,8 +21,8 @@ type challengeView struct {
 	File         string       `json:"challenge_file,omitempty"`
 }
 
-func newChallengeView(id uint64, data []byte, answers []answerView) challengeView {
-	digest := client.BallotDigest(data)
+func newChallengeView(id uint64, challenge client.Challenge, answers []answerView) challengeView {
+	digest := challenge.Digest()
 	return challengeView{Poll: id, BallotDigest: digest[:], Answers: answers}
 }
 
@@ -48,11 +41,12 @@ func (b *booth) saveChallenge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	text, err := json.Marshal(challengeFile{made.Data, made.Challenge().Bytes()})
+	challenge := made.Challenge()
+	text, err := json.Marshal(challenge)
 	if err != nil {
 		return err
 	}
-	v := newChallengeView(b.pass.Job, made.Data, answers)
+	v := newChallengeView(b.pass.Job, challenge, answers)
 	v.File = b.path(".challenge.json")
 	if err := durable.WriteFile(v.File, text, 0o600); err != nil {
 		return err
@@ -76,18 +70,14 @@ func checkChallenge(ctx context.Context, s *session, c *client.Client, args []st
 	if err != nil {
 		return err
 	}
-	var file challengeFile
-	if err := json.Unmarshal(text, &file); err != nil {
+	var challenge client.Challenge
+	if err := json.Unmarshal(text, &challenge); err != nil {
 		return fmt.Errorf("%s is not a challenged ballot: %w", args[0], err)
 	}
 	distrust := func(err error) error {
 		return withHint(checkError{err}, "do not vote with the device that made this ballot, and tell whoever runs the poll")
 	}
-	credential, err := ballot.Peek(file.Ballot)
-	if err != nil {
-		return distrust(err)
-	}
-	opening, err := client.ParseOpening(file.Opening)
+	credential, err := ballot.Peek(challenge.Ballot)
 	if err != nil {
 		return distrust(err)
 	}
@@ -95,9 +85,9 @@ func checkChallenge(ctx context.Context, s *session, c *client.Client, args []st
 	if err != nil {
 		return err
 	}
-	answers, err := poll.CheckOpening(file.Ballot, opening)
+	answers, err := poll.CheckChallenge(challenge)
 	if err != nil {
 		return distrust(err)
 	}
-	return s.print(newChallengeView(credential.Job, file.Ballot, newAnswerViews(newQuestionViews(poll.Job.Spec()), answers)))
+	return s.print(newChallengeView(credential.Job, challenge, newAnswerViews(newQuestionViews(poll.Job.Spec()), answers)))
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
@@ -90,7 +89,9 @@ func (r *Ring) load(epoch uint64) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer clear(contents)
 	h, answered, used, err := decode(contents)
+	defer clear(h.seed[:])
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +144,10 @@ func decode(contents []byte) (h header, answered map[bfv.Digest]bfv.Digest, used
 // seal makes a slot of the fields.
 func seal(fields ...[]byte) []byte {
 	slot := make([]byte, checksumAt, slotSize)
-	copy(slot, slices.Concat(fields...))
+	rest := slot
+	for _, field := range fields {
+		rest = rest[copy(rest, field):]
+	}
 	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
 }
 

@@ -77,13 +77,16 @@ func (r *Ring) Generate(epoch uint64, now time.Time) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer secret.Erase() // the key that is returned is read back from the file
 	// No temporary file: a crash would leave the secret where nothing erases it.
 	f, err := os.OpenFile(r.path(epoch), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	contents := make([]byte, extentSize)
-	copy(contents, header{r.network, secret.Public().Digest(), [bfv.SeedSize]byte(secret.Seed()), now.UnixMilli()}.encode())
+	slot := header{r.network, secret.Public().Digest(), [bfv.SeedSize]byte(secret.Seed()), now.UnixMilli()}.encode()
+	defer clear(slot)
+	contents := slices.Concat(slot, make([]byte, extentSize-slotSize))
+	defer clear(contents)
 	_, err = f.Write(contents)
 	var key *Key
 	if err = errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(r.dir)); err == nil {
@@ -98,8 +101,8 @@ func (r *Ring) Generate(epoch uint64, now time.Time) (*Key, error) {
 	return key, nil
 }
 
-// Erase overwrites and removes an epoch's file. Only the ledger can say when
-// that is safe.
+// Erase overwrites an epoch's secret, on disk and in memory, and removes its
+// file. Only the ledger can say when that is safe.
 func (r *Ring) Erase(epoch uint64) error {
 	if err := overwrite(r.path(epoch)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -108,6 +111,9 @@ func (r *Ring) Erase(epoch uint64) error {
 		return err
 	}
 	r.mu.Lock()
+	if key := r.keys[epoch]; key != nil {
+		key.Secret.Erase()
+	}
 	delete(r.keys, epoch)
 	r.mu.Unlock()
 	return durable.SyncDir(r.dir)

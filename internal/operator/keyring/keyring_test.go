@@ -104,11 +104,15 @@ func TestErase(t *testing.T) {
 	if err := os.Link(ring.path(1), blocks); err != nil || !bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
 		t.Fatal("cannot see the secret before erasing it:", err)
 	}
+	seed := bytes.Clone(old.Secret.Seed())
 	if err := ring.Erase(1); err != nil {
 		t.Fatal(err)
 	}
-	if bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
+	if bytes.Contains(must(os.ReadFile(blocks)), seed) {
 		t.Error("the secret was unlinked but not overwritten")
+	}
+	if bytes.Equal(old.Secret.Seed(), seed) {
+		t.Error("the secret is still in memory")
 	}
 	if ring.Key(1) != nil || old.Answer(bfv.Digest{1}, bfv.Digest{2}) == nil {
 		t.Error("an erased key still answers")
