@@ -50,7 +50,14 @@ func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*R
 	if err != nil {
 		return nil, err
 	}
-	return examine(ctx, c.Genesis(), source, options)
+	report, err := examine(ctx, c.Genesis(), source, options)
+	if err == nil && options.Depth == Quick && report.Verdict == Faulty {
+		// The log does not name the slices, so gateways may have made them up.
+		// Blame nobody until they have been summed again from the dealings.
+		source.depth = Full
+		return examine(ctx, c.Genesis(), source, options)
+	}
+	return report, err
 }
 
 // Archive audits an exported poll: a [*zip.Reader], or the folder into which the

@@ -98,6 +98,11 @@ var byTheLedger = []tampering{
 		g.job.Closed.Turnout.Ballots++
 		g.job.Final.Turnout.Ballots++
 	}, faults(audit.BallotAdded), false},
+	{"batch left out of the numbering", func(g *forgery) {
+		g.batches[3].Number = 4
+		g.write(batchFile(4, "3.ballot"), g.files[ballotFile(3)].Data)
+		g.remove("batches/000003")
+	}, faults(audit.BallotDropped), false},
 	{"serial counted twice", func(g *forgery) {
 		g.replaceBatch(1, g.ballot(0))
 	}, faults(audit.BallotAdded, audit.WrongTotal), false},

@@ -162,6 +162,9 @@ func (r *recount) add(count *batchCount) {
 		return
 	}
 	r.numbers[number] = true
+	if counted := r.record.GetFinal().GetTurnout().GetBatches(); number >= counted {
+		r.check.find(BallotDropped, "the log acknowledges a batch %d, and the record counts only %d batches, from 0", number, counted)
+	}
 	for _, entry := range certificate.GetEntries() {
 		if r.serials[entry.GetSerial()] {
 			r.check.find(BallotAdded, "serial %d was counted twice", entry.GetSerial())

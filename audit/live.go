@@ -21,8 +21,8 @@ const (
 )
 
 // A liveSource fetches a poll's files through gateways. The client hands over
-// only what the log names, so a lying gateway can make a part unavailable but
-// cannot make a poll look faulty.
+// only what the log names, a quick audit's slices aside, so a lying gateway can
+// make a part unavailable but cannot make a poll look faulty.
 type liveSource struct {
 	client  *client.Client
 	network *evidence.Network

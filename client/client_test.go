@@ -116,6 +116,11 @@ func TestClient(t *testing.T) {
 		"result":   w.testResult,
 		"observer": w.testObserver,
 		"silence":  w.testSilentWatch,
+
+		"challenge":      w.testChallengeCannotBeCast,
+		"stageless job":  w.testUpdateWithNoStage,
+		"invented share": w.testInventedShare,
+		"false slices":   w.testFalseSlicesFrameNobody,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

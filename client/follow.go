@@ -100,7 +100,7 @@ func (f *follower) update(ctx context.Context, said *api.Job) bool {
 	switch {
 	case state == nil:
 		return true
-	case said.GetStage() > state.latest.GetStage():
+	case state.latest == nil, said.GetStage() > state.latest.GetStage():
 		return f.prove(ctx, id, said.GetStage())
 	case said.GetStage() == state.latest.GetStage() && said.GetRevision() > state.latest.GetRevision():
 		return f.report(withProgress(state.latest, said))

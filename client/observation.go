@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -36,11 +37,11 @@ type observation struct {
 	check *evidence.ResultCheck // set once prepared
 
 	verifying sync.WaitGroup
-	started   map[uint32]bool // the members whose shares are or were being verified
+	started   map[uint32]*api.Share // by member: the shares that are or were being verified
 }
 
 func (o *observation) run(ctx context.Context) (*Result, error) {
-	o.started = map[uint32]bool{}
+	o.started = map[uint32]*api.Share{}
 	if err := o.prove(ctx, api.Stage_STAGE_UNSPECIFIED); err != nil {
 		return nil, err
 	}
@@ -151,8 +152,8 @@ func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
 	}
 	var fresh []*api.Share
 	for _, share := range shares {
-		if member := share.GetMember(); !o.started[member] && member <= o.job.Record.Spec().GetCommittee() {
-			o.started[member] = true
+		if member := share.GetMember(); o.started[member] == nil && member <= o.job.Record.Spec().GetCommittee() {
+			o.started[member] = share
 			fresh = append(fresh, share)
 		}
 	}
@@ -177,10 +178,24 @@ func (o *observation) finish(ctx context.Context) (*Result, error) {
 	if err := failure(record); err != nil {
 		return nil, err
 	}
-	o.startVerifying(ctx, record.GetFinal().GetShares())
-	o.verifying.Wait()
-	if o.check == nil || o.check.Finish(record) != nil {
-		return o.observer.client.Result(ctx, o.id)
+	shares := record.GetFinal().GetShares()
+	if o.check != nil && o.startedOnly(shares) {
+		o.startVerifying(ctx, shares)
+		o.verifying.Wait()
+		if o.check.Finish(record) == nil {
+			return newResult(record)
+		}
 	}
-	return newResult(record)
+	return o.observer.client.Result(ctx, o.id)
+}
+
+// startedOnly reports whether no hint has named a proof outside the given shares.
+// One that was made up must not be waited for: no honest gateway can supply it.
+func (o *observation) startedOnly(shares []*api.Share) bool {
+	for _, hinted := range o.started {
+		if !slices.ContainsFunc(shares, func(share *api.Share) bool { return bytes.Equal(share.GetProofHash(), hinted.GetProofHash()) }) {
+			return false
+		}
+	}
+	return true
 }

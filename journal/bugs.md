@@ -8,3 +8,9 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - replica: a data folder whose parents were made with it could vanish in a power cut, since only the nearest parent was synced; and blobs were written through a call that Pebble's file interface allows to alter its buffer. Both found by, and kept out by, `replica.TestPowerLoss` (the second under -race).
 - replica: with five replicas, a peer could answer the gate's poll, lose its disk, and then list no blobs; two such recoveries left a blob on one disk. Found by 5 of the simulation's first 100,000 schedules. The gate now checks afterward that the same processes are running. Test: `core.TestBlobsAreListedByTheProcessesThatWerePolled`.
 - replica: a stream to a paused peer never ended, since net/http ignores a cancelled request while it is blocked writing, so a replacement for that peer was never dialled. Sessions now close their sockets. Tests: `replica.TestReplacedProcessStopsWhenItWakes`, `TestPausedReplicaHoldsUpNothingAndCatchesUp`.
+- ballot: a challenge file held the signed ballot, so the device that checked it, or anyone who saw it, could cast the voter's test answers and lock out their real vote. A challenge now has a hash in place of the signature. Found by review. Test: `client.TestClient/challenge`.
+- client: one watch update with a revision and no stage crashed `Follow` of all polls. Found by review. Test: `TestClient/stageless_job`.
+- client: one gateway of two could keep `Observer.Await` from ever returning, by announcing a share whose proof does not exist and then answering Unavailable. Found by review. Test: `TestClient/invented_share`.
+- audit: a lone gateway could make a quick audit blame honest members for a wrong share, by altering slices, which the log does not name. A quick audit that finds a fault now sums the dealings first. Found by review. Test: `client.TestClient/false_slices`.
+- audit: an archive with batches 0, 1, 2 and 4 passed, though that numbering shows that a corrupt ledger acknowledged a batch and left it out. Found by review. Test: `TestAudit/ledger/batch_left_out_of_the_numbering`.
+- keyring: erasing an epoch key left its seed in memory, against what SECURITY.md says. Found by review. Test: `keyring.TestErase`.
