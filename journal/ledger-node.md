@@ -51,7 +51,7 @@ fetched after 661 ms, for 10 CPU-seconds in all three replicas. Its peak memory,
 1. **Large requests take turns before they are read.** The first version charged each body as it arrived and
    refused it when the budget ran out. It passed this benchmark, and collapsed in the first real rush: thousands of
    dealings were read side by side, refused a third of the way in, and sent again. My wrong guess was that a request
-   which fails frees enough room for the others to finish. The benchmark hid it, because its replicas did not have
+   which fails frees enough room for the others to finish. The benchmark hid it, probably because its replicas did not have
    to share the processors with 2,000 operators.
 2. **The map of who has voted is stored in chunks of 256 bytes.** It was 6 KB of the 22 KB that each batch
    rewrote, and would have been 128 KB in the largest poll.
