@@ -43,7 +43,17 @@ what is left: 1 ms at the median and under 10 ms at p99 in `whale` and `disks`.
 
 - Network bytes were the machine's interface counters. `disks` reported 51 GB, most of it other people's. They are now
   capped by what the run's own processes wrote, which gave 13 GB; the counters are right only on a quiet machine.
+- The lab asked who leads at the moment that a fault was due. A leader "killed at the close" had by then committed the
+  close, which is the easier case. Targets are now chosen 0.1 s ahead.
 - `wipe` and `rollback` of a gateway failed in the lab, which expected every node to have a folder.
+
+## What the first runs found
+
+No violation by the product, in `smoke`, `combiners`, `disks` and `whale`; in nine workloads written to pair each action
+with leaders, all replicas, gateways and members, with 1, 3 and 5 replicas and committees of 2 to 32; in eight random
+ones; and in 120 polls on 2,000 operators with 100 of them cut off and the leader killed at the close. They did show
+costs. A gateway that is paused just before a close adds 1.1 s to about half of the tallies, since the client gives a
+gateway a second before it asks another. An audit waits 30 s for dead members before it says "unavailable".
 
 ## Many machines
 

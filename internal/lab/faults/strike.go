@@ -15,8 +15,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
-// noticeable is the shortest freeze for a snapshot that is logged as a pause.
-const noticeable = 20 * time.Millisecond
+const (
+	// noticeable is the shortest freeze for a snapshot that is logged as a pause.
+	noticeable = 20 * time.Millisecond
+	// aimAhead is how many seconds early the targets are chosen. Asking who leads takes
+	// long enough to miss a close, and another machine may be about to strike the leader.
+	aimAhead = 0.1
+)
 
 var stages = map[workload.Stage]api.Stage{
 	workload.KeyGen:  api.Stage_STAGE_KEYGEN,
@@ -69,7 +74,10 @@ func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error)
 		return nil, err
 	}
 	if waited {
-		due = in.Log.Now()
+		due = max(due, in.Log.Now())
+	}
+	if !in.Log.Sleep(ctx, due) {
+		return nil, ctx.Err()
 	}
 	f := in.begin(history.Fault{ID: s.ID, Do: s.Do, Due: due}, nodes, oldData)
 	if s.Target == workload.Combiner && s.Do != workload.Slow {
@@ -81,7 +89,7 @@ func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error)
 	return f, nil
 }
 
-// awaitTime waits until a strike is due, and returns that time.
+// awaitTime waits until a strike is nearly due, and returns when it is.
 func (in *Injector) awaitTime(ctx context.Context, s *plan.Strike) (float64, error) {
 	due := s.Expected
 	if s.On != nil {
@@ -97,7 +105,7 @@ func (in *Injector) awaitTime(ctx context.Context, s *plan.Strike) (float64, err
 			return 0, errors.New("the stage came too late for this repeat")
 		}
 	}
-	in.Log.Sleep(ctx, due)
+	in.Log.Sleep(ctx, due-aimAhead)
 	return due, ctx.Err()
 }
 
