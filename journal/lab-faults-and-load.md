@@ -15,6 +15,9 @@ gateways add thousands more, against a limit of 20,000. `io.Copy` would splice, 
 for as long as it waits, which triples the files; the relay takes a pooled buffer only when a socket is readable.
 Keeping it out of the lab's own process also keeps it from queueing behind the observer's proof checks at a close.
 
+With every connection of 2,000 operators relayed, 6.4 GB cost the relay 22 CPU-seconds, against the nodes' 325. So a
+workload without `cut` or `round_trip_ms` relays only the operators' connections, and one without `combiner` none.
+
 ## Striking the combiner
 
 The combiner publishes some milliseconds after the t-th share, so a signal sent on seeing that share comes too late. The

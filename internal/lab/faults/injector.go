@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -83,6 +84,10 @@ func (in *Injector) begin(record history.Fault, nodes []*Node, oldData map[*Node
 		}))
 	}
 	f.record.From = in.Log.Now()
+	if record.Do.EndsProcess() && len(local) > 0 {
+		last := slices.MaxFunc(local, func(a, b *Node) int { return a.lastKilled().Compare(b.lastKilled()) })
+		f.record.From = in.Log.Of(last.lastKilled())
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.active[f] = true

@@ -43,6 +43,7 @@ type Node struct {
 
 	mu           sync.Mutex
 	dead, frozen int // how many faults keep it so
+	killedAt     time.Time
 }
 
 // begin puts a local node under a fault, other than a cut, and returns what ends
@@ -63,6 +64,7 @@ func (n *Node) kill(do workload.Action, oldData string) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.dead++
+	n.killedAt = time.Now()
 	n.Process.Kill()
 	if !do.LosesData() {
 		return nil
@@ -80,6 +82,14 @@ func (n *Node) kill(do workload.Action, oldData string) error {
 		return os.Rename(oldData, n.DataDir)
 	}
 	return os.Mkdir(n.DataDir, 0o700)
+}
+
+// lastKilled returns when the node was last sent SIGKILL. That is when it stopped
+// answering; the kernel can take a tenth of a second more to clear it away.
+func (n *Node) lastKilled() time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.killedAt
 }
 
 // folderBeside makes a folder from or to which the data folder can be renamed.
