@@ -55,6 +55,8 @@ const (
 	LedgerServiceListJobsProcedure = "/quorumglass.v1.LedgerService/ListJobs"
 	// LedgerServiceWatchJobsProcedure is the fully-qualified name of the LedgerService's WatchJobs RPC.
 	LedgerServiceWatchJobsProcedure = "/quorumglass.v1.LedgerService/WatchJobs"
+	// LedgerServiceAwaitNeedProcedure is the fully-qualified name of the LedgerService's AwaitNeed RPC.
+	LedgerServiceAwaitNeedProcedure = "/quorumglass.v1.LedgerService/AwaitNeed"
 	// LedgerServiceListBatchesProcedure is the fully-qualified name of the LedgerService's ListBatches
 	// RPC.
 	LedgerServiceListBatchesProcedure = "/quorumglass.v1.LedgerService/ListBatches"
@@ -90,6 +92,10 @@ type LedgerServiceClient interface {
 	// WatchJobs sends jobs as they change. A slow reader gets each job's latest
 	// record and may skip those between, but never misses a final state.
 	WatchJobs(context.Context, *api.WatchJobsRequest) (*connect.ServerStreamForClient[api.WatchJobsResponse], error)
+	// AwaitNeed is for a job's spare members. It returns once the job has waited
+	// for dealings or shares for longer than the network's backlog explains, or
+	// needs no more. It is advice: a member may send its part at any time.
+	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetBlobs fetches epoch keys, dealings, share proofs and registries.
@@ -165,6 +171,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("WatchJobs")),
 			connect.WithClientOptions(opts...),
 		),
+		awaitNeed: connect.NewClient[api.AwaitNeedRequest, api.AwaitNeedResponse](
+			httpClient,
+			baseURL+LedgerServiceAwaitNeedProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("AwaitNeed")),
+			connect.WithClientOptions(opts...),
+		),
 		listBatches: connect.NewClient[api.ListBatchesRequest, api.ListBatchesResponse](
 			httpClient,
 			baseURL+LedgerServiceListBatchesProcedure,
@@ -215,6 +227,7 @@ type ledgerServiceClient struct {
 	getJob        *connect.Client[api.GetJobRequest, api.GetJobResponse]
 	listJobs      *connect.Client[api.ListJobsRequest, api.ListJobsResponse]
 	watchJobs     *connect.Client[api.WatchJobsRequest, api.WatchJobsResponse]
+	awaitNeed     *connect.Client[api.AwaitNeedRequest, api.AwaitNeedResponse]
 	listBatches   *connect.Client[api.ListBatchesRequest, api.ListBatchesResponse]
 	getReceipt    *connect.Client[api.GetReceiptRequest, api.GetReceiptResponse]
 	getBlobs      *connect.Client[api.GetBlobsRequest, api.GetBlobsResponse]
@@ -300,6 +313,15 @@ func (c *ledgerServiceClient) WatchJobs(ctx context.Context, req *api.WatchJobsR
 	return c.watchJobs.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// AwaitNeed calls quorumglass.v1.LedgerService.AwaitNeed.
+func (c *ledgerServiceClient) AwaitNeed(ctx context.Context, req *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error) {
+	response, err := c.awaitNeed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListBatches calls quorumglass.v1.LedgerService.ListBatches.
 func (c *ledgerServiceClient) ListBatches(ctx context.Context, req *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
 	response, err := c.listBatches.CallUnary(ctx, connect.NewRequest(req))
@@ -372,6 +394,10 @@ type LedgerServiceHandler interface {
 	// WatchJobs sends jobs as they change. A slow reader gets each job's latest
 	// record and may skip those between, but never misses a final state.
 	WatchJobs(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error
+	// AwaitNeed is for a job's spare members. It returns once the job has waited
+	// for dealings or shares for longer than the network's backlog explains, or
+	// needs no more. It is advice: a member may send its part at any time.
+	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
 	// GetBlobs fetches epoch keys, dealings, share proofs and registries.
@@ -443,6 +469,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("WatchJobs")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceAwaitNeedHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceAwaitNeedProcedure,
+		svc.AwaitNeed,
+		connect.WithSchema(ledgerServiceMethods.ByName("AwaitNeed")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceListBatchesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListBatchesProcedure,
 		svc.ListBatches,
@@ -499,6 +531,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListJobsHandler.ServeHTTP(w, r)
 		case LedgerServiceWatchJobsProcedure:
 			ledgerServiceWatchJobsHandler.ServeHTTP(w, r)
+		case LedgerServiceAwaitNeedProcedure:
+			ledgerServiceAwaitNeedHandler.ServeHTTP(w, r)
 		case LedgerServiceListBatchesProcedure:
 			ledgerServiceListBatchesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReceiptProcedure:
@@ -554,6 +588,10 @@ func (UnimplementedLedgerServiceHandler) ListJobs(context.Context, *api.ListJobs
 
 func (UnimplementedLedgerServiceHandler) WatchJobs(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.WatchJobs is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.AwaitNeed is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {

@@ -99,8 +99,7 @@ func (n *node) prepareCloses(ctx context.Context) {
 		n.verifier.DropIdle()
 		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
 		still := map[uint64]bool{}
-		for _, open := range n.state.Hub().AllOpen() {
-			record := open.Job
+		for _, record := range n.openJobs() {
 			if record.Stage != api.Stage_STAGE_VOTING || record.Spec().ClosesMs > soon {
 				continue
 			}

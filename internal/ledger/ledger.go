@@ -29,6 +29,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/drand"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/ledger/verify"
@@ -100,6 +101,7 @@ type node struct {
 
 	inFlight  singleflight.Group
 	turnstile turnstile
+	backlog   backlog.Gauge
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
 }
@@ -180,6 +182,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if n.replica, err = replica.Open(settings); err != nil {
 		return nil, err
 	}
+	n.backlog.Open = n.openJobs
 	n.verifier = verify.New(network, n.pool, n.replica.GetBlob)
 	return n, nil
 }

@@ -18,7 +18,7 @@ const IdentityFile = "identity.key"
 // What the zero durations of a [Config] stand for.
 const (
 	DefaultEpoch       = 24 * time.Hour
-	DefaultSpareDelay  = 500 * time.Millisecond
+	DefaultSpareDelay  = 250 * time.Millisecond
 	DefaultBackupDelay = 150 * time.Millisecond
 	DefaultRepairEvery = 30 * time.Minute
 )

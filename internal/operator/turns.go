@@ -20,6 +20,8 @@ const (
 
 	// sparesPerWindow shortens the spares' delay in a short window.
 	sparesPerWindow = 8
+	// A spare waits for the ledger's call only in the first quarter of a window.
+	maxCallWait = 10 * time.Second
 )
 
 // preparingDelay returns how long to wait before preparing, with so long left to vote.
@@ -28,43 +30,32 @@ func preparingDelay(left time.Duration) time.Duration {
 }
 
 // awaitTurn waits until this member should deal or give its share. A threshold
-// of members go at once. After one delay as many spares follow as messages are
-// missing, and one more; after a second, all the rest.
+// of members go at once. After a delay the spares ask the ledger to call them if
+// the job is stuck. Then as many go as messages are missing, and one more; and
+// after another delay, all the rest.
 func (s *seat) awaitTurn(now stage) error {
 	spec := now.Spec()
 	spare := workingRank(now.Job, s.member) - int(spec.Threshold)
 	if spare < 0 {
 		return nil
 	}
-	window := spec.KeygenWindowMs
+	window := time.Duration(spec.KeygenWindowMs) * time.Millisecond
 	if now.Stage == api.Stage_STAGE_DECRYPTING {
-		window = spec.DecryptWindowMs
+		window = time.Duration(spec.DecryptWindowMs) * time.Millisecond
 	}
-	delay := min(s.config.SpareDelay, time.Duration(window)*time.Millisecond/sparesPerWindow)
+	delay := min(s.config.SpareDelay, window/sparesPerWindow)
 	if err := sleep(now.ctx, delay-time.Since(now.began)); err != nil {
 		return err
 	}
-	secondDelay, cancel := context.WithDeadline(now.ctx, now.began.Add(2*delay))
+
+	// A member that comes back late in the window has no time to spare.
+	ctx, cancel := context.WithTimeout(now.ctx, min(s.until(now.DeadlineMs)-window*3/4, maxCallWait))
 	defer cancel()
-	// While the stage is open one message at least is missing.
-	if spare > 1 && spare > s.missing(secondDelay, now) {
-		<-secondDelay.Done()
+	need, err := s.ledger.AwaitNeed(ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage})
+	if err == nil && (need.Missing == 0 || spare > int(need.Missing)) {
+		sleep(now.ctx, delay)
 	}
 	return now.ctx.Err()
-}
-
-// missing returns how many messages the stage still lacks, or 0 if it cannot tell.
-func (s *seat) missing(ctx context.Context, now stage) int {
-	response, err := s.ledger.GetJob(ctx, &api.GetJobRequest{Id: now.Id, AtLeast: now.Stage})
-	job := response.GetJob()
-	switch {
-	case err != nil || job.GetStage() != now.Stage:
-		return 0
-	case now.Stage == api.Stage_STAGE_KEYGEN:
-		return int(now.Spec().Threshold) - len(job.Dealings)
-	default:
-		return int(now.Spec().Threshold) - len(job.Shares)
-	}
 }
 
 // workingRank returns a member's place, from 0, in the line to deal or to give a

@@ -1,0 +1,84 @@
+// Package backlog judges when a job that lacks dealings or shares is stuck, and
+// so needs its spare members, and when it is only waiting its turn in a rush.
+//
+// No fixed delay tells the two apart. One that suits a lone job sends every
+// spare to work in a rush, just when the network can least afford it. So a job
+// is given time in proportion to what all jobs still lack. As a rush drains
+// that shrinks, and the spares of the few jobs left behind go at once.
+package backlog
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+const (
+	// The time that a job is given for each message that the network lacks. They
+	// are some ten times what a message takes when a rush is draining, so that
+	// spares are called when about a tenth of it is left.
+	perDealing = 15 * time.Millisecond
+	perShare   = 4 * time.Millisecond
+
+	// MaxAge is when a job stops being part of a rush. It is then stuck for sure,
+	// and holds up no other job's spares.
+	MaxAge = 10 * time.Second
+
+	// Freshness is how long one count is used.
+	Freshness = 20 * time.Millisecond
+)
+
+// Missing returns how many dealings or shares a job still needs.
+func Missing(job *api.Job) int {
+	switch job.GetStage() {
+	case api.Stage_STAGE_KEYGEN:
+		return int(job.Spec().GetThreshold()) - len(job.Dealings)
+	case api.Stage_STAGE_DECRYPTING:
+		return int(job.Spec().GetThreshold()) - len(job.Shares)
+	}
+	return 0
+}
+
+// age is the time since a job began to collect dealings or shares.
+func age(job *api.Job, now time.Time) time.Duration {
+	return now.Sub(time.UnixMilli(max(job.GetDrawn().GetTimeMs(), job.GetClosed().GetTimeMs())))
+}
+
+// A Gauge is safe for concurrent use.
+type Gauge struct {
+	// Open returns the jobs that are not final.
+	Open func() []*api.Job
+
+	mu       sync.Mutex
+	counted  time.Time
+	dealings int
+	shares   int
+}
+
+// Stuck reports whether a job has waited longer than the backlog explains.
+func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now.Sub(g.counted).Abs() >= Freshness {
+		g.count(now)
+	}
+	allowed := time.Duration(g.shares) * perShare
+	if job.Stage == api.Stage_STAGE_KEYGEN {
+		allowed = time.Duration(g.dealings) * perDealing
+	}
+	return age(job, now) >= min(allowed, MaxAge)
+}
+
+func (g *Gauge) count(now time.Time) {
+	g.counted, g.dealings, g.shares = now, 0, 0
+	for _, job := range g.Open() {
+		switch {
+		case age(job, now) >= MaxAge:
+		case job.Stage == api.Stage_STAGE_KEYGEN:
+			g.dealings += Missing(job)
+		default:
+			g.shares += Missing(job)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package backlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func decrypting(closed time.Time, shares int) *api.Job {
+	return &api.Job{
+		Stage:     api.Stage_STAGE_DECRYPTING,
+		Requested: &api.Requested{Spec: &api.JobSpec{Threshold: 6}},
+		Closed:    &api.Closed{TimeMs: closed.UnixMilli()},
+		Shares:    make([]*api.Share, shares),
+	}
+}
+
+func TestStuck(t *testing.T) {
+	now := time.UnixMilli(1e12)
+	for _, test := range []struct {
+		name           string
+		age, othersAge time.Duration
+		others, shares int
+		want           bool
+	}{
+		{"alone", 100 * time.Millisecond, 0, 0, 0, true},
+		{"at the start of a rush", time.Second, time.Second, 300, 1, false},
+		{"left behind by a rush", time.Second, time.Second, 60, 5, true},
+		{"among jobs that died long ago", time.Second, time.Hour, 300, 0, true},
+		{"in a rush that never ends", MaxAge, 0, 3000, 0, true},
+	} {
+		job := decrypting(now.Add(-test.age), 5)
+		open := []*api.Job{job}
+		for range test.others {
+			open = append(open, decrypting(now.Add(-test.othersAge), test.shares))
+		}
+		gauge := Gauge{Open: func() []*api.Job { return open }}
+		if got := gauge.Stuck(job, now); got != test.want {
+			t.Errorf("%s: stuck is %v", test.name, got)
+		}
+	}
+}
