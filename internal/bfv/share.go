@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/internal/chain"
+	"github.com/quorumglass/quorumglass/internal/field"
 	"github.com/quorumglass/quorumglass/internal/proof"
 )
 
@@ -60,6 +61,7 @@ type ShareProver struct {
 	keyShare   *keyShare
 	commitment *proof.Commitment
 	spent      atomic.Bool
+	letGo      func() // of the memory that Warm keeps
 }
 
 // PrepareShare opens the member's slice, which must be the ledger's sum of
@@ -79,7 +81,29 @@ func (j *Job) PrepareShare(keyDigest Digest, member int, secret *OperatorSecret,
 	if err != nil {
 		return nil, err
 	}
-	return &ShareProver{verifier: verifier, keyShare: keyShare, commitment: commitment}, nil
+	return &ShareProver{verifier: verifier, keyShare: keyShare, commitment: commitment, letGo: func() {}}, nil
+}
+
+// Warm readies the process's memory and tables for Finish, and keeps them ready
+// until the prover is spent. It decrypts nothing. Call it at most once, and not
+// at the same time as another method.
+func (p *ShareProver) Warm() error {
+	var first bool
+	if p.letGo, first = field.KeepScratch(); !first {
+		return nil
+	}
+	params := p.verifier.job.params
+	zero, err := NewCiphertext(params.Profile, params.Counters)
+	if err != nil {
+		return err
+	}
+	r := newRing(params.Profile)
+	defer r.Release()
+	statement, err := p.verifier.statement(r, zero, make([]byte, field.PackedLen(params.Counters)))
+	if err != nil {
+		return err
+	}
+	return proof.Rehearse(params.Profile.proofs(), statement)
 }
 
 // Finish makes the share and erases the prover's secrets. A second call fails
@@ -123,4 +147,5 @@ func (p *ShareProver) Discard() {
 func (p *ShareProver) erase() {
 	clear(p.keyShare.x)
 	p.commitment.Discard()
+	p.letGo()
 }

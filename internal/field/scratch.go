@@ -16,13 +16,70 @@ var scratchPool = sync.Pool{New: func() any { return new(Scratch) }}
 
 // NewScratch returns a Scratch, which the caller must Release.
 func NewScratch() *Scratch {
-	s := scratchPool.Get().(*Scratch)
+	s := kept.pop()
+	if s == nil {
+		s = scratchPool.Get().(*Scratch)
+	}
+	s.fit()
+	return s
+}
+
+// fit empties s. If its last user outgrew the arena, the next probably would too.
+func (s *Scratch) fit() {
 	if s.used > len(s.arena) {
-		// The last user outgrew the arena, so the next probably would too.
 		s.arena = make([]Element, s.used)
+		clear(s.arena) // fresh pages are not really there until they are written
 	}
 	s.used = 0
+}
+
+// keptDepth is how many Scratches one proof has in use at a time.
+const keptDepth = 3
+
+// kept is a stack, so that nested users each get back the arena that they had.
+var kept keptScratches
+
+type keptScratches struct {
+	mu      sync.Mutex
+	holders int
+	stack   []*Scratch
+}
+
+// KeepScratch keeps one proof's worth of released memory from the collector
+// until done is called, and reports whether nobody was keeping it before. It is
+// for a process that is idle now and will be in a hurry later: page faults can
+// cost a proof more than its arithmetic.
+func KeepScratch() (done func(), first bool) {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	kept.holders++
+	return func() {
+		kept.mu.Lock()
+		defer kept.mu.Unlock()
+		if kept.holders--; kept.holders == 0 {
+			kept.stack = nil
+		}
+	}, kept.holders == 1
+}
+
+func (k *keptScratches) pop() (s *Scratch) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if last := len(k.stack) - 1; last >= 0 {
+		s, k.stack[last], k.stack = k.stack[last], nil, k.stack[:last]
+	}
 	return s
+}
+
+func (k *keptScratches) push(s *Scratch) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.holders == 0 || len(k.stack) == keptDepth {
+		return false
+	}
+	s.fit()
+	k.stack = append(k.stack, s)
+	return true
 }
 
 // cacheLine is the number of elements in a cache line. Vectors start on one.
@@ -56,5 +113,7 @@ func (s *Scratch) Release() {
 		clear(v)
 	}
 	s.extra = nil
-	scratchPool.Put(s)
+	if !kept.push(s) {
+		scratchPool.Put(s)
+	}
 }

@@ -56,6 +56,9 @@ func (s *seat) prepare(now stage, class schedule.Class) error {
 	copy(keyDigest[:], now.Keyed.GetKeyDigest())
 	return s.compute(now, class, "prepare", func() (err error) {
 		s.prover, err = s.job.PrepareShare(keyDigest, s.member, key.Secret, s.slice)
+		if err == nil && class == schedule.Background {
+			err = s.prover.Warm()
+		}
 		return err
 	})
 }

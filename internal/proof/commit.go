@@ -64,14 +64,32 @@ func (c *Commitment) Discard() {
 	}
 }
 
-func commit(s shape, witness []int8) *committed {
-	c := &committed{
+// Rehearse takes the prover through a statement with rows of zeros, and throws
+// the outcome away. It uses no secret. A first proof builds tables and touches
+// fresh memory; after this, a real one of the same size does not have to.
+func Rehearse(profile Profile, statement Statement) error {
+	s, err := newShape(profile, statement.WitnessLen)
+	if err != nil {
+		return err
+	}
+	scratch := field.NewScratch()
+	defer scratch.Release()
+	newProver(newCommitted(s), statement, scratch).prove()
+	return nil
+}
+
+func newCommitted(s shape) *committed {
+	return &committed{
 		shape:        s,
 		trits:        make([]int8, s.witnessRows*s.rowLen),
 		coefficients: make([]field.Element, s.allRows()*s.polyLen()),
 		salts:        make([]byte, s.codeLen*saltSize),
 		tree:         newTree(s.codeLen),
 	}
+}
+
+func commit(s shape, witness []int8) *committed {
+	c := newCommitted(s)
 	copy(c.trits, witness)
 
 	random := chain.Secret()
