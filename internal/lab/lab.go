@@ -36,6 +36,9 @@ type Options struct {
 	// RealLatency leaves the workload's round trip to the real network.
 	RealLatency bool
 
+	// Script, if set, acts beside the workload.
+	Script *Script
+
 	History io.Writer
 	// Progress, if set, is told how the run is going.
 	Progress func(format string, args ...any)
@@ -66,6 +69,9 @@ func Run(ctx context.Context, w *workload.Workload, options Options) (err error)
 		return err
 	}
 	if err := p.fund(ctx); err != nil {
+		return err
+	}
+	if err := p.prepareScript(); err != nil {
 		return err
 	}
 	s.begin("run", time.Now().Add(lead))

@@ -48,7 +48,7 @@ func (s *session) play(ctx context.Context, p *player) error {
 
 	site := newSite(s)
 	s.log.Sleep(ctx, -lead.Seconds()/2)
-	site.run(measured)
+	site.run(site.runScript(playing, measured, p))
 	polls.Wait()
 	if p != nil && p.leads() && ctx.Err() == nil {
 		p.examine(ctx)

@@ -70,7 +70,7 @@ func (p *player) leads() bool { return p.part == 0 }
 func (p *player) play(ctx context.Context) {
 	defer p.voting.Close()
 	crowd := voters.New(voters.Config{
-		Client: p.voting, Registrar: p.registrar, Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
+		Client: p.voting, Cast: p.cast(), Registrar: p.registrar, Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
 		Memory: int64(min(max(usage.FreeMemory()/8, leastBallotMemory), mostBallotMemory)),
 	})
 	stop := make(chan struct{})

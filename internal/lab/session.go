@@ -113,6 +113,8 @@ func (s *session) roundTrip() time.Duration {
 
 func (s *session) relaysEverything() bool { return s.plan.Cuts() || s.roundTrip() > 0 }
 
+func (s *session) holdsWrites() bool { return s.plan.TargetsCombiners() || s.Script != nil }
+
 // proxy returns nil for those who need not go through the relay. To hold back a
 // combiner, only operators need.
 func (s *session) proxy(name string, isOperator bool) *url.URL {
@@ -124,7 +126,7 @@ func (s *session) proxy(name string, isOperator bool) *url.URL {
 
 // connect starts the relay, if the workload needs one, and makes the ledger clients.
 func (s *session) connect() error {
-	if s.relaysEverything() || s.plan.TargetsCombiners() {
+	if s.relaysEverything() || s.holdsWrites() {
 		config, err := s.relayConfig()
 		if err != nil {
 			return err
@@ -152,7 +154,7 @@ func (s *session) relayConfig() (relay.Config, error) {
 		}
 	}
 	config := relay.Config{Switches: 1 + links/linksPerSwitch, RoundTrip: s.roundTrip()}
-	if !s.plan.TargetsCombiners() {
+	if !s.holdsWrites() {
 		return config, nil
 	}
 	for _, replica := range s.network.Ledgers {

@@ -54,6 +54,9 @@ func New(config Config) *Injector {
 	return in
 }
 
+// Operator returns the operator with the given identity, or nil.
+func (in *Injector) Operator(identity []byte) *Node { return in.byIdentity[string(identity)] }
+
 // Fault is a fault in force.
 type Fault struct {
 	injector *Injector

@@ -9,8 +9,11 @@ import (
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync"
+	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -19,9 +22,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
-// maxPublishSize is more than any call to publish takes. A longer call is passed
-// on as it arrives.
-const maxPublishSize = 64 << 10
+const (
+	// peekSize is more than a member's write takes. What follows it is passed on
+	// as it arrives.
+	peekSize     = 64 << 10
+	answerWithin = time.Minute
+)
 
 // Gate poses as the replicas, with their keys, and passes on every call except
 // those that are held. It is exported for net/rpc.
@@ -29,11 +35,12 @@ type Gate struct {
 	mu       sync.Mutex
 	holds    map[Hold]int
 	waiting  map[Hold]int
+	calls    map[uint64][]Call // by job
 	released chan struct{}
 }
 
 func newGate() *Gate {
-	return &Gate{holds: map[Hold]int{}, waiting: map[Hold]int{}, released: make(chan struct{})}
+	return &Gate{holds: map[Hold]int{}, waiting: map[Hold]int{}, calls: map[uint64][]Call{}, released: make(chan struct{})}
 }
 
 // Listen starts a server for each replica, and says where.
@@ -58,25 +65,79 @@ func (g *Gate) handler(replica Replica) http.Handler {
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == apiconnect.LedgerServiceSubmitProcedure {
-			start, _ := io.ReadAll(io.LimitReader(r.Body, maxPublishSize)) // the proxy meets any error again
-			r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
-			if call, ok := publishing(start); ok && !g.await(r.Context(), call) {
-				return
-			}
+		if r.URL.Path != apiconnect.LedgerServiceSubmitProcedure {
+			proxy.ServeHTTP(w, r)
+			return
 		}
-		proxy.ServeHTTP(w, r)
+		start, _ := io.ReadAll(io.LimitReader(r.Body, peekSize)) // the proxy meets any error again
+		r.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body))
+		call, ok := callOf(start)
+		if !ok {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		defer g.note(&call)
+		if !g.await(r.Context(), call.Hold) {
+			return
+		}
+		// A member that sees its job end hangs up, and the answer would be lost.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), answerWithin)
+		defer cancel()
+		call.Passed = time.Now()
+		proxy.ServeHTTP(recorder{w, &call}, r.WithContext(ctx))
 	})
 }
 
-// publishing reports whether the body of a Submit call publishes a result.
-func publishing(body []byte) (Hold, bool) {
+// callOf reads the start of a Submit call's body, and reports whether the call
+// does a member's work.
+func callOf(start []byte) (call Call, ok bool) {
+	_, _, length := protowire.ConsumeField(start) // the write comes before its attachment
 	var request api.SubmitRequest
 	var write api.Write
-	if proto.Unmarshal(body, &request) != nil || proto.Unmarshal(request.GetWrite().GetWrite(), &write) != nil {
-		return Hold{}, false
+	if length < 0 || proto.Unmarshal(start[:length], &request) != nil || proto.Unmarshal(request.GetWrite().GetWrite(), &write) != nil {
+		return call, false
 	}
-	return Hold{write.GetPublish().GetJob(), string(request.GetWrite().GetSigner())}, write.GetPublish() != nil
+	call = Call{Hold: Hold{Signer: string(request.GetWrite().GetSigner())}, Arrived: time.Now(), Share: write.GetGiveShare().GetValue()}
+	switch action := write.Action.(type) {
+	case *api.Write_Publish:
+		call.Work, call.Job = Publishing, action.Publish.GetJob()
+	case *api.Write_Deal:
+		call.Work, call.Job = Dealing, action.Deal.GetJob()
+	case *api.Write_GiveShare:
+		call.Work, call.Job = Sharing, action.GiveShare.GetJob()
+	}
+	return call, call.Job != 0
+}
+
+// A recorder copies an answer into its call.
+type recorder struct {
+	http.ResponseWriter
+	call *Call
+}
+
+func (r recorder) WriteHeader(status int) {
+	r.call.Status = status
+	r.ResponseWriter.WriteHeader(status)
+}
+
+func (r recorder) Write(data []byte) (int, error) {
+	r.call.Answer = append(r.call.Answer, data...)
+	r.ResponseWriter.Write(data) // fails if the caller has gone, which must not cut the copy short
+	return len(data), nil
+}
+
+func (g *Gate) note(call *Call) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.calls[call.Job] = append(g.calls[call.Job], *call)
+}
+
+// Calls serves Relay.Calls.
+func (g *Gate) Calls(job uint64, calls *[]Call) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	*calls = slices.Clone(g.calls[job])
+	return nil
 }
 
 // await waits until nothing holds a call. It reports false if its caller has gone.
@@ -85,7 +146,7 @@ func (g *Gate) await(ctx context.Context, call Hold) bool {
 	defer g.mu.Unlock()
 	g.waiting[call]++
 	defer decrement(g.waiting, call)
-	for ctx.Err() == nil && g.holds[call]+g.holds[Hold{Job: call.Job}] > 0 {
+	for ctx.Err() == nil && g.holds[call]+g.holds[Hold{Job: call.Job, Work: call.Work}] > 0 {
 		released := g.released
 		g.mu.Unlock()
 		select {
@@ -126,7 +187,7 @@ func (g *Gate) Waiting(job uint64, signers *[]string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for call := range g.waiting {
-		if call.Job == job {
+		if call.Job == job && call.Work == Publishing {
 			*signers = append(*signers, call.Signer)
 		}
 	}

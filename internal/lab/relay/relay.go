@@ -178,11 +178,39 @@ func (r *Relay) Inspect(name string) error {
 	return r.switchOf(name).Call("Switch.Divert", Diversion{name, r.detours}, nil)
 }
 
-// Hold names the calls to publish one job's result: one signer's, or with no
-// signer, everyone's.
+// Work is a kind of write that members make.
+type Work int
+
+const (
+	Publishing Work = iota
+	Dealing
+	Sharing
+)
+
+// Hold names the calls that do one kind of work for one job: one signer's, or
+// with no signer, everyone's.
 type Hold struct {
 	Job    uint64
+	Work   Work
 	Signer string // a public key's bytes
+}
+
+// Call is a write that an inspected node sent for a job.
+type Call struct {
+	Hold
+	// Share is the value of a decryption share.
+	Share []byte
+	// Passed is when it went on to the ledger, and is zero if it never did.
+	Arrived, Passed time.Time
+	// Status and Answer are the ledger's HTTP response.
+	Status int
+	Answer []byte
+}
+
+// Calls returns a job's calls that have ended.
+func (r *Relay) Calls(job uint64) (calls []Call, err error) {
+	err = r.gate.Call("Gate.Calls", job, &calls)
+	return calls, err
 }
 
 // Hold keeps such calls of inspected nodes waiting, until as many calls of Release.

@@ -142,7 +142,7 @@ func TestHoldsOnlyThePublishingThatIsNamed(t *testing.T) {
 	for len(must(r.Waiting(1))) == 0 {
 		time.Sleep(time.Millisecond)
 	}
-	share := &api.Write{Action: &api.Write_GiveShare{GiveShare: &api.GiveShare{Job: 1, Value: make([]byte, 2*maxPublishSize)}}}
+	share := &api.Write{Action: &api.Write_GiveShare{GiveShare: &api.GiveShare{Job: 1, Value: make([]byte, 2*peekSize)}}}
 	if err := errors.Join(submit(member, share), submit(member, publish(2)), r.Release(everyone), submit(replica, publish(1))); err != nil {
 		t.Fatal(err)
 	}

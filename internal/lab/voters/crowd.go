@@ -27,7 +27,9 @@ const (
 
 // Config describes a crowd.
 type Config struct {
-	Client    *client.Client
+	Client *client.Client
+	// Cast sends a ballot, as Client.Cast does.
+	Cast      func(context.Context, []byte) (*api.Receipt, error)
 	Registrar ed25519.PrivateKey
 	Log       *history.Log
 	// The crowd is number Part, from 0, of Parts that share the voters between them.
@@ -170,10 +172,10 @@ func (c *Crowd) cast(ctx context.Context, b *booth, number int, data []byte) {
 		Poll: b.plan.Index, Number: number, Kind: submission.Kind, Serial: submission.Serial, Answer: submission.Answer,
 		Ballot: history.Short(digest[:]), Scheduled: b.time(number), Sent: c.Log.Now(),
 	}
-	receipt, err := c.Client.Cast(ctx, data)
+	receipt, err := c.Cast(ctx, data)
 	for api.ReasonOf(err).Retryable() && ctx.Err() == nil {
 		time.Sleep(retryAfter)
-		receipt, err = c.Client.Cast(ctx, data)
+		receipt, err = c.Cast(ctx, data)
 	}
 	cast.Answered = c.Log.Now()
 	switch reason := api.ReasonOf(err); {

@@ -1,0 +1,237 @@
+package trial
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/relay"
+	"github.com/quorumglass/quorumglass/internal/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+)
+
+// Secrecy robs a network three times, and tries in the same way each time to
+// open single ballots with what it took.
+func Secrecy(profile string) *Trial {
+	t := New("secrecy", profile, Polls(1, 12, 8))
+	t.OperatorFlags = []string{"--epoch", "5s", "--log-level", "debug"}
+	// The poll is kept from ending, and so its keys from being erased, until they are stolen.
+	t.Script.Holds = []relay.Hold{{Job: 1}}
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		job, err := Reach(ctx, scene, 0, api.Stage_STAGE_PUBLISHING)
+		if err != nil {
+			return err
+		}
+		thief, err := newThief(ctx, scene, job)
+		if err != nil {
+			return err
+		}
+		operators := scene.Network.Operators
+		few, oneMore := steal(folders(operators[:Threshold-1])...), steal(folders(operators[Threshold-1:Threshold])...)
+		if err := scene.Relay.Release(t.Script.Holds[0]); err != nil {
+			return err
+		}
+		if _, err := Reach(ctx, scene, 0, api.Stage_STAGE_COMPLETE); err != nil {
+			return err
+		}
+		// All but the operators' own folders: the replicas' keys and data, and every log.
+		rest := slices.DeleteFunc(mustGlob(scene.Network.Dir), func(path string) bool { return slices.Contains(folders(operators), path) })
+		few = append(few, steal(rest...)...)
+		t.rob(thief, "t-1 members' folders, the ledger's, and all logs", few, Threshold-1)
+		t.rob(thief, "the same, and one more member's folders", slices.Concat(few, oneMore), Threshold)
+
+		erasing, cancel := context.WithTimeout(ctx, 30*time.Second)
+		defer cancel()
+		until(erasing, "the keys are erased", func() (bool, error) { // if they are not, the theft will show it
+			time.Sleep(200 * time.Millisecond)
+			return len(thief.keysIn(steal(folders(operators)...))) == 0, nil
+		})
+		t.rob(thief, "every folder and log, once the epoch is over", steal(scene.Network.Dir), 0)
+		return nil
+	}
+	return t
+}
+
+func mustGlob(dir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*")) // fails only for a bad pattern
+	return paths
+}
+
+func folders(nodes []*devnet.Node) (paths []string) {
+	for _, node := range nodes {
+		paths = append(paths, filepath.Dir(node.KeysDir))
+	}
+	return paths
+}
+
+// steal reads every file under the paths. Files come and go as it does so.
+func steal(paths ...string) (loot [][]byte) {
+	for _, root := range paths {
+		filepath.WalkDir(root, func(path string, _ fs.DirEntry, _ error) error {
+			if data, err := os.ReadFile(path); err == nil {
+				loot = append(loot, data)
+			}
+			return nil
+		})
+	}
+	return loot
+}
+
+func (t *Trial) rob(thief *thief, what string, loot [][]byte, wantKeys int) {
+	keys, size := thief.keysIn(loot), 0
+	for _, file := range loot {
+		size += len(file)
+	}
+	opened, err := thief.open(keys)
+	wantOpened := 0
+	if wantKeys >= Threshold {
+		wantOpened = len(thief.ballots)
+	}
+	t.Expect(err == nil && len(thief.ballots) > 0 && len(keys) == wantKeys && opened == wantOpened, what,
+		"%d files of %d MB hold %d keys, which open %d of %d ballots%s", len(loot), size>>20, len(keys), opened, len(thief.ballots), problem(err))
+}
+
+func problem(err error) string {
+	if err == nil {
+		return ""
+	}
+	return fmt.Sprintf(" (%v)", err)
+}
+
+// A thief has all that is public of a poll. It also has two gifts, so that it
+// cannot fail for want of skill: it knows a member's key on sight, in any file,
+// and it knows a voter's vote when it has found it.
+type thief struct {
+	job     *api.Job
+	params  *bfv.Params
+	slices  [][]byte
+	ballots []*ballot.Ballot
+
+	secrets []*bfv.OperatorSecret // by member, from 0
+	votes   map[uint32]bfv.Vote
+}
+
+func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, error) {
+	opened, err := scene.Client.Open(ctx, job.GetId())
+	if err != nil {
+		return nil, err
+	}
+	crypto := opened.Crypto()
+	t := &thief{job: job, params: crypto.Job.Params(), votes: map[uint32]bfv.Vote{}}
+	request := &api.GetSlicesRequest{Job: job.GetId()}
+	for i, m := range job.GetDrawn().GetCommittee() {
+		key, err := PinnedKey(scene, m)
+		if err != nil {
+			return nil, err
+		}
+		t.secrets, request.Members = append(t.secrets, key), append(request.Members, uint32(i+1))
+	}
+	response, err := scene.Ledger.GetSlices(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	t.slices = response.GetSlices()
+
+	submissions := scene.Plan.Polls[0].Submissions()
+	gateway := apiconnect.NewGatewayServiceClient(http.DefaultClient, scene.Network.GatewayURLs()[0], rpc.ClientOptions())
+	for number := range job.GetTurnout().GetBatches() {
+		batch, err := gateway.GetBallots(ctx, &api.GetBallotsRequest{Job: job.GetId(), Batch: number})
+		if err != nil {
+			return nil, err
+		}
+		for _, data := range batch.GetBallots() {
+			b, err := crypto.Verify(data)
+			if err != nil {
+				return nil, err
+			}
+			t.ballots = append(t.ballots, b)
+			if t.votes[b.Serial], err = ballot.Encode(poll.Contests(job.Spec()), []ballot.Answer{submissions[b.Serial].Answer}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t, nil
+}
+
+// PinnedKey reads from a member's own folder the epoch key that its job pinned.
+func PinnedKey(scene *lab.Scene, m *api.Member) (*bfv.OperatorSecret, error) {
+	network, err := poll.New(scene.Network.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	ring, err := keyring.Open(scene.Network.Operator(m.GetOperator()).KeysDir, network.Profile, network.ID)
+	if err != nil {
+		return nil, err
+	}
+	key := ring.Key(m.GetKey().GetEpoch())
+	if key == nil {
+		return nil, errors.New("a member no longer has the key that its job pinned")
+	}
+	return key.Secret, nil
+}
+
+// keysIn returns the members whose keys are in the loot, as bytes or as text.
+func (t *thief) keysIn(loot [][]byte) (members []int) {
+	for i, secret := range t.secrets {
+		seed := secret.Seed()
+		forms := []string{
+			string(seed), hex.EncodeToString(seed), fmt.Sprint(seed),
+			base64.RawStdEncoding.EncodeToString(seed), base64.RawURLEncoding.EncodeToString(seed),
+		}
+		if slices.ContainsFunc(loot, func(file []byte) bool {
+			return slices.ContainsFunc(forms, func(form string) bool { return bytes.Contains(file, []byte(form)) })
+		}) {
+			members = append(members, i+1)
+		}
+	}
+	return members
+}
+
+// open decrypts each ballot with the given members' keys, and counts those that
+// it gets right. It tries the keys alone, and with the others' published shares
+// of the total to make up a threshold.
+func (t *thief) open(members []int) (opened int, err error) {
+	var keyShares []*bfv.KeyShare
+	for _, number := range members {
+		keyShare, err := t.params.OpenSlice(t.secrets[number-1], t.slices[number-1])
+		if err != nil {
+			return 0, err
+		}
+		keyShares = append(keyShares, keyShare)
+	}
+	for _, b := range t.ballots {
+		var values []bfv.MemberValue
+		for i, keyShare := range keyShares {
+			values = append(values, bfv.MemberValue{Member: members[i], Value: keyShare.Decrypt(b.Ciphertext)})
+		}
+		alone := len(values)
+		for _, share := range t.job.GetShares() {
+			if number := int(share.GetMember()); len(values) < Threshold && !slices.Contains(members, number) {
+				values = append(values, bfv.MemberValue{Member: number, Value: share.GetValue()})
+			}
+		}
+		if slices.ContainsFunc([][]bfv.MemberValue{values[:alone], values}, func(values []bfv.MemberValue) bool {
+			counts, _ := t.params.Interpolate(b.Ciphertext.C0(), values) // what it cannot decode it has not opened
+			return slices.Equal(counts, t.votes[b.Serial])
+		}) {
+			opened++
+		}
+	}
+	return opened, nil
+}
