@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/rogue"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/workloads"
@@ -17,6 +18,9 @@ var staged = []struct {
 	name, short string
 	stage       func(profile string) *trial.Trial
 }{
+	{"dishonest-members", "Have five members of eleven forge, replay, refuse and stall", rogue.Members},
+	{"dishonest-gateway", "Have a gateway lie to voters, readers, members and the ledger", rogue.Gateway},
+	{"flood", "Have five members tie up every other node with stalled requests", rogue.Flood},
 	{"secrecy", "Steal folders and logs, and try to open single ballots", trial.Secrecy},
 	{"threshold", "Have exactly t members live, others in each window, and then one too few", trial.Quorate},
 	{"race", "Kill a combiner, and have three backups publish at the same instant", trial.Race},

@@ -104,10 +104,11 @@ func (t *Trial) rob(thief *thief, what string, loot [][]byte, wantKeys int) {
 		wantOpened = len(thief.ballots)
 	}
 	t.Expect(err == nil && len(thief.ballots) > 0 && len(keys) == wantKeys && opened == wantOpened, what,
-		"%d files of %d MB hold %d keys, which open %d of %d ballots%s", len(loot), size>>20, len(keys), opened, len(thief.ballots), problem(err))
+		"%d files of %d MB hold %d keys, which open %d of %d ballots%s", len(loot), size>>20, len(keys), opened, len(thief.ballots), Problem(err))
 }
 
-func problem(err error) string {
+// Problem describes an error, if there is one, at the end of a finding.
+func Problem(err error) string {
 	if err == nil {
 		return ""
 	}

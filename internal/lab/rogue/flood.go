@@ -1,0 +1,131 @@
+package rogue
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/transport"
+)
+
+// A siege is one rogue's requests to one node. Each declares a length, sends a
+// part of it, and stalls. One that is turned away is made again after a while.
+type siege struct {
+	url             string
+	identity        []byte
+	requests        int
+	declared, sends int64
+}
+
+const besiegeAgain = 2 * time.Second
+
+// Flood has five members do no work, and instead tie up the ledger, the gateways
+// and the honest members with requests that never end. Each has an address of its own.
+func Flood(profile string) *trial.Trial {
+	group := trial.Polls(1, 12, 20)
+	group.Requested, group.Windows = workload.Range{6, 6}, workload.Windows{KeyGen: 10, Decrypt: 10}
+	t := trial.New("flood", profile, group)
+	t.Workload.Network.Ledgers, t.Workload.Network.Gateways = 1, 1
+	var made, turnedAway atomic.Int64
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		scene.Begin(workload.Kill, trial.Operators(scene, 1, rogues)...)
+		var requests sync.WaitGroup
+		defer requests.Wait()
+		ctx, stop := context.WithDeadline(ctx, scene.Log.Time(scene.Plan.LastDeadline()))
+		defer stop()
+		for rogue := range rogues {
+			for _, s := range sieges(scene) {
+				client := s.client(net.IPv4(127, 66, 0, byte(1+rogue)))
+				defer client.CloseIdleConnections()
+				for range s.requests {
+					requests.Go(func() { s.press(ctx, client, &made, &turnedAway) })
+				}
+			}
+		}
+		scene.Tracker.Await(ctx, 0, api.Stage_STAGE_COMPLETE) // the review says what came of it
+		return nil
+	}
+	t.Review = func(j *check.Judgement) {
+		t.Expect(turnedAway.Load() > 0, "five members stall more requests than the nodes will hold", "%d made, and %d turned away", made.Load(), turnedAway.Load())
+		p := j.Polls[0]
+		t.Expect(p.Complete(), "the six honest members complete the poll", "complete: %v, with %d of %d ballots", p.Complete(), len(p.Acknowledged), p.Voters)
+	}
+	return t
+}
+
+func sieges(scene *lab.Scene) []siege {
+	ledger := scene.Network.Ledgers[0]
+	submit, gateway := "https://"+ledger.Address+apiconnect.LedgerServiceSubmitProcedure, scene.Network.GatewayURLs()[0]
+	all := []siege{
+		{submit, ledger.Identity, 900, 140 << 10, 139 << 10},
+		{submit, ledger.Identity, 200, 4 << 20, 0},
+		{url: gateway + apiconnect.LedgerServiceSubmitProcedure, requests: 900, declared: 1 << 10},
+		{url: gateway + apiconnect.GatewayServiceCastProcedure, requests: 900, declared: 50 << 10},
+	}
+	for _, member := range scene.Network.Operators[rogues:] {
+		all = append(all, siege{"https://" + member.Address + apiconnect.MemberServiceCertifyProcedure, member.Identity, 40, 4 << 20, 0})
+	}
+	return all
+}
+
+// client makes all of a siege's requests on one connection.
+func (s siege) client(from net.IP) *http.Client {
+	client := transport.Dialer{}.Client(s.identity)
+	t := client.Transport.(*http.Transport)
+	t.DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).DialContext
+	t.Protocols.SetUnencryptedHTTP2(true)
+	return client
+}
+
+func (s siege) press(ctx context.Context, client *http.Client, made, turnedAway *atomic.Int64) {
+	for ctx.Err() == nil {
+		attempt, cancel := context.WithCancel(ctx)
+		request, err := http.NewRequestWithContext(attempt, http.MethodPost, s.url, &stalledBody{attempt, cancel, s.sends})
+		if err != nil {
+			panic(fmt.Sprintf("the lab's own address is malformed: %v", err))
+		}
+		request.ContentLength = s.declared
+		request.Header.Set("Content-Type", "application/proto")
+		made.Add(1)
+		if response, err := client.Do(request); err == nil {
+			turnedAway.Add(1)
+			response.Body.Close()
+		}
+		cancel()
+		select {
+		case <-ctx.Done():
+		case <-time.After(besiegeAgain):
+		}
+	}
+}
+
+type stalledBody struct {
+	ctx    context.Context
+	cancel func()
+	left   int64
+}
+
+func (b *stalledBody) Read(p []byte) (int, error) {
+	if n := min(int64(len(p)), b.left); n > 0 {
+		b.left -= n
+		return int(n), nil
+	}
+	<-b.ctx.Done()
+	return 0, io.ErrUnexpectedEOF
+}
+
+func (b *stalledBody) Close() error {
+	b.cancel()
+	return nil
+}

@@ -1,0 +1,142 @@
+package rogue
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/poll"
+)
+
+// A gang has taken over some operators: their keys and their addresses. The
+// history has them as dead, so the checker counts on the honest members alone.
+type gang struct {
+	*trial.Trial
+	scene      *lab.Scene
+	network    poll.Network
+	identities []ed25519.PrivateKey
+
+	stopServing func()
+	// These are by poll.
+	attempts, falsePieces [len(conducts)]atomic.Int64
+	// pieces holds what the rogues keep, by pieceKey, and targets is by poll.
+	pieces, targets sync.Map
+	// seen has ballots that the gateways sent them.
+	seen [len(conducts) + 1]chan []byte
+}
+
+func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
+	g := &gang{Trial: t, scene: scene, stopServing: func() {}}
+	scene.Begin(workload.Kill, trial.Operators(scene, 1, rogues)...)
+	for _, operator := range scene.Network.Operators[:rogues] {
+		key, err := keyfile.Read(filepath.Join(operator.KeysDir, "identity.key"))
+		if err != nil {
+			return nil, err
+		}
+		g.identities = append(g.identities, key)
+	}
+	for i := range g.seen {
+		g.seen[i] = make(chan []byte, 1)
+	}
+	g.network, err = poll.New(scene.Network.Genesis)
+	return g, err
+}
+
+func (g *gang) target(ctx context.Context, poll int) (*target, error) {
+	if t, ok := g.targets.Load(poll); ok {
+		return t.(*target), nil
+	}
+	t, err := newTarget(ctx, g.scene, poll)
+	if err == nil {
+		g.targets.Store(poll, t)
+	}
+	return t, err
+}
+
+func (g *gang) write(ctx context.Context, key ed25519.PrivateKey, w *api.Write, attachment []byte) error {
+	_, err := g.scene.Ledger.Write(ctx, key, w, attachment)
+	return err
+}
+
+func (g *gang) sendDealing(ctx context.Context, key ed25519.PrivateKey, job *api.Job, dealing []byte) error {
+	hash := sha256.Sum256(dealing)
+	return g.write(ctx, key, &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: job.GetId(), Hash: hash[:]}}}, dealing)
+}
+
+func (g *gang) sendShare(ctx context.Context, key ed25519.PrivateKey, job *api.Job, share bfv.Share) error {
+	hash := sha256.Sum256(share.Proof)
+	give := &api.GiveShare{Job: job.GetId(), Value: share.Value, ProofHash: hash[:]}
+	return g.write(ctx, key, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
+}
+
+func (g *gang) sendResult(ctx context.Context, job *api.Job, counts []uint64) error {
+	return g.write(ctx, g.identities[0], &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: job.GetId(), Counts: counts}}}, nil)
+}
+
+// deal makes a rogue's true dealing.
+func (g *gang) deal(ctx context.Context, job *api.Job, rogue int) ([]byte, error) {
+	request := new(api.GetBlobsRequest)
+	for _, m := range job.GetDrawn().GetCommittee() {
+		request.Hashes = append(request.Hashes, m.GetKey().GetHash())
+	}
+	response, err := g.scene.Ledger.GetBlobs(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]*bfv.OperatorKey, len(response.GetBlobs()))
+	for i, blob := range response.GetBlobs() {
+		if keys[i], err = bfv.ParseOperatorKey(g.network.Profile, blob); err != nil {
+			return nil, err
+		}
+	}
+	context, err := g.network.Job(job)
+	if err != nil {
+		return nil, err
+	}
+	return context.Deal(job.MemberNumber(keyfile.Public(g.identities[rogue])), keys)
+}
+
+// A seat is all that it takes to decrypt as one member.
+type seat struct {
+	context *bfv.Job
+	number  int
+	secret  *bfv.OperatorSecret
+	slice   []byte
+}
+
+func (g *gang) seat(ctx context.Context, job *api.Job, identity []byte) (s seat, err error) {
+	s.number = job.MemberNumber(identity)
+	if s.context, err = g.network.Job(job); err != nil {
+		return s, err
+	}
+	if s.secret, err = trial.PinnedKey(g.scene, job.GetDrawn().GetCommittee()[s.number-1]); err != nil {
+		return s, err
+	}
+	response, err := g.scene.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: job.GetId(), Members: []uint32{uint32(s.number)}})
+	if err == nil {
+		s.slice = response.GetSlices()[0]
+	}
+	return s, err
+}
+
+// share makes a rogue's share of any ciphertext, with a true proof.
+func (g *gang) share(ctx context.Context, job *api.Job, rogue int, of *bfv.Ciphertext) (bfv.Share, error) {
+	s, err := g.seat(ctx, job, keyfile.Public(g.identities[rogue]))
+	if err != nil {
+		return bfv.Share{}, err
+	}
+	prover, err := s.context.PrepareShare(bfv.Digest(job.GetKeyed().GetKeyDigest()), s.number, s.secret, s.slice)
+	if err != nil {
+		return bfv.Share{}, err
+	}
+	return prover.Finish(of)
+}

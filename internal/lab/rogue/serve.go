@@ -1,0 +1,146 @@
+package rogue
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/pieces"
+	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/transport"
+)
+
+// A conduct is what the rogues do with one poll's batches. They answer every
+// probe, so that the gateways keep coming back.
+type conduct struct {
+	name string
+	// answer is given the true signature.
+	answer func(ctx context.Context, signature []byte, serials []uint32) ([]byte, error)
+	// liars is how many of them then give out false pieces.
+	liars int
+}
+
+var conducts = [...]conduct{
+	{name: "call good ballots bad", answer: refuse(api.Reason_REASON_BAD_PROOF)},
+	{name: "say that the poll has closed", answer: refuse(api.Reason_REASON_TOO_LATE)},
+	{name: "say that their quota is used up", answer: refuse(api.Reason_REASON_OVERLOADED)},
+	{name: "give false signatures", answer: func(_ context.Context, signature []byte, _ []uint32) ([]byte, error) {
+		return flipped(signature), nil
+	}},
+	{name: "never answer", answer: func(ctx context.Context, _ []byte, _ []uint32) ([]byte, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}},
+	{name: "dawdle", answer: func(_ context.Context, signature []byte, _ []uint32) ([]byte, error) {
+		time.Sleep(400 * time.Millisecond)
+		return signature, nil
+	}},
+	{name: "sign, and three give false pieces", answer: sign, liars: 3},
+	// More than three lost pieces can cost a batch. The audit must say no worse than that.
+	{name: "sign, and all five give false pieces", answer: sign, liars: rogues},
+}
+
+func sign(_ context.Context, signature []byte, _ []uint32) ([]byte, error) { return signature, nil }
+
+func refuse(reason api.Reason) func(context.Context, []byte, []uint32) ([]byte, error) {
+	return func(_ context.Context, _ []byte, serials []uint32) ([]byte, error) {
+		refusal := api.Refuse(reason, "so says a dishonest member")
+		refusal.Serials = serials
+		return nil, refusal
+	}
+}
+
+// serve answers at the rogues' addresses until stopServing. That is after ctx
+// has ended, since the audit must meet them too.
+func (g *gang) serve(ctx context.Context) error {
+	ctx, g.stopServing = context.WithCancel(context.WithoutCancel(ctx))
+	for i, identity := range g.identities {
+		listener, err := net.Listen("tcp", g.scene.Network.Operators[i].Address)
+		if err != nil {
+			return err
+		}
+		mux := http.NewServeMux()
+		mux.Handle(apiconnect.NewMemberServiceHandler(&member{g, i, identity}, rpc.HandlerOptions()))
+		go transport.Serve(ctx, transport.NewServer(mux, identity), listener)
+	}
+	return nil
+}
+
+// A member is one rogue's MemberService.
+type member struct {
+	*gang
+	index    int
+	identity ed25519.PrivateKey
+}
+
+type pieceKey struct {
+	rogue int
+	batch string
+}
+
+// pollOf returns -1 for a job that is not of the trial.
+func (g *gang) pollOf(job uint64) int {
+	return slices.IndexFunc(g.scene.Plan.Polls, func(p *plan.Poll) bool { return g.scene.Tracker.Job(p.Index).GetId() == job })
+}
+
+func (m *member) Certify(ctx context.Context, request *api.CertifyRequest) (*api.CertifyResponse, error) {
+	poll := m.pollOf(request.GetJob())
+	if len(request.GetBallots()) == 0 || poll < 0 {
+		return new(api.CertifyResponse), nil
+	}
+	select {
+	case m.seen[poll] <- request.GetBallots()[0]:
+	default:
+	}
+	signature, serials, err := m.keep(ctx, poll, request.GetBallots())
+	if err == nil && poll < len(conducts) {
+		m.attempts[poll].Add(1)
+		signature, err = conducts[poll].answer(ctx, signature, serials)
+	}
+	return &api.CertifyResponse{Signature: signature}, err
+}
+
+// keep does what an honest member would.
+func (m *member) keep(ctx context.Context, poll int, ballots [][]byte) (signature []byte, serials []uint32, err error) {
+	t, err := m.target(ctx, poll)
+	if err != nil {
+		return nil, nil, err
+	}
+	var verified []*ballot.Ballot
+	for _, data := range ballots {
+		b, err := t.Verify(data)
+		if err != nil {
+			return nil, nil, err
+		}
+		verified, serials = append(verified, b), append(serials, b.Serial)
+	}
+	batch, _, err := t.NewBatch(verified)
+	if err != nil {
+		return nil, nil, err
+	}
+	id := batch.ID()
+	piece, err := pieces.Append(nil, ballots, t.Job.Params().Threshold, t.record.MemberNumber(keyfile.Public(m.identity)))
+	m.pieces.Store(pieceKey{m.index, string(id[:])}, piece)
+	return ballot.SignBatch(m.identity, id), serials, err
+}
+
+func (m *member) GetPiece(_ context.Context, request *api.GetPieceRequest) (*api.GetPieceResponse, error) {
+	kept, ok := m.pieces.Load(pieceKey{m.index, string(request.GetBatchDigest())})
+	if !ok {
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "no such piece")
+	}
+	piece := slices.Clone(kept.([]byte))
+	if poll := m.pollOf(request.GetJob()); poll >= 0 && poll < len(conducts) && m.index < conducts[poll].liars {
+		m.falsePieces[poll].Add(1)
+		piece[len(piece)/2] ^= 1
+	}
+	return &api.GetPieceResponse{Piece: piece}, nil
+}
