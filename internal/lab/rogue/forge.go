@@ -157,8 +157,8 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 			return err
 		}
 	}
-	total, err1 := g.total(ctx, t.Job, t.record)
-	otherTotal, err2 := g.total(ctx, other.Job, other.record)
+	total, err1 := g.total(ctx, t.record)
+	otherTotal, err2 := g.total(ctx, other.record)
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -105,36 +106,20 @@ func (g *gang) deal(ctx context.Context, job *api.Job, rogue int) ([]byte, error
 	return context.Deal(job.MemberNumber(keyfile.Public(g.identities[rogue])), keys)
 }
 
-// A seat is all that it takes to decrypt as one member.
-type seat struct {
-	context *bfv.Job
-	number  int
-	secret  *bfv.OperatorSecret
-	slice   []byte
-}
-
-func (g *gang) seat(ctx context.Context, job *api.Job, identity []byte) (s seat, err error) {
-	s.number = job.MemberNumber(identity)
-	if s.context, err = g.network.Job(job); err != nil {
-		return s, err
-	}
-	if s.secret, err = trial.PinnedKey(g.scene, job.GetDrawn().GetCommittee()[s.number-1]); err != nil {
-		return s, err
-	}
-	response, err := g.scene.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: job.GetId(), Members: []uint32{uint32(s.number)}})
-	if err == nil {
-		s.slice = response.GetSlices()[0]
-	}
-	return s, err
-}
-
 // share makes a rogue's share of any ciphertext, with a true proof.
 func (g *gang) share(ctx context.Context, job *api.Job, rogue int, of *bfv.Ciphertext) (bfv.Share, error) {
-	s, err := g.seat(ctx, job, keyfile.Public(g.identities[rogue]))
-	if err != nil {
+	return g.shareAs(ctx, job, keyfile.Public(g.identities[rogue]), of)
+}
+
+func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *bfv.Ciphertext) (bfv.Share, error) {
+	number := job.MemberNumber(identity)
+	context, err1 := g.network.Job(job)
+	secret, err2 := trial.PinnedKey(g.scene, job.GetDrawn().GetCommittee()[number-1])
+	response, err3 := g.scene.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: job.GetId(), Members: []uint32{uint32(number)}})
+	if err := errors.Join(err1, err2, err3); err != nil {
 		return bfv.Share{}, err
 	}
-	prover, err := s.context.PrepareShare(bfv.Digest(job.GetKeyed().GetKeyDigest()), s.number, s.secret, s.slice)
+	prover, err := context.PrepareShare(bfv.Digest(job.GetKeyed().GetKeyDigest()), number, secret, response.GetSlices()[0])
 	if err != nil {
 		return bfv.Share{}, err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
 // Each poll of Members is treated in one of the ways of conducts, and these
@@ -126,24 +127,24 @@ func (g *gang) isShareOfTotal(ctx context.Context, job *api.Job, call relay.Call
 	if job.GetClosed() == nil {
 		return false, nil
 	}
-	s, err := g.seat(ctx, job, []byte(call.Signer))
+	total, err := g.total(ctx, job)
 	if err != nil {
 		return false, err
 	}
-	total, err := g.total(ctx, s.context, job)
-	if err != nil {
-		return false, err
-	}
-	keyShare, err := s.context.Params().OpenSlice(s.secret, s.slice)
-	return err == nil && slices.Equal(keyShare.Decrypt(total), call.Share), err
+	share, err := g.shareAs(ctx, job, []byte(call.Signer), total)
+	return slices.Equal(share.Value, call.Share), err
 }
 
-func (g *gang) total(ctx context.Context, context *bfv.Job, job *api.Job) (*bfv.Ciphertext, error) {
+func (g *gang) total(ctx context.Context, job *api.Job) (*bfv.Ciphertext, error) {
 	response, err := g.scene.Ledger.GetJob(ctx, &api.GetJobRequest{Id: job.GetId(), WithTotal: true})
 	if err != nil {
 		return nil, err
 	}
-	return bfv.ParseCiphertext(context.Params().Profile, context.Params().Counters, response.GetTotal())
+	params, err := poll.Params(g.network.Profile, job.Spec())
+	if err != nil {
+		return nil, err
+	}
+	return bfv.ParseCiphertext(params.Profile, params.Counters, response.GetTotal())
 }
 
 func (g *gang) review(j *check.Judgement) {

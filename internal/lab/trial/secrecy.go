@@ -120,7 +120,7 @@ func Problem(err error) string {
 // and it knows a voter's vote when it has found it.
 type thief struct {
 	job     *api.Job
-	params  *bfv.Params
+	context *bfv.Job
 	slices  [][]byte
 	ballots []*ballot.Ballot
 
@@ -134,7 +134,7 @@ func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, erro
 		return nil, err
 	}
 	crypto := opened.Crypto()
-	t := &thief{job: job, params: crypto.Job.Params(), votes: map[uint32]bfv.Vote{}}
+	t := &thief{job: job, context: crypto.Job, votes: map[uint32]bfv.Vote{}}
 	request := &api.GetSlicesRequest{Job: job.GetId()}
 	for i, m := range job.GetDrawn().GetCommittee() {
 		key, err := PinnedKey(scene, m)
@@ -208,18 +208,18 @@ func (t *thief) keysIn(loot [][]byte) (members []int) {
 // it gets right. It tries the keys alone, and with the others' published shares
 // of the total to make up a threshold.
 func (t *thief) open(members []int) (opened int, err error) {
-	var keyShares []*bfv.KeyShare
-	for _, number := range members {
-		keyShare, err := t.params.OpenSlice(t.secrets[number-1], t.slices[number-1])
-		if err != nil {
-			return 0, err
-		}
-		keyShares = append(keyShares, keyShare)
-	}
 	for _, b := range t.ballots {
 		var values []bfv.MemberValue
-		for i, keyShare := range keyShares {
-			values = append(values, bfv.MemberValue{Member: members[i], Value: keyShare.Decrypt(b.Ciphertext)})
+		for _, number := range members {
+			prover, err := t.context.PrepareShare(bfv.Digest(t.job.GetKeyed().GetKeyDigest()), number, t.secrets[number-1], t.slices[number-1])
+			if err != nil {
+				return 0, err
+			}
+			share, err := prover.Finish(b.Ciphertext)
+			if err != nil {
+				return 0, err
+			}
+			values = append(values, bfv.MemberValue{Member: number, Value: share.Value})
 		}
 		alone := len(values)
 		for _, share := range t.job.GetShares() {
@@ -228,7 +228,9 @@ func (t *thief) open(members []int) (opened int, err error) {
 			}
 		}
 		if slices.ContainsFunc([][]bfv.MemberValue{values[:alone], values}, func(values []bfv.MemberValue) bool {
-			counts, _ := t.params.Interpolate(b.Ciphertext.C0(), values) // what it cannot decode it has not opened
+			params := *t.context.Params()
+			params.Threshold = len(values)                       // or it would not even try
+			counts, _ := params.Tally(b.Ciphertext.C0(), values) // what it cannot decode it has not opened
 			return slices.Equal(counts, t.votes[b.Serial])
 		}) {
 			opened++
