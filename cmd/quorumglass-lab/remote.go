@@ -93,7 +93,7 @@ func hostCommand() *cobra.Command {
 		Short: "Run one machine's nodes of a prepared network, and strike and measure them",
 		Long: `Run the nodes that "prepare" placed on HOST, deliver their share of the workload's
 faults, and measure them. Start it early enough for every operator to register
-before --start. It keeps the nodes up until it is stopped: do that once part 0 of
+before --start. It keeps the nodes up until it is stopped: do that once every part of
 "play" has ended.`,
 		Args: cobra.ExactArgs(2),
 	}
@@ -112,8 +112,9 @@ func playCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "play FOLDER --part I/N --start TIME --history FILE",
 		Short: "Run one machine's share of the voters against a prepared network",
-		Long: `Run one machine's share of the voters against a prepared network. Part 0 also
-requests the polls, observes their results, questions the replicas and audits.`,
+		Long: `Run one machine's share of the voters against a prepared network, and audit its
+share of the polls. Part 0 also requests them, observes their results and questions
+the replicas.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&partText, "part", "0/1", "this machine's part `I/N` of the voters, with I from 0 to N-1")

@@ -70,13 +70,16 @@ func (p *player) balances(ctx context.Context) (map[string]uint64, error) {
 func (p *player) examine(ctx context.Context) {
 	defer p.client.Close()
 	polls := slices.DeleteFunc(slices.Clone(p.plan.Polls), func(poll *plan.Poll) bool { return p.tracker.Job(poll.Index) == nil })
+	if !p.leads() {
+		p.auditShare(ctx, polls)
+		return
+	}
 	p.Progress("asking every replica for %d final states", len(polls))
 	if !p.askReplicas(ctx, polls, 1) {
 		return
 	}
 	forEach(polls, callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
-	p.Progress("auditing every ballot")
-	forEach(polls, auditsAtOnce, func(poll *plan.Poll) { p.audit(ctx, poll) })
+	p.auditShare(ctx, polls)
 	if balances, err := p.balances(ctx); err != nil {
 		p.log.Troublef("%v", err)
 	} else {
@@ -143,6 +146,16 @@ func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 			}
 		}
 	}
+}
+
+// auditShare audits this player's share of the polls: a million ballots are 53 GB.
+func (p *player) auditShare(ctx context.Context, polls []*plan.Poll) {
+	p.Progress("auditing every ballot")
+	forEach(polls, auditsAtOnce, func(poll *plan.Poll) {
+		if poll.Index%p.parts == p.part {
+			p.audit(ctx, poll)
+		}
+	})
 }
 
 func (p *player) audit(ctx context.Context, poll *plan.Poll) {

@@ -2,8 +2,8 @@
 // a history for package check to judge.
 //
 // A run has two kinds of work. A site keeps some of the nodes, and strikes and
-// measures them. A player is some of the voters; player 0 is also the requester,
-// the observer and the auditor. [Run] does all of it on one machine, and [Prepare],
+// measures them. A player is some of the voters; each audits some polls, and player 0 is
+// also the requester and the observer. [Run] does all of it on one machine, and [Prepare],
 // [Host] and [Play] spread it over many.
 package lab
 

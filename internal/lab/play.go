@@ -40,7 +40,8 @@ func (s *session) play(ctx context.Context, p *player) error {
 		defer over()
 		if p != nil {
 			p.play(playing)
-		} else {
+		}
+		if p == nil || !p.leads() {
 			s.awaitAllFinal(measured)
 		}
 	})
@@ -50,7 +51,7 @@ func (s *session) play(ctx context.Context, p *player) error {
 	s.log.Sleep(ctx, -lead.Seconds()/2)
 	site.run(site.runScript(playing, measured, p))
 	polls.Wait()
-	if p != nil && p.leads() && ctx.Err() == nil {
+	if p != nil && ctx.Err() == nil {
 		p.examine(ctx)
 	}
 	if ctx.Err() == nil {

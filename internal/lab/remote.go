@@ -150,7 +150,7 @@ func copyNetwork(network *devnet.Network, dir string) error {
 }
 
 // Play runs one part of the voters, from start on, against a prepared network that
-// is running elsewhere. Part 0 also requests, observes and audits the polls.
+// is running elsewhere. Each audits some polls, and part 0 also requests and observes them.
 func Play(ctx context.Context, dir string, part, parts int, start time.Time, options Options) (err error) {
 	if part < 0 || part >= parts {
 		return fmt.Errorf("there is no part %d of %d: they count from 0", part, parts)
