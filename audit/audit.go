@@ -14,7 +14,6 @@ import (
 	"io"
 	"io/fs"
 	"path"
-	"runtime"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -112,9 +111,11 @@ type source interface {
 // eachBatch loads and handles batches side by side. Memory follows the number
 // under way, at some megabytes each, and not the size of the poll.
 func eachBatch(ctx context.Context, s source, handle func(name string, batch folder) error) error {
-	const waitingForNetwork, most = 8, 40
+	// A batch is three round trips away, and most hold only a few ballots, so it is
+	// the network that must be kept busy and not the cores. Memory sets the limit.
+	const atOnce = 40
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0)+waitingForNetwork, most))
+	group.SetLimit(atOnce)
 	listErr := s.batches(ctx, func(name string, load func() (folder, error)) {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
