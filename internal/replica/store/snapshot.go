@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -118,9 +117,9 @@ func readField(r *bufio.Reader, buffer []byte) ([]byte, error) {
 	if size > maxFieldSize {
 		return nil, fmt.Errorf("%w: a field of %d bytes", errSnapshot, size)
 	}
-	buffer = slices.Grow(buffer[:0], int(size))[:size]
-	if _, err := io.ReadFull(r, buffer); err != nil {
+	field := bytes.NewBuffer(buffer[:0]) // grows only as the bytes arrive
+	if _, err := io.CopyN(field, r, int64(size)); err != nil {
 		return nil, fmt.Errorf("%w: %w", errSnapshot, err)
 	}
-	return buffer, nil
+	return field.Bytes(), nil
 }

@@ -1,0 +1,52 @@
+# The recovery gate, and what simulating the real code found
+
+## The problem
+
+In the earlier prototype, a replica with an empty or old disk made etcd's raft lose 100 confirmed entries
+and fork in silence. Its gate (docs/ledger.md explains ours) fixed that, but it had simulated only a model
+of the gate, and had built neither blobs nor snapshots.
+
+## What we had to add
+
+- **Status covers pending writes.** A leader sends entries before it has written them. If it reported only
+  what its disk held, the asker's forgotten acknowledgement could complete a majority. So the status is
+  taken from memory, and sent once that is durable (`TestStatusCoversTheLeadersUnwrittenEntries`).
+- **A snapshot replaces the log only when the log lacks its last entry**, so nothing acknowledged is dropped.
+- **A third poll, after the blobs.** We had thought that listing blobs needed no such care as the log, since
+  blobs never change. Five of the first 100,000 schedules said otherwise: a peer answered the poll, lost its
+  disk, and listed nothing. All five were with five replicas; the worst left a blob on one disk.
+- **One process for each identity.** A lock on the folder does not cover a replacement machine whose
+  predecessor was only paused, so peers also refuse a process that has been replaced.
+
+## The simulation
+
+Real `core` and real raft; simulated clock, network, disk and application. We left Pebble out, because its
+goroutines would not replay by seed; the store has its own crash tests. A schedule is 10 s of faults and
+then a healing.
+
+After the fix above, 100,000 schedules (49% with three replicas, 49% with five, 2% with one) gave no violation
+and no stall: 11.3 million commands, 4.1 million reads, 245,206 leaders and 115,610 snapshots, in 197 s on
+8 cores of a shared machine. It is not a proof.
+
+Each weakened gate is caught, on every seed tried, by a script written for it, which the real gate passes.
+The weakenings live in the tests. Random schedules alone are much less sure:
+
+| Weakened gate | Script | Random schedules, of 20,000 | The prototype's model |
+|---|---|---|---|
+| None | caught | 15,693 | 96% |
+| Ask only a majority | caught | 777 | 42% |
+| Copy the log but not the term | caught | 27 | 14 of 21,034 |
+| Do not spend the vote | caught | **0** | 5 of 40,296 |
+| Five replicas: f+1 open peers, no marker | caught | 1 | 20 of 34,112 |
+| Five replicas: poll once | caught | **0** | 3 of 183,112 |
+
+    go test ./internal/replica/core -run Catch -v -weaken -schedules 20000
+
+So a flaw as narrow as the last three could pass the 100,000. Schedules with more elections (there are only
+2.5 in each) are the place to improve.
+
+## What we got wrong
+
+The scripts tested the judge as much as the gate. At first "no gate" passed on some seeds: the judge compared
+only entries that the application saw, so it missed a confirmed command overwritten by a new leader's empty
+entry. It now compares every index.
