@@ -118,6 +118,7 @@ func TestClient(t *testing.T) {
 		"silence":  w.testSilentWatch,
 
 		"challenge":      w.testChallengeCannotBeCast,
+		"logged ballot":  w.testBallotKeepsItsVoteOutOfLogs,
 		"stageless job":  w.testUpdateWithNoStage,
 		"invented share": w.testInventedShare,
 		"false slices":   w.testFalseSlicesFrameNobody,

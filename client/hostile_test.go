@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +30,14 @@ func (w *world) testChallengeCannotBeCast(t *testing.T) {
 	}
 	if _, err := w.client.Cast(ctx, w.ballot(poll, 0)); err != nil {
 		t.Errorf("the voter's real ballot got %v", err)
+	}
+}
+
+func (w *world) testBallotKeepsItsVoteOutOfLogs(t *testing.T) {
+	poll := w.open(t.Context(), time.Hour)
+	made := must(poll.Make(w.client.Issue(w.Treasury, poll.Job.GetId(), 0, 1), []client.Answer{{1}}))
+	if text := fmt.Sprintf("%v %+v", *made, made); strings.Contains(text, "[0 1]") {
+		t.Errorf("printing a ballot shows its vote: …%s", text[len(text)-40:])
 	}
 }
 

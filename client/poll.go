@@ -100,6 +100,9 @@ type Ballot struct {
 	opening ballot.Opening
 }
 
+// String leaves out the vote, so that it cannot leak through a log line.
+func (b Ballot) String() string { return fmt.Sprintf("ballot %x", BallotDigest(b.Data)) }
+
 // Make encrypts one answer for each of the poll's questions. It sends nothing.
 func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
 	if err := p.crypto.CheckCredential(pass.Credential); err != nil {

@@ -21,7 +21,8 @@ type Scores = ballot.Scores
 
 // A Result is a complete poll whose record is proven to be in the log, and
 // whose counts are proved to be the decryption of the total committed there.
-// That the total is the sum of valid ballots is for package audit to show.
+// That takes the ledger's sums on trust: that the members' slices are those of
+// valid dealings, and the total that of valid ballots, is for package audit to show.
 type Result struct {
 	Job *api.Job
 	// Counts has one entry for each counter, over all questions in order.

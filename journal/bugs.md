@@ -15,3 +15,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - audit: an archive with batches 0, 1, 2 and 4 passed, though that numbering shows that a corrupt ledger acknowledged a batch and left it out. Found by review. Test: `TestAudit/ledger/batch_left_out_of_the_numbering`.
 - keyring: erasing an epoch key left its seed in memory, against what SECURITY.md says. Found by review. Test: `keyring.TestErase`.
 - In the lab itself: a workload that wiped a gateway failed, because a gateway has no folder to set aside. `TestANodeWithNoFolderCanLoseIt`.
+- client: printing a `Ballot`, as a log line would, showed its vote and its randomness. Found by review. Test: `TestClient/logged_ballot`.
