@@ -33,8 +33,8 @@ func (s *Scratch) fit() {
 	s.used = 0
 }
 
-// keptDepth is how many Scratches one proof has in use at a time.
-const keptDepth = 3
+// keptDepth is more Scratches than any proof has in use at a time.
+const keptDepth = 8
 
 // kept is a stack, so that nested users each get back the arena that they had.
 var kept keptScratches

@@ -52,6 +52,7 @@ func NewGovernor(ownsProcess bool) *Governor {
 		ignore := func(int) int { return 0 }
 		return newGovernor(settings{ignore, ignore, func() {}})
 	}
+	loosenTimers()
 	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory})
 }
 
