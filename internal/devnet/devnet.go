@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -115,18 +114,7 @@ func New(config Config) (*Network, error) {
 			n.Operators = append(n.Operators, node)
 		}
 	}
-	for _, node := range n.Operators {
-		node.nice = crowdNice(len(n.Operators))
-	}
 	return n, nil
-}
-
-// crowdNice returns the priority at which a crowd of operators weighs as much as
-// 32 ordinary threads. The kernel shares processors out by thread, so otherwise a
-// replica, which all of them are waiting for, gets no more than any one of them.
-func crowdNice(operators int) int {
-	const step = 1.25 // between one priority's weight and the next
-	return min(19, int(math.Log(float64(operators)/32)/math.Log(step)))
 }
 
 // found makes the keys and runs the binary's own found command, so that the
