@@ -33,11 +33,11 @@ export async function listAll(method, request, field, cursor) {
 
 export function until(ms) {
   const left = Number(ms) - Date.now() - ledgerAheadMs;
-  return left < 500 ? "now" : `in ${duration(left)}`;
+  return left < 1000 ? "now" : `in ${duration(left)}`;
 }
 
 export function since(ms) {
-  return `${duration(Math.max(0, Date.now() + ledgerAheadMs - Number(ms)))} ago`;
+  return `${duration(Math.max(1000, Date.now() + ledgerAheadMs - Number(ms)))} ago`;
 }
 
 function showConnection(tone, text) {

@@ -39,7 +39,7 @@ function detailsOf(genesis, ledger, log) {
   const role = (i) => (i + 1 === ledger.leader ? h("span.pill.good", "Leader") : h("span.muted", "Not leading"));
   return [
     tiles(
-      ["Replicas", number(addresses.length), `any ${Math.floor(addresses.length / 2) + 1} make a quorum`],
+      ["Replicas", number(addresses.length), `a quorum is ${Math.floor(addresses.length / 2) + 1}`],
       ["Operators present", percent(operators - operatorsAway, operators), `${number(operatorsAway)} of ${number(operators)} away`],
       ["Live polls", number(ledger.openJobs), `of ${number(ledger.jobs)} ever requested`],
       ["Signed log", number(ledger.head?.size), "events"],

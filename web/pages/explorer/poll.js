@@ -33,7 +33,7 @@ function pollView(job, view, draw) {
     h("section.card", h("h2.unseen", "Timeline"), timeline(job)),
     h("div.columns",
       h("div.stack",
-        h("div", failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded.")),
+        failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded."),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
         committeeCard(job),
       ),
@@ -44,30 +44,28 @@ function pollView(job, view, draw) {
 
 function timeline(job) {
   const { spec } = job.requested;
-  const published = job.final && !job.final.failure ? job.final : undefined;
-  const took = (from, to) => {
-    const ms = to.timeMs - from.timeMs;
-    return ms < 10_000 ? `${(ms / 1000).toFixed(2)} s` : duration(ms);
-  };
-  // Each step: its name, its milestone, and what to say once it is reached and until then.
+  const published = job.final?.failure ? undefined : job.final;
+  const took = (from, to) => `in ${duration(to.timeMs - from.timeMs)}`;
+  const answers = (given, noun) => `${given?.length ?? 0} of ${count(spec.threshold, noun)}`;
+  // Each step has a milestone, a name and a note once that is reached, and a name and a note until then.
   const steps = [
-    ["Requested", job.requested, () => count(spec.maxVoters, "voter")],
-    ["Committee drawn", job.drawn, () => `${spec.committee} members, in ${took(job.requested, job.drawn)}`, "Waiting for randomness"],
-    ["Key made", job.keyed, () => `in ${took(job.drawn, job.keyed)}`, `${job.dealings?.length ?? 0} of ${spec.threshold} dealings`],
-    ["Voting closed", job.closed, () => count(job.turnout?.ballots, "ballot"), date(spec.closesMs)],
-    ["Result published", published, () => `in ${took(job.closed, published)}`, `${job.shares?.length ?? 0} of ${spec.threshold} shares`],
+    [job.requested, "Requested", () => `for ${count(spec.maxVoters, "voter")}`],
+    [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
+    [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
+    [job.closed, "Voting closed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(spec.closesMs)}`],
+    [published, "Result published", () => took(job.closed, published), "Decryption", answers(job.shares, "share")],
   ];
-  const current = steps.findIndex(([, milestone]) => !milestone);
-  return h("ol.timeline", steps.map(([name, milestone, after, before], i) => {
-    const step = (state, ...lines) => h(`li.${state}`, h("strong", name), lines.map((line) => h("span", line)));
-    if (milestone) return step("done", timeOfDay(milestone.timeMs), after());
-    if (!job.final) return i === current ? step("now", "Under way", before) : step("ahead", "To come");
-    return i === current ? step("stopped", timeOfDay(job.final.timeMs), "Failed here") : step("ahead", "Not reached");
+  const current = steps.findIndex(([milestone]) => !milestone);
+  const step = (state, name, ...lines) => h(`li.${state}`, h("strong", name), lines.map((line) => h("span", line)));
+  return h("ol.timeline", steps.map(([milestone, reached, note, pending, progress], i) => {
+    if (milestone) return step("done", reached, timeOfDay(milestone.timeMs), note());
+    if (i !== current) return step("ahead", pending, job.final ? "Not reached" : "To come");
+    return job.final ? step("stopped", pending, timeOfDay(job.final.timeMs), "Failed here") : step("now", pending, "Under way", progress);
   }));
 }
 
 function questionsCard(job) {
-  return card("Questions", !job.final && h("span.muted.small", "Nobody can see the counts until the close"),
+  return card("Questions", !job.final && h("span.muted.small", "The counts stay encrypted until the close"),
     questionsOf(job).map((question) => h("div.question.stack.tight",
       h("div", h("h3", quoted(question.text || "Question")), h("p.muted.small", instruction(question))),
       h("ul.choices", question.options.map((option) => h("li", quoted(option)))),
@@ -104,6 +102,6 @@ function recordCard({ id, requested, drawn, keyed, closed, final }) {
       closed && ["Total's digest", short(closed.totalDigest)],
       final && !final.failure && ["Published by", final.publisher ? short(final.publisher) : "The ledger"],
     ),
-    final && h("p.muted.small", "To check every ballot too, run ", h("code", `quorumglass audit ${id}`), "."),
+    final && h("div.stack.tight", h("p.muted.small", "To check every ballot, the draw and the fee:"), h("pre", `quorumglass audit ${id}`)),
   );
 }

@@ -31,11 +31,13 @@ export function timeOfDay(ms) {
 }
 
 export function duration(ms) {
+  if (ms < 1000) return `${ms} ms`;
   const seconds = Math.round(ms / 1000);
   const [minutes, hours, days] = [60, 3600, 86400].map((unit) => Math.floor(seconds / unit));
-  if (days > 0) return `${days} d ${hours % 24} h`;
-  if (hours > 0) return `${hours} h ${minutes % 60} min`;
-  if (minutes > 0) return `${minutes} min ${seconds % 60} s`;
+  const and = (rest, unit) => (rest > 0 ? ` ${rest} ${unit}` : "");
+  if (days > 0) return count(days, "day") + and(hours % 24, "h");
+  if (hours > 0) return `${hours} h${and(minutes % 60, "min")}`;
+  if (minutes > 0) return `${minutes} min${minutes < 10 ? and(seconds % 60, "s") : ""}`;
   return `${seconds} s`;
 }
 

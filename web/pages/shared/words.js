@@ -9,7 +9,7 @@ export function instruction({ options, min, max, maxScore }) {
   if (max === 1) return min === 1 ? "Choose one." : "Choose one, or leave it blank.";
   if (min === max) return `Choose exactly ${max}.`;
   if (max === options.length) return min === 0 ? "Choose as many as you like." : `Choose at least ${min}.`;
-  return min === 0 ? `Choose up to ${max}.` : `Choose from ${min} to ${max}.`;
+  return min === 0 ? `Choose up to ${max}.` : `Choose at least ${min} and at most ${max}.`;
 }
 
 const failures = {

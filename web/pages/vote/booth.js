@@ -6,9 +6,7 @@ import { isFinal } from "./refusals.js";
 import * as screens from "./screens.js";
 import { Drawer, forgetPass } from "./storage.js";
 
-export const retrying = {
-  onRetry: () => document.querySelector("main").dataset.screen === "waiting" || screens.waiting("The network is not answering", "Still trying. Check your connection."),
-};
+const retrying = { onRetry: screens.unreachable };
 
 export class Booth {
   #network;
@@ -35,10 +33,13 @@ export class Booth {
 
     let poll = await this.#network.poll(this.#voter.poll, retrying);
     if (poll.stage === "Drawing" || poll.stage === "KeyGen") {
-      screens.waiting("This poll is about to open", "Its committee is making the key.");
+      screens.aboutToOpen();
       poll = await this.#network.open(poll.id);
     }
-    if (poll.failure) return screens.failed(poll);
+    if (poll.failure) {
+      forgetPass();
+      return screens.failed(poll);
+    }
     this.#voter = await poll.checkPass(this.#pass);
     this.#ask(poll);
   });
@@ -49,6 +50,7 @@ export class Booth {
       try {
         await action(...args);
       } catch (error) {
+        if (this.#pass && isFinal(error.reason)) forgetPass();
         screens.refused(error, this.#voter);
       }
     };

@@ -35,7 +35,10 @@ function questionField(question, name) {
     element.classList.toggle("unanswered", complaint !== "");
     return complaint === "";
   };
-  element.onchange = () => (problem.textContent || (!question.maxScore && answer().length > question.max)) && check();
+  // Too many picks are worth saying at once; too few, only once the voter has tried to go on.
+  element.onchange = () => {
+    if (problem.textContent || (question.maxScore === 0 && answer().length > question.max)) check();
+  };
   const focus = () => {
     element.scrollIntoView();
     element.querySelector("input").focus({ preventScroll: true });
@@ -49,8 +52,8 @@ function complain(question, given) {
     return missing === 0 ? "" : `Please score them all: ${missing} to go.`;
   }
   if (given > question.max) return `You chose ${given}, and may choose at most ${question.max}.`;
-  if (given < question.min) return given === 0 && question.min === 1 ? "Please answer this question." : `Please choose ${question.min - given} more.`;
-  return "";
+  if (given >= question.min) return "";
+  return given === 0 ? "Please answer this question." : `Please choose ${question.min - given} more.`;
 }
 
 function options(question, name) {

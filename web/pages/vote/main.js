@@ -1,12 +1,12 @@
 import { connect, Refusal } from "/module/quorumglass.js";
-import { Booth, retrying } from "./booth.js";
+import { Booth } from "./booth.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress } from "./storage.js";
 
 async function start() {
   const { voter, pass } = readAddress();
   // This code came from the gateway, so a pinned id here would add nothing.
-  const network = await connect({ gateways: [location.origin], trustGateway: true, ...retrying });
+  const network = await connect({ gateways: [location.origin], trustGateway: true, onRetry: screens.unreachable });
   screens.footer(network);
 
   const holder = pass && (await holderOf(network, pass));

@@ -34,13 +34,18 @@ function pollLink(id, text) {
 export function footer(network) {
   fill(document.querySelector("footer"),
     network.profile === "toy" && notice("warn", "This is a test network", "Its ballots are not secret."),
-    h("p", "Network ", quoted(network.name), ", whose id your invitation may repeat:"),
+    h("p", "This is the network “", quoted(network.name), "”. Its id is"),
     digits(network.id),
   );
 }
 
-export function waiting(heading, text) {
-  show("waiting", { heading }, notice("busy", text));
+export function unreachable() {
+  if (main.dataset.screen === "unreachable") return;
+  show("unreachable", { heading: "The network is not answering" }, notice("busy", "Still trying", "Please check your connection."));
+}
+
+export function aboutToOpen() {
+  show("waiting", { heading: "This poll is about to open" }, notice("busy", "Its committee is making the key"));
 }
 
 export function questions(poll, voter, form) {
@@ -66,7 +71,8 @@ export function review(poll, answers, ballot, { cast, change, challenge }) {
       answerList(poll.questions, answers),
       fingerprint(ballot.fingerprint, "Your receipt will show the same one. It reveals nothing of your vote."),
     ),
-    h("button.primary", { id: "cast", onclick: cast }, "Cast my ballot"),
+    // The second half of a double tap on the last screen's button must not cast.
+    h("button.primary", { id: "cast", onclick: (event) => event.detail > 1 || cast() }, "Cast my ballot"),
     h("button", { id: "change", onclick: change }, "Change my answers"),
     h("details.card",
       h("summary", "Not sure you trust this device?"),
