@@ -48,6 +48,7 @@ func TestPages(t *testing.T) {
 		{"VoteTwice", w.voteTwice},
 		{"TwoTabs", w.twoTabs},
 		{"Challenge", w.challenge},
+		{"SlowStart", w.slowStart},
 		{"BadLinks", w.badLinks},
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},

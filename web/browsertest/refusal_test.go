@@ -51,6 +51,22 @@ func (w *world) badLinks(t *testing.T) {
 	}
 }
 
+func (w *world) slowStart(t *testing.T) {
+	line := newWire(t, w.gateway)
+	line.set("engine.wasm", loseRequest)
+	line.set("GetReceipt", loseRequest)
+	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] })) // as before the key
+	page := w.browser.booth(t, line, w.pass(w.openPoll, 9))
+	page.awaitRefusal("The encryption did not load")
+	line.set("engine.wasm", nil)
+	page.click("button.primary")
+	page.awaitScreen("unreachable")
+	line.set("GetReceipt", nil)
+	page.await("h1", "about to open")
+	line.set("GetJob", nil)
+	page.awaitScreen("questions")
+}
+
 func (w *world) lyingGateway(t *testing.T) {
 	pass := w.pass(w.openPoll, 8)
 	for name, change := range map[string]func(*api.GetJobResponse){

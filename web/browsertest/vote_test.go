@@ -235,7 +235,7 @@ func (w *world) challenge(t *testing.T) {
 	must(t, err)
 	var opened struct{ Ballot string }
 	must(t, json.Unmarshal(text, &opened))
-	if fresh == challenged || bytes.Contains(line.everythingSent(), []byte(opened.Ballot)) {
+	if fresh == challenged || bytes.Contains(line.everythingSent(), []byte(opened.Ballot[:1000])) {
 		t.Error("the challenged ballot was sent")
 	}
 }

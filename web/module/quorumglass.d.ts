@@ -99,7 +99,7 @@ export interface Ballot {
    * reveals nothing of the vote. Store it until there is a receipt.
    */
   seal(): string;
-  /** Returns a file for "quorumglass ballot check". The ballot can then not be cast. */
+  /** Returns a file for "quorumglass ballot check". It lacks the signature, so nobody can cast it. */
   challenge(): string;
 }
 

@@ -37,7 +37,6 @@ export async function connect({ gateways, networkId, genesis, trustGateway, ...o
 class Network {
   #gateways;
   #engine;
-  #challenged = new Set();
 
   constructor({ id, name, profile }, gateways, engine) {
     Object.assign(this, { id, name, profile });
@@ -52,7 +51,7 @@ class Network {
   poll(id, options) {
     return askAny(this.#gateways, async (call) => {
       const fetched = { id, response: await call("GetJob", { id, withProof: true, withKey: true }) };
-      return new Poll(await this.#engine.call("checkPoll", fetched), fetched, this.#engine, this.#challenged);
+      return new Poll(await this.#engine.call("checkPoll", fetched), fetched, this.#engine);
     }, options);
   }
 
@@ -66,7 +65,6 @@ class Network {
 
   async cast(ballot, options) {
     const { poll, serial, fingerprint } = await this.#engine.call("readBallot", ballot);
-    if (this.#challenged.has(fingerprint)) throw challenged();
     const send = async (call) => {
       try {
         return await this.#checkReceiptOf(poll, serial, await call("Cast", { ballot }));
@@ -147,9 +145,8 @@ class Network {
 class Poll {
   #fetched;
   #engine;
-  #challenged;
 
-  constructor(job, fetched, engine, challengedBallots) {
+  constructor(job, fetched, engine) {
     this.id = Number(job.id);
     this.title = job.requested.spec.title ?? "";
     this.questions = questionsOf(job);
@@ -160,7 +157,6 @@ class Poll {
     this.failure = job.final?.failure && nameOf(job.final.failure);
     this.#fetched = fetched;
     this.#engine = engine;
-    this.#challenged = challengedBallots;
   }
 
   checkPass(pass) {
@@ -168,36 +164,30 @@ class Poll {
   }
 
   async makeBallot(pass, answers) {
-    return new Ballot(await this.#engine.call("makeBallot", { ...this.#fetched, pass, answers }), this.#challenged);
+    return new Ballot(await this.#engine.call("makeBallot", { ...this.#fetched, pass, answers }));
   }
 }
 
-/** A ballot gives up either its bytes, to be cast, or its opening: never both. */
+/** A ballot gives up either its signed bytes or its opening, and forgets the other. */
 class Ballot {
-  #data;
-  #opening;
-  #challenged;
+  #signed;
+  #challenge;
 
-  constructor({ ballot, opening, fingerprint }, challengedBallots) {
+  constructor({ ballot, challenge, fingerprint }) {
     this.fingerprint = fingerprint;
-    this.#data = ballot;
-    this.#opening = opening;
-    this.#challenged = challengedBallots;
+    this.#signed = ballot;
+    this.#challenge = challenge;
   }
 
   seal() {
-    if (this.#challenged.has(this.fingerprint)) throw challenged();
-    this.#opening = undefined;
-    return this.#data;
+    if (!this.#signed) throw new Refusal("Challenged", "a challenged ballot is no secret; make another");
+    this.#challenge = undefined;
+    return this.#signed;
   }
 
   challenge() {
-    if (!this.#opening) throw new Refusal("Sealed", "a sealed ballot cannot be challenged");
-    this.#challenged.add(this.fingerprint);
-    return JSON.stringify({ ballot: this.#data, opening: this.#opening });
+    if (!this.#challenge) throw new Refusal("Sealed", "a sealed ballot cannot be challenged");
+    this.#signed = undefined;
+    return JSON.stringify(this.#challenge);
   }
-}
-
-function challenged() {
-  return new Refusal("Challenged", "a challenged ballot is no secret; make another");
 }

@@ -79,9 +79,9 @@ func (e *Engine) checkPass(request voteRequest) (voterView, error) {
 }
 
 type madeBallot struct {
-	Ballot      []byte `json:"ballot"`
-	Opening     []byte `json:"opening"`
-	Fingerprint string `json:"fingerprint"`
+	Ballot      []byte           `json:"ballot"`
+	Challenge   ballot.Challenge `json:"challenge"`
+	Fingerprint string           `json:"fingerprint"`
 }
 
 func (e *Engine) makeBallot(request voteRequest) (madeBallot, error) {
@@ -97,7 +97,7 @@ func (e *Engine) makeBallot(request voteRequest) (madeBallot, error) {
 	if err != nil {
 		return madeBallot{}, err
 	}
-	return madeBallot{data, opening.Bytes(), fingerprint(data)}, nil
+	return madeBallot{data, ballot.NewChallenge(data, opening), fingerprint(data)}, nil
 }
 
 type receiptView struct {
