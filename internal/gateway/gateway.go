@@ -65,15 +65,16 @@ type gateway struct {
 	lanes     *lanes
 	operators *operators
 
-	verifying, held, queued, relaying, gathering, watching slots
+	verifying, held, queued, gathering slots
 }
 
 // Limits on work under way. Beyond them, requests are refused as Overloaded.
 const (
 	maxHeld      = 8192 // ballots, 450 MB at most
-	maxRelaying  = 1500
-	maxGathering = 128 // batches, 450 MB at most
-	maxWatching  = 1500
+	maxGathering = 128  // batches, 450 MB at most
+	// These are for one client address; all together may have twice as many.
+	maxRelaying = 1500
+	maxWatching = 750
 )
 
 const (
@@ -106,9 +107,7 @@ func Run(ctx context.Context, config Config) error {
 		verifying: make(slots, runtime.GOMAXPROCS(0)),
 		held:      make(slots, maxHeld),
 		queued:    make(slots, maxHeld),
-		relaying:  make(slots, maxRelaying),
 		gathering: make(slots, maxGathering),
-		watching:  make(slots, maxWatching),
 	}
 	g.lanes = newLanes(g)
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -25,15 +26,19 @@ const (
 
 // handler returns all that the gateway serves. Streams end when serving does.
 func (g *gateway) handler(serving context.Context, config Config) http.Handler {
+	limiter := newLimiter(config.Rate, config.ClientHeader)
+	atOnce := func(each int64, what string, next http.Handler) http.Handler {
+		refusal := api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many %s under way", what)
+		return crossOrigin(fairshare.New(each).Limit(next, limiter.client, refusal))
+	}
 	mux := http.NewServeMux()
 	path, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
 	mux.Handle(path, crossOrigin(service))
-	mux.Handle("/"+apiconnect.LedgerServiceName+"/", crossOrigin(http.HandlerFunc(g.relay)))
+	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
-	mux.Handle(watch, crossOrigin(connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
+	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
 	mux.Handle("/", web.Handler())
 
-	limiter := newLimiter(config.Rate, config.ClientHeader)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !limiter.allow(r) {
 			g.metrics.limited.Inc()

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 )
 
 const (
@@ -19,36 +21,30 @@ const (
 type limiter struct {
 	rate    float64
 	header  string
-	clients *recent[netip.Prefix, *rate.Limiter]
+	clients *recent[fairshare.Caller, *rate.Limiter]
 }
 
 func newLimiter(perSecond float64, header string) *limiter {
-	return &limiter{perSecond, header, newRecent[netip.Prefix, *rate.Limiter](maxClients, time.Minute)}
+	return &limiter{perSecond, header, newRecent[fairshare.Caller, *rate.Limiter](maxClients, time.Minute)}
 }
 
 func (l *limiter) allow(r *http.Request) bool {
 	client := l.client(r)
-	if l.rate <= 0 || client.IsLoopback() {
+	if l.rate <= 0 || client.Addr().IsLoopback() {
 		return true
 	}
-	bits := 32
-	if client.Is6() {
-		bits = 64 // one subscriber has all of these
-	}
-	prefix, _ := client.Prefix(bits)
-	return l.clients.ensure(prefix, func() *rate.Limiter {
+	return l.clients.ensure(client, func() *rate.Limiter {
 		return rate.NewLimiter(rate.Limit(l.rate), max(1, int(burstSeconds*l.rate)))
 	}).Allow()
 }
 
-func (l *limiter) client(r *http.Request) netip.Addr {
+func (l *limiter) client(r *http.Request) fairshare.Caller {
 	if values := r.Header.Values(l.header); len(values) > 0 {
 		// Only the last is the proxy's word; the client may have written the rest.
 		last := values[len(values)-1]
 		if address, err := netip.ParseAddr(strings.TrimSpace(last[strings.LastIndex(last, ",")+1:])); err == nil {
-			return address.Unmap()
+			return fairshare.CallerAt(address)
 		}
 	}
-	address, _ := netip.ParseAddrPort(r.RemoteAddr)
-	return address.Addr().Unmap()
+	return fairshare.CallerOf(r)
 }

@@ -21,11 +21,6 @@ const relayTimeout = 15 * time.Second
 // relay passes a unary call on to the ledger without decoding it, so it works
 // for every encoding, and the megabytes of proofs are not copied yet again.
 func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
-	if !g.relaying.try() {
-		rpc.Refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many calls under way"))
-		return
-	}
-	defer g.relaying.release()
 	ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
 	defer cancel()
 	if r.URL.Path != apiconnect.LedgerServiceGetStatusProcedure {
@@ -53,10 +48,6 @@ func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
 // watchJobs serves a watch, and hides from its reader the failure of a replica.
 func (g *gateway) watchJobs(serving context.Context) func(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error {
 	return func(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
-		if !g.watching.try() {
-			return api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many watches")
-		}
-		defer g.watching.release()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(serving, cancel)()

@@ -27,12 +27,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/drand"
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/ledger/verify"
+	"github.com/quorumglass/quorumglass/internal/ledger/watch"
 	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/poll"
 	"github.com/quorumglass/quorumglass/internal/replica"
@@ -40,7 +42,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
-// What the requests under way may hold. Either budget fits one replica's part of
+// What one address's requests may hold. Either budget fits one replica's part of
 // a rush: the small one its shares, and the large one most of its dealings.
 const (
 	smallRequestBudget = 256 << 20
@@ -193,9 +195,10 @@ func (n *node) handler() http.Handler {
 	mux.Handle(path, n.gate.Wrap(service))
 	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
 	// lasts, is bounded by the hub.
+	watches := fairshare.New(watch.MaxWatchers / 2)
 	light := http.MaxBytesHandler(service, maxLightRequest)
 	mux.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
-	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, light)
+	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, watches.Limit(light, fairshare.CallerOf, errWatches))
 	mux.Handle(replica.PeerPath, n.replica.Handler())
 	mux.HandleFunc("POST "+presencePath, n.hearNews)
 	return mux

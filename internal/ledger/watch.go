@@ -23,6 +23,8 @@ const (
 	watchChunk = 256 << 10
 )
 
+var errWatches = api.Refuse(api.Reason_REASON_OVERLOADED, "your address has too many watches")
+
 func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
 	keepalive := cmp.Or(time.Duration(request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
 	switch {

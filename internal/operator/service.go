@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -11,13 +10,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 	"github.com/quorumglass/quorumglass/internal/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 const (
 	// maxBytesInFlight gives one caller about a second of ballots at the greatest rate.
-	maxBytesInFlight = 256 << 20
+	maxBytesInFlight = 128 << 20
 	// minCharge bounds the number of small requests, and pieceCharge stands for
 	// the answer to a GetPiece.
 	minCharge   = 64 << 10
@@ -37,19 +37,19 @@ func (c *certifier) handler() http.Handler {
 }
 
 func (c *certifier) admit(next http.Handler, least int64) http.Handler {
-	budget := newBudget(maxBytesInFlight)
+	budget := fairshare.New(maxBytesInFlight)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		charge := max(r.ContentLength, least)
 		if r.ContentLength < 0 || charge > rpc.MaxMessageSize {
 			charge = rpc.MaxMessageSize
 		}
-		host, _, _ := net.SplitHostPort(r.RemoteAddr)
-		if !budget.take(host, charge) {
+		caller := fairshare.CallerOf(r)
+		if !budget.Take(caller, charge) {
 			c.metrics.refusals.WithLabelValues(api.Reason_REASON_OVERLOADED.Name()).Inc()
 			connect.NewErrorWriter().Write(w, r, rpc.Error(api.Refuse(api.Reason_REASON_OVERLOADED, "this member has too many requests")))
 			return
 		}
-		defer budget.give(host, charge)
+		defer budget.Give(caller, charge)
 		defer c.governor.Stir()
 
 		deadline := time.Now().Add(requestTimeout)

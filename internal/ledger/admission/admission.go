@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
@@ -28,24 +29,20 @@ var errOverloaded = api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has to
 
 // A Gate has one budget for small requests and one for large.
 type Gate struct {
-	small, large budget
+	small, large *fairshare.Budget
 	line         *line
 	refused      atomic.Uint64
 }
 
-type budget struct {
-	limit int64
-	used  atomic.Int64
-}
-
-// NewGate returns a gate with these budgets, in bytes.
+// NewGate returns a gate at which one caller may hold so many bytes, and all
+// callers together twice as many.
 func NewGate(small, large int64) *Gate {
 	// The line leaves most of the large budget to responses, and to bodies of no declared length.
-	return &Gate{small: budget{limit: small}, large: budget{limit: large}, line: newLine(large / 4)}
+	return &Gate{small: fairshare.New(small), large: fairshare.New(large), line: newLine(large / 4)}
 }
 
 // Used is the number of bytes that requests hold now.
-func (g *Gate) Used() int64 { return g.small.used.Load() + g.large.used.Load() }
+func (g *Gate) Used() int64 { return g.small.Used() + g.large.Used() }
 
 // Refused counts the requests that have been turned away.
 func (g *Gate) Refused() uint64 { return g.refused.Load() }
@@ -54,8 +51,9 @@ func (g *Gate) Refused() uint64 { return g.refused.Load() }
 // read, whatever length it declares, until the handler returns.
 func (g *Gate) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller := fairshare.CallerOf(r)
 		if r.ContentLength > smallSize {
-			done := g.line.wait(r.Context(), r.ContentLength)
+			done := g.line.wait(r.Context(), caller, r.ContentLength)
 			if done == nil {
 				g.refused.Add(1)
 				rpc.Refuse(w, r, errOverloaded)
@@ -63,7 +61,7 @@ func (g *Gate) Wrap(next http.Handler) http.Handler {
 			}
 			defer done()
 		}
-		t := &ticket{gate: g, controller: http.NewResponseController(w), budget: &g.small}
+		t := &ticket{gate: g, controller: http.NewResponseController(w), caller: caller, budget: g.small}
 		defer t.release()
 		r = r.WithContext(context.WithValue(r.Context(), ticketKey{}, t))
 		r.Body = &meteredBody{r.Body, t}
@@ -88,27 +86,28 @@ type ticketKey struct{}
 type ticket struct {
 	gate       *Gate
 	controller *http.ResponseController
-	budget     *budget
+	caller     fairshare.Caller
+	budget     *fairshare.Budget
 	held       int64
 }
 
 func (t *ticket) grow(bytes int) error {
 	total := max(t.held, overhead) + int64(bytes)
-	if total > smallSize && t.budget == &t.gate.small {
+	if total > smallSize && t.budget == t.gate.small {
 		t.release()
-		t.budget = &t.gate.large
+		t.budget = t.gate.large
 	}
-	used := t.budget.used.Add(total - t.held)
-	if t.held = total; used > t.budget.limit {
+	if !t.budget.Take(t.caller, total-t.held) {
 		t.release()
 		t.gate.refused.Add(1)
 		return errOverloaded
 	}
+	t.held = total
 	return nil
 }
 
 func (t *ticket) release() {
-	t.budget.used.Add(-t.held)
+	t.budget.Give(t.caller, t.held)
 	t.held = 0
 }
 
