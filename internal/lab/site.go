@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 const sampleEvery = time.Second
@@ -26,6 +27,7 @@ type site struct {
 	watched  []*process
 
 	relayedBefore uint64
+	lastLook      time.Time
 }
 
 // A process is a local node that accounts for itself before it is killed.
@@ -93,6 +95,7 @@ func (s *site) run(ctx context.Context) {
 	injector.Go(func() { s.injector.Run(striking) })
 
 	for next := max(0, s.log.Now()); s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
+		s.noticeSuspension()
 		s.sample()
 		s.reportCrashes()
 		s.log.Flush() // in case the machine is about to fail; an error comes again at the end
@@ -104,6 +107,24 @@ func (s *site) run(ctx context.Context) {
 	heal()
 	injector.Wait()
 	s.injector.Finish()
+}
+
+// noticeSuspension spoils the run if the wall clock has jumped, as it does when a
+// virtual machine is frozen. The pause is logged too, so that the nodes are not
+// blamed for what they missed.
+func (s *site) noticeSuspension() {
+	last, now := s.lastLook, time.Now()
+	s.lastLook = now
+	jump := now.Round(0).Sub(last.Round(0)) - now.Sub(last)
+	if last.IsZero() || jump < sampleEvery {
+		return
+	}
+	s.log.Troublef("the machine was suspended, or its clock set forward, by %.1f s", jump.Seconds())
+	pause := history.Fault{Do: workload.Pause, From: s.log.Of(last), To: new(s.log.Of(now))}
+	for _, node := range s.local {
+		pause.Nodes = append(pause.Nodes, node.Name)
+	}
+	s.log.Add(history.Event{Fault: &pause})
 }
 
 func (s *site) sample() {

@@ -41,14 +41,15 @@ func (c Clock) Sleep(ctx context.Context, until float64) bool {
 		<-ctx.Done()
 		return false
 	}
-	timer := time.NewTimer(time.Until(c.Time(until)))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
+	// Timers stand still while a machine is suspended, and the wall clock does not.
+	for left := time.Until(c.Time(until)); left > 0; left = time.Until(c.Time(until)) {
+		select {
+		case <-time.After(min(left, time.Second)):
+		case <-ctx.Done():
+			return false
+		}
 	}
+	return ctx.Err() == nil
 }
 
 // Duration converts a number of seconds.
