@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 const (
@@ -27,7 +28,7 @@ var errCrowded = errors.New("members have no more room for this batch")
 // A certification is the gathering of one batch's signatures.
 type certification struct {
 	*committee
-	request *api.CertifyRequest
+	ballots [][]byte
 	batch   bfv.Digest
 
 	signatures []ballot.Signature
@@ -53,12 +54,12 @@ type reply struct {
 //
 // The gateway has verified the ballots, so a member's refusal, whatever it
 // claims, is taken as the member's failure and never as a voter's.
-func (c *committee) certify(ctx context.Context, request *api.CertifyRequest, batch bfv.Digest) ([]ballot.Signature, error) {
+func (c *committee) certify(ctx context.Context, ballots [][]byte, batch bfv.Digest) ([]ballot.Signature, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	x := &certification{
 		committee: c,
-		request:   request,
+		ballots:   ballots,
 		batch:     batch,
 		engaged:   make(map[*seat]bool),
 		awaited:   make(map[*seat]time.Time),
@@ -95,18 +96,20 @@ func (x *certification) askMore(ctx context.Context) {
 	}
 	// Without a threshold in sight, do not make the few store a batch for nothing.
 	least := x.threshold - len(x.engaged)
-	for _, s := range x.choose(wanted, least, len(x.request.Ballots), x.engaged) {
+	for _, s := range x.choose(wanted, least, len(x.ballots), x.engaged) {
 		x.engaged[s], x.awaited[s] = true, time.Now()
 		go func() { x.replies <- x.ask(ctx, s) }()
 	}
 }
 
 func (x *certification) ask(ctx context.Context, s *seat) reply {
-	defer x.unload(s, len(x.request.Ballots))
+	defer x.unload(s, len(x.ballots))
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
 	start := time.Now()
-	response, err := x.client(s).Certify(ctx, x.request)
+	request := &api.CertifyRequest{Job: x.job}
+	ctx = rpc.Attach(ctx, request.ProtoReflect().Descriptor().Fields().ByName("ballots"), x.ballots)
+	response, err := x.client(s).Certify(ctx, request)
 	if err == nil && !ballot.VerifyBatchSignature(s.identity, x.batch, response.Signature) {
 		err = errors.New("its signature is not of this batch")
 	}
@@ -123,7 +126,7 @@ func (x *certification) receive(ctx context.Context, r reply) {
 		x.gateway.log.Debug("member did not sign", "job", x.job, "member", r.seat.number, "err", r.err)
 		x.lastErr = r.err
 		if refusal, ok := errors.AsType[*api.Refusal](r.err); ok && refusal.Reason == api.Reason_REASON_OVERLOADED {
-			x.crowded = x.crowded || len(refusal.Serials) > 0 && len(x.request.Ballots) > 1
+			x.crowded = x.crowded || len(refusal.Serials) > 0 && len(x.ballots) > 1
 		}
 		x.failed(r.seat)
 		delete(x.engaged, r.seat)

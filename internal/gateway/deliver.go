@@ -101,17 +101,17 @@ func (l *lane) certify(ctx context.Context, entries []*entry) (*api.SubmitBatchR
 	stuck := time.AfterFunc(stuckAfter, func() { l.cancelWhenClosed(ctx, cancel) })
 	defer stuck.Stop()
 
-	request := &api.CertifyRequest{Job: l.job.Id}
 	var ballots []*ballot.Ballot
+	var encoded [][]byte
 	for _, e := range entries {
 		ballots = append(ballots, e.Ballot)
-		request.Ballots = append(request.Ballots, e.data)
+		encoded = append(encoded, e.data)
 	}
 	batch, sum, err := l.poll.NewBatch(ballots)
 	if err != nil {
 		return nil, poll.Refusal(err)
 	}
-	signatures, err := l.committee.certify(ctx, request, batch.ID())
+	signatures, err := l.committee.certify(ctx, encoded, batch.ID())
 	if err != nil {
 		return nil, err
 	}

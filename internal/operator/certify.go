@@ -41,7 +41,7 @@ func newCertifier(n *node, repairer *repairer) *certifier {
 	return &certifier{node: n, repairer: repairer, boxes: make(map[uint64]*ballotBox)}
 }
 
-// Certify implements MemberService.
+// Certify implements MemberService. The ballots are only lent: see [rpc.Lend].
 func (c *certifier) Certify(ctx context.Context, request *api.CertifyRequest) (*api.CertifyResponse, error) {
 	signature, err := c.certify(ctx, request)
 	if err != nil {

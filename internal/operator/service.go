@@ -31,7 +31,7 @@ const (
 func (c *certifier) handler() http.Handler {
 	_, service := apiconnect.NewMemberServiceHandler(c, rpc.HandlerOptions())
 	mux := http.NewServeMux()
-	mux.Handle(apiconnect.MemberServiceCertifyProcedure, c.admit(service, minCharge))
+	mux.Handle(apiconnect.MemberServiceCertifyProcedure, c.admit(rpc.Lend(service), minCharge))
 	mux.Handle(apiconnect.MemberServiceGetPieceProcedure, c.admit(service, pieceCharge))
 	return mux
 }
