@@ -12,8 +12,11 @@ about 20 s after the launch (250) or the last registration (5,000). The machine 
 | No stale wake-up; only the first 100 catch signals | 250 | 141 µs/s | 4.7 | 4.4 MB |
 | The same | 5,000 | 144 µs/s, 0.72 cores in all | 3.5 | 5.2 MB, at most 6.8 |
 
-With 5,000, the three replicas took another 0.73 cores between them, and 1.2 GB each. **So the operators alone are under one core,
-and with the ledger it is 1.45: a miss.**
+With 5,000, the three replicas took another 0.73 cores between them, and 1.2 GB each. That was 1.45 cores in all: a miss.
+
+Later the profile of a close showed the runtime's monitor thread, which naps for 20 µs at a time whenever anything runs. Operators now
+ask the kernel for 2 ms of timer slack. The next measurement, again one run on a shared machine, was **0.88 cores in all**: 0.44 for
+the operators and 0.44 for the replicas, at 0.9 GB each. The replicas' share fell too, so a quieter moment accounts for some of that.
 
 - **Threads.** I guessed that `GOMAXPROCS=1` would be enough. At 6.5 each, 5,000 would have needed 32,500. Three of them are
   `signal.Notify`'s, and Go never gives a thread back. An operator is safe to kill, so `QUORUMGLASS_NO_GRACE` goes without.
@@ -44,6 +47,4 @@ the poll, the median operator was back at 10 MB. It keeps its 13 threads.
 their poll's close may be earlier than another poll's decryption deadline, so a flood could have starved shares. Dealings and
 shares now go before ballots, and ballots before background work, by deadline within each class.
 
-Sending all n − t spares after one delay can waste four proofs in ten on a loaded machine. Sending them one by one makes a
-committee with exactly t live members wait n − t delays. So after one delay as many go as messages are missing, plus one, and
-after a second delay everyone. These were reasoned, not measured against each other.
+When the n − t spare members go is in [the-close.md](the-close.md).
