@@ -1,9 +1,12 @@
 package browsertest
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
 )
 
 func TestModuleInNode(t *testing.T) {
@@ -43,11 +47,43 @@ func TestModuleInNode(t *testing.T) {
 	app := t.TempDir()
 	must(t, os.CopyFS(app, os.DirFS("testdata")))
 	must(t, os.CopyFS(filepath.Join(app, "node_modules", "quorumglass"), os.DirFS("../module")))
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
-	defer cancel()
-	command := exec.CommandContext(ctx, node, "module.test.mjs")
-	command.Dir, command.Env = app, append(os.Environ(), "SETUP="+string(setup))
-	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
+	pass := n.pass(open, 2)
+	must(t, os.WriteFile(filepath.Join(app, "documented.mjs"), n.documentedExample(t, pass), 0o600))
+	for _, script := range []string{"module.test.mjs", "documented.mjs"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+		defer cancel()
+		command := exec.CommandContext(ctx, node, script)
+		command.Dir, command.Env = app, append(os.Environ(), "SETUP="+string(setup))
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", script, err, output)
+		}
 	}
+	n.counted(t, pass)
+}
+
+// documentedExample returns the JavaScript in docs/api.md, with what it leaves to the reader.
+func (n *network) documentedExample(t *testing.T, pass client.Pass) []byte {
+	guide, err := os.ReadFile("../../docs/api.md")
+	must(t, err)
+	_, example, _ := bytes.Cut(guide, []byte("```js\n"))
+	example, _, _ = bytes.Cut(example, []byte("```"))
+	const given = `const gateways = [%q], networkId = "%x", pass = %q, answers = [[], [1], [0, 3]];`
+	return append(fmt.Appendf(nil, given, n.gateway, n.Genesis.ID(), pass.Text()), example...)
+}
+
+func (w *world) moduleOnAnotherSite(t *testing.T) {
+	pass := w.pass(w.openPoll, 10)
+	example := w.documentedExample(t, pass)
+	site := http.NewServeMux()
+	site.Handle("/vendor/", http.StripPrefix("/vendor", http.FileServer(http.Dir("../module"))))
+	site.HandleFunc("/{$}", func(out http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(out, `<!doctype html><main></main>
+			<script type="importmap">{"imports": {"quorumglass": "/vendor/quorumglass.js"}}</script>
+			<script type="module">%s; document.querySelector("main").textContent = "Counted " + receipt.fingerprint</script>`, example)
+	})
+	server := httptest.NewServer(site)
+	t.Cleanup(server.Close)
+	page := w.browser.open(t, desktop, server.URL)
+	page.await("main", "Counted")
+	wantAll(t, page.text("main"), w.counted(t, pass))
 }

@@ -53,6 +53,7 @@ func TestPages(t *testing.T) {
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},
 		{"FailedPoll", w.failedPoll},
+		{"ModuleOnAnotherSite", w.moduleOnAnotherSite},
 		{"Explore", w.explore},
 		{"VoteLate", w.voteLate},
 		{"VerifyAResult", w.verifyAResult},

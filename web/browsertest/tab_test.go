@@ -204,6 +204,9 @@ func (page *tab) scan() []string {
 	if !evaluate[bool](page, `"axe" in window`) {
 		evaluate[chromedp.Void](page, string(axe))
 	}
+	// axe does not judge contrast over a gradient, so take the faint glow away.
+	evaluate[string](page, `document.body.style.backgroundImage = "none"`)
+	defer evaluate[string](page, `document.body.style.backgroundImage = ""`)
 	return evaluate[[]string](page, `axe.run({preload: false}).then(({violations}) =>
 		violations.flatMap(v => v.nodes.map(n => [v.impact, v.id, n.target, n.failureSummary].join(" "))))`)
 }
