@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -37,22 +36,6 @@ type Ballot struct {
 // MaxSize bounds the encoded ballots of a job.
 func MaxSize(params *bfv.Params) int {
 	return CredentialSize + params.CiphertextSize() + params.MaxVoteProofSize() + ed25519.SignatureSize
-}
-
-// CheckCredential refuses with [ErrIneligible] a credential that gives no right to vote in the poll.
-func (p *Poll) CheckCredential(c Credential) error {
-	maxWeight := p.Job.Params().MaxWeight
-	switch {
-	case c.Job != p.Number:
-		return fmt.Errorf("%w: it is for job %d, not %d", ErrIneligible, c.Job, p.Number)
-	case c.Serial >= p.MaxVoters:
-		return fmt.Errorf("%w: serial %d is not below the job's %d voters", ErrIneligible, c.Serial, p.MaxVoters)
-	case c.Weight < 1 || uint64(c.Weight) > maxWeight:
-		return fmt.Errorf("%w: weight %d is not in 1…%d", ErrIneligible, c.Weight, maxWeight)
-	case !verifySignature(p.Registrar, c.signedMessage(p.Job.Network()), c.Signature[:]):
-		return fmt.Errorf("%w: the job's registrar did not sign it", ErrIneligible)
-	}
-	return nil
 }
 
 // Make encrypts, proves and signs a vote. The opening reveals the vote: keep
@@ -135,44 +118,4 @@ func Split(params *bfv.Params, data []byte) (Parts, error) {
 		Proof:      data[proofStart:proofEnd:proofEnd],
 		Signature:  data[proofEnd:],
 	}, err
-}
-
-// Verify checks a ballot's credential, signature and proof, the cheapest
-// first. It fails with [ErrMalformed], [ErrIneligible], [ErrBadSignature] or
-// [ErrBadProof]. It keeps no reference to data.
-func (p *Poll) Verify(data []byte) (*Ballot, error) {
-	parts, err := Split(p.Job.Params(), data)
-	if err != nil {
-		return nil, err
-	}
-	credential := parts.Credential
-	if err := p.CheckCredential(credential); err != nil {
-		return nil, err
-	}
-	message, digest := hashBallot(data)
-	if !verifySignature(credential.Voter[:], message, parts.Signature) {
-		return nil, ErrBadSignature
-	}
-	ciphertext, err := p.verifyVote(parts)
-	if err != nil {
-		return nil, err
-	}
-	entry := Entry{Serial: credential.Serial, Weight: credential.Weight, Digest: digest}
-	return &Ballot{Entry: entry, Ciphertext: ciphertext}, nil
-}
-
-func (p *Poll) verifyVote(parts Parts) (*bfv.Ciphertext, error) {
-	ciphertext, err := p.Job.VerifyVote(p.Key, parts.Credential.Bytes(), parts.Ciphertext, parts.Proof)
-	switch {
-	case errors.Is(err, bfv.ErrMalformed):
-		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
-	}
-	return ciphertext, nil
-}
-
-// verifySignature is [ed25519.Verify], which would panic on a key of the wrong length.
-func verifySignature(key ed25519.PublicKey, message, signature []byte) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
 }

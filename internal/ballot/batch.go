@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/chain"
@@ -108,7 +109,7 @@ func SignBatch(identity ed25519.PrivateKey, id bfv.Digest) []byte {
 
 // VerifyBatchSignature reports whether identity signed the batch.
 func VerifyBatchSignature(identity ed25519.PublicKey, id bfv.Digest, signature []byte) bool {
-	return verifySignature(identity, batchMessage(id), signature)
+	return claim{key: identity, message: batchMessage(id), signature: signature}.holds()
 }
 
 // A Signature is one member's signature of a batch.
@@ -127,18 +128,21 @@ func (b Batch) VerifyCertificate(members []bfv.Member, threshold int, signatures
 	if len(signatures) < max(threshold, 1) {
 		return fmt.Errorf("%w: %d signatures, and it takes %d", ErrBadCertificate, len(signatures), threshold)
 	}
-	id := b.ID()
+	message := batchMessage(b.ID())
 	signed := make([]bool, len(members))
+	var claims []claim
 	for _, s := range signatures {
 		switch {
 		case s.Member < 1 || s.Member > len(members):
 			return fmt.Errorf("%w: there is no member %d", ErrBadCertificate, s.Member)
 		case signed[s.Member-1]:
 			return fmt.Errorf("%w: member %d appears twice", ErrBadCertificate, s.Member)
-		case !VerifyBatchSignature(members[s.Member-1].Identity, id, s.Bytes):
-			return fmt.Errorf("%w: member %d did not sign this batch", ErrBadCertificate, s.Member)
 		}
 		signed[s.Member-1] = true
+		claims = append(claims, claim{key: members[s.Member-1].Identity, message: message, signature: s.Bytes})
+	}
+	if i := slices.Index(whichHold(claims), false); i >= 0 {
+		return fmt.Errorf("%w: member %d did not sign this batch", ErrBadCertificate, signatures[i].Member)
 	}
 	return nil
 }

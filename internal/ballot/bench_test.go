@@ -44,3 +44,16 @@ func BenchmarkVerifyBallotProof(b *testing.B) {
 	}
 	bfvtest.ReportNTTs(b)
 }
+
+// BenchmarkVerifySixteenBallots is what a member does with a large batch.
+func BenchmarkVerifySixteenBallots(b *testing.B) {
+	e, _, vote := benchElection()
+	var ballots [][]byte
+	for serial := range uint32(16) {
+		ballots = append(ballots, e.cast(testPass(serial, 1), vote))
+	}
+	for b.Loop() {
+		e.VerifyEach(ballots)
+	}
+	bfvtest.ReportNTTs(b)
+}

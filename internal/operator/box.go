@@ -122,22 +122,32 @@ func (c *certifier) close(job uint64) {
 	}
 }
 
-// verify is [ballot.Poll.Verify], but takes only a hash for a ballot that has passed before.
-func (b *ballotBox) verify(serial uint32, data []byte) (*ballot.Ballot, error) {
-	if entry, ok := b.recall(serial); ok && entry.Digest == ballot.Digest(data) {
-		params := b.poll.Job.Params()
-		parts, err := ballot.Split(params, data)
-		if err != nil {
-			return nil, err
+// verify is [ballot.Poll.VerifyEach], but takes only a hash for a ballot that has passed before.
+func (b *ballotBox) verify(verdicts []ballot.Verdict, serials []uint32, ballots [][]byte) {
+	var unknown [][]byte
+	var places []int
+	for i, data := range ballots {
+		if entry, ok := b.recall(serials[i]); ok && entry.Digest == ballot.Digest(data) {
+			verdicts[i].Ballot, verdicts[i].Err = b.reread(entry, data)
+		} else {
+			unknown, places = append(unknown, data), append(places, i)
 		}
-		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, parts.Ciphertext)
-		return &ballot.Ballot{Entry: entry, Ciphertext: ciphertext}, err
 	}
-	verified, err := b.poll.Verify(data)
-	if err == nil {
-		b.remember(verified.Entry)
+	for i, verdict := range b.poll.VerifyEach(unknown) {
+		if verdicts[places[i]] = verdict; verdict.Err == nil {
+			b.remember(verdict.Ballot.Entry)
+		}
 	}
-	return verified, err
+}
+
+func (b *ballotBox) reread(entry ballot.Entry, data []byte) (*ballot.Ballot, error) {
+	params := b.poll.Job.Params()
+	parts, err := ballot.Split(params, data)
+	if err != nil {
+		return nil, err
+	}
+	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, parts.Ciphertext)
+	return &ballot.Ballot{Entry: entry, Ciphertext: ciphertext}, err
 }
 
 func (b *ballotBox) recall(serial uint32) (ballot.Entry, bool) {

@@ -18,7 +18,7 @@ import (
 const (
 	// ballotsPerTask is a few milliseconds of work: enough to be worth another
 	// processor, and little for a share to wait behind.
-	ballotsPerTask = 12
+	ballotsPerTask = 16
 	// voterPatience is a batch's deadline unless its poll closes sooner, so that
 	// a poll that closes late is not starved by one that closes early.
 	voterPatience = time.Second
@@ -107,13 +107,12 @@ func serialsOf(ballots [][]byte) ([]uint32, error) {
 // verify checks every ballot. Its refusal names all the offenders, and gives
 // the first one's reason.
 func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Time, ballots [][]byte, serials []uint32) ([]*ballot.Ballot, error) {
-	verified, faults := make([]*ballot.Ballot, len(ballots)), make([]error, len(ballots))
+	verdicts := make([]ballot.Verdict, len(ballots))
 	task := func(from int) {
 		// This fails only if ctx ends, which is checked below.
 		c.cpu.Do(ctx, schedule.Ballots, deadline, c.metrics.timed("verify", func() error {
-			for i := from; i < min(from+ballotsPerTask, len(ballots)); i++ {
-				verified[i], faults[i] = box.verify(serials[i], ballots[i])
-			}
+			to := min(from+ballotsPerTask, len(ballots))
+			box.verify(verdicts[from:to], serials[from:to], ballots[from:to])
 			return nil
 		}))
 	}
@@ -128,8 +127,11 @@ func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Ti
 	}
 
 	var refusal *api.Refusal
-	for i, fault := range faults {
+	var verified []*ballot.Ballot
+	for i, verdict := range verdicts {
+		fault := verdict.Err
 		if fault == nil {
+			verified = append(verified, verdict.Ballot)
 			continue
 		}
 		if refusal == nil {
