@@ -54,7 +54,23 @@ var codes = sync.OnceValue(func() (all [maxNeeded + 1]reedsolomon.Encoder) {
 	return all
 })
 
-var joinBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// weights holds, for each number of parts and each seat, the factor by which
+// each part enters that seat's piece: the code's image of the unit vectors.
+var weights = sync.OnceValue(func() (all [maxNeeded + 1][][]byte) {
+	for parts := 1; parts <= maxNeeded; parts++ {
+		all[parts] = make([][]byte, bfv.MaxMembers)
+		for seat := range all[parts] {
+			all[parts][seat] = make([]byte, parts)
+			if seat < parts {
+				all[parts][seat][seat] = 1
+			}
+		}
+		if err := codes()[parts].Encode(all[parts]); err != nil {
+			panic(err) // the sizes are constants
+		}
+	}
+	return all
+})
 
 // Size returns the length of each piece of a batch.
 func Size(ballots [][]byte, threshold int) int {
@@ -71,41 +87,37 @@ func Append(dst []byte, ballots [][]byte, threshold, member int) ([]byte, error)
 	if member < 1 || member > bfv.MaxMembers {
 		return nil, fmt.Errorf("pieces: there is no member %d", member)
 	}
-	parts, size := Needed(threshold), Size(ballots, threshold)
-	buffer := joinBuffers.Get().(*[]byte)
-	defer joinBuffers.Put(buffer)
-	*buffer = join((*buffer)[:0], ballots, parts*size)
+	start, size := len(dst), Size(ballots, threshold)
+	dst = slices.Grow(dst, size)[:start+size]
+	piece, factors := dst[start:], weights()[Needed(threshold)][member-1]
+	clear(piece)
 
-	shards := make([][]byte, bfv.MaxMembers)
-	for i := range parts {
-		shards[i] = (*buffer)[i*size : (i+1)*size]
+	// The ballots are read where they lie. Joining them first took longer than the code.
+	offset := 0
+	for _, run := range layOut(ballots) {
+		for len(run) > 0 {
+			part, at := offset/size, offset%size
+			n := min(len(run), size-at)
+			if factors[part] != 0 {
+				reedsolomon.LowLevel{}.GalMulSliceXor(factors[part], run[:n], piece[at:])
+			}
+			run, offset = run[n:], offset+n
+		}
 	}
-	if member <= parts {
-		return append(dst, shards[member-1]...), nil
-	}
-	// The library fills a missing shard in place if it has the capacity.
-	dst = slices.Grow(dst, size)
-	shards[member-1] = dst[len(dst):]
-	wanted := make([]bool, bfv.MaxMembers)
-	wanted[member-1] = true
-	if err := codes()[parts].ReconstructSome(shards, wanted); err != nil {
-		return nil, fmt.Errorf("pieces: %w", err)
-	}
-	return dst[:len(dst)+size], nil
+	return dst, nil
 }
 
-// join lays out the number of ballots, each ballot after its length, and zeros
-// up to the given size.
-func join(dst []byte, ballots [][]byte, size int) []byte {
-	dst = binary.LittleEndian.AppendUint32(slices.Grow(dst, size), uint32(len(ballots)))
+// layOut returns the bytes that are cut into parts: the number of ballots, and
+// each ballot after its length. Zeros fill up the last part.
+func layOut(ballots [][]byte) [][]byte {
+	runs := [][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(ballots)))}
 	for _, data := range ballots {
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(len(data)))
-		dst = append(dst, data...)
+		runs = append(runs, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
 	}
-	return append(dst, make([]byte, size-len(dst))...)
+	return runs
 }
 
-// split undoes join. The ballots alias data.
+// split undoes layOut. The ballots alias data.
 func split(data []byte) ([][]byte, error) {
 	if len(data) < lengthSize || binary.LittleEndian.Uint32(data) > ballot.MaxBatch {
 		return nil, errMalformed

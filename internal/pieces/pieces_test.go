@@ -151,10 +151,10 @@ func TestAppendKeepsWhatCameBefore(t *testing.T) {
 }
 
 func FuzzSplit(f *testing.F) {
-	f.Add(join(nil, [][]byte{[]byte("one"), nil}, 20))
+	f.Add(append(bytes.Join(layOut([][]byte{[]byte("one"), nil}), nil), 0, 0, 0, 0, 0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ballots, err := split(data)
-		if err == nil && !bytes.HasPrefix(data, join(nil, ballots, Size(ballots, 2))) {
+		if err == nil && !bytes.HasPrefix(data, bytes.Join(layOut(ballots), nil)) {
 			t.Fatal("the ballots do not encode to what they came from")
 		}
 	})

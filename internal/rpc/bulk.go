@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/bits"
 	"net"
 	"net/http"
 	"slices"
@@ -73,7 +74,7 @@ var loans = sync.Pool{New: func() any { return new([]byte) }}
 // into it. The method must keep none of them after it returns, and must have
 // been set up with [HandlerOptions].
 //
-// The buffer is as large as the caller announces, so admit the caller first.
+// The buffer is up to twice as large as the caller announces, so admit the caller first.
 func Lend(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		plain := r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
@@ -83,7 +84,11 @@ func Lend(next http.Handler) http.Handler {
 		}
 		buffer := loans.Get().(*[]byte)
 		defer loans.Put(buffer)
-		*buffer = slices.Grow((*buffer)[:0], int(r.ContentLength))[:r.ContentLength]
+		if int64(cap(*buffer)) < r.ContentLength {
+			// Rounded up, lest every slightly larger request need a new one.
+			*buffer = make([]byte, 1<<bits.Len64(uint64(r.ContentLength-1)))
+		}
+		*buffer = (*buffer)[:r.ContentLength]
 		if _, err := io.ReadFull(r.Body, *buffer); err != nil {
 			Refuse(w, r, err)
 			return
