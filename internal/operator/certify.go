@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// ballotsPerTask is a few milliseconds of work: enough to be worth another
-	// processor, and little for a share to wait behind.
+	// ballotsPerTask is a few milliseconds of work, which is little for a share
+	// to wait behind. A batch's tasks run in turn: spread over processors they
+	// cost more, and a busy member has other batches to fill those.
 	ballotsPerTask = 16
 	// voterPatience is a batch's deadline unless its poll closes sooner, so that
 	// a poll that closes late is not starved by one that closes early.
@@ -108,22 +109,15 @@ func serialsOf(ballots [][]byte) ([]uint32, error) {
 // the first one's reason.
 func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Time, ballots [][]byte, serials []uint32) ([]*ballot.Ballot, error) {
 	verdicts := make([]ballot.Verdict, len(ballots))
-	task := func(from int) {
-		// This fails only if ctx ends, which is checked below.
-		c.cpu.Do(ctx, schedule.Ballots, deadline, c.metrics.timed("verify", func() error {
-			to := min(from+ballotsPerTask, len(ballots))
+	for from := 0; from < len(ballots); from += ballotsPerTask {
+		to := min(from+ballotsPerTask, len(ballots))
+		err := c.cpu.Do(ctx, schedule.Ballots, deadline, c.metrics.timed("verify", func() error {
 			box.verify(verdicts[from:to], serials[from:to], ballots[from:to])
 			return nil
 		}))
-	}
-	var tasks sync.WaitGroup
-	for from := ballotsPerTask; from < len(ballots); from += ballotsPerTask {
-		tasks.Go(func() { task(from) })
-	}
-	task(0)
-	tasks.Wait()
-	if err := ctx.Err(); err != nil {
-		return nil, err
+		if err != nil {
+			return nil, err
+		}
 	}
 
 	var refusal *api.Refusal
