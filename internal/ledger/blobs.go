@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,6 +16,7 @@ import (
 
 const (
 	maxBlobsAsked = 32
+	blobsAtOnce   = 6
 	// maxBlobsBytes leaves room in a message for the blobs' tags and lengths.
 	maxBlobsBytes = rpc.MaxMessageSize - 1024
 
@@ -26,23 +30,38 @@ func (n *node) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask for at most %d blobs at a time", maxBlobsAsked)
 	}
 	response, size := new(api.GetBlobsResponse), 0
-	for _, hash := range request.Hashes {
-		if len(hash) != sha256.Size {
-			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
-		}
-		blob, err := n.blob(ctx, replica.Hash(hash))
+	for hashes := range slices.Chunk(request.Hashes, blobsAtOnce) {
+		blobs, err := n.blobs(ctx, hashes)
 		if err != nil {
 			return nil, err
 		}
-		if size += len(blob); size > maxBlobsBytes {
-			return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
+		for _, blob := range blobs {
+			if size += len(blob); size > maxBlobsBytes {
+				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
+			}
+			if err := admission.Reserve(ctx, len(blob)); err != nil {
+				return nil, err
+			}
+			response.Blobs = append(response.Blobs, blob)
 		}
-		if err := admission.Reserve(ctx, len(blob)); err != nil {
-			return nil, err
-		}
-		response.Blobs = append(response.Blobs, blob)
 	}
 	return response, nil
+}
+
+// blobs reads side by side, since some may have to come from a peer. Its error
+// is that of the first in order that has one.
+func (n *node) blobs(ctx context.Context, hashes [][]byte) ([][]byte, error) {
+	blobs, errs := make([][]byte, len(hashes)), make([]error, len(hashes))
+	var reads sync.WaitGroup
+	for i, hash := range hashes {
+		if len(hash) != sha256.Size {
+			errs[i] = api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
+			break
+		}
+		reads.Go(func() { blobs[i], errs[i] = n.blob(ctx, replica.Hash(hash)) })
+	}
+	reads.Wait()
+	return blobs, cmp.Or(errs...)
 }
 
 // blob gives out only what the ledger's state names: not what is still being

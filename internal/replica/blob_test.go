@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"testing"
 	"time"
 )
@@ -93,7 +94,7 @@ func TestUnwantedBlobsAreCollected(t *testing.T) {
 				size += info.Size()
 			}
 		}
-		return errors.Join(err, unless(size == int64(len(kept)), "%d bytes are left", size))
+		return errors.Join(err, unless(size == int64(len(kept)+4095)/4096*4096, "%d bytes are left", size))
 	})
 	if got, err := c.processes[0].GetBlob(t.Context(), keptHash); err != nil || !bytes.Equal(got, kept) {
 		t.Errorf("the kept blob: %v", err)
@@ -117,5 +118,31 @@ func TestSizeLimits(t *testing.T) {
 	}
 	if _, err := c.processes[0].PutBlob(t.Context(), make([]byte, MaxBlobSize+1)); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("PutBlob: %v", err)
+	}
+}
+
+// A burst leaves most of its blobs on a bare majority, and repair makes the rest.
+func TestABurstEndsUpOnEveryReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	blobs, hashes := make([][]byte, 40), make([]Hash, 40)
+	for i := range blobs {
+		blobs[i] = randomBytes(530_000 + i)
+	}
+	var puts sync.WaitGroup
+	for i, data := range blobs {
+		puts.Go(func() { hashes[i] = c.put(0, data) })
+	}
+	puts.Wait()
+	for i, hash := range hashes {
+		if c.holds(1, hash, blobs[i]) != nil && c.holds(2, hash, blobs[i]) != nil {
+			t.Errorf("blob %d was confirmed with no copy on a peer", i)
+		}
+		c.propose(0, verbKeep, hash[:])
+	}
+	for i, hash := range hashes {
+		for replica := range 3 {
+			c.eventually("the last copy", func() error { return c.holds(replica, hash, blobs[i]) })
+		}
 	}
 }

@@ -161,7 +161,6 @@ func (r *Replica) Run(ctx context.Context) error {
 		running.Wait()
 		r.calls.Lock() // for good
 		r.cfg.Application.Unload()
-		r.blobs.Close()
 		closed <- r.store.Close()
 	}()
 	var err error

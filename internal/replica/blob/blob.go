@@ -54,12 +54,14 @@ type Config struct {
 
 // A Store is one replica's part in keeping blobs.
 type Store struct {
-	cfg     Config
-	files   *files
-	peers   []int
-	pushers []*pusher
-	pending atomic.Int64
-	repairs repairs
+	cfg      Config
+	files    *files
+	peers    []int
+	spreader *spreader
+	burst    burstGauge
+	lastSlow sync.Map // member → when a fetch last gave up waiting for it
+	pending  atomic.Int64
+	repairs  repairs
 }
 
 // Open reads the folder and adds the Store's requests to the Network.
@@ -69,9 +71,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{cfg: cfg, files: files, peers: cfg.Network.Peers()}
-	for _, member := range s.peers {
-		s.pushers = append(s.pushers, newPusher(cfg.Network, member))
-	}
+	s.spreader = newSpreader(s.peers, s.push)
 	s.Rescan()
 	cfg.Network.Handle("POST", "blobs", s.servePush)
 	cfg.Network.Handle("GET", "blobs", s.serveList)
@@ -82,22 +82,17 @@ func Open(cfg Config) (*Store, error) {
 // Run does the Store's background work until ctx ends.
 func (s *Store) Run(ctx context.Context) {
 	var running sync.WaitGroup
-	running.Go(func() { s.files.syncGroups(ctx.Done()) })
+	written := make(chan *group, maxUnsyncedGroups)
+	running.Go(func() { s.files.writeGroups(ctx, written) })
+	running.Go(func() { s.files.syncGroups(written) })
+	running.Go(func() { s.spreader.run(ctx) })
 	running.Go(func() { s.repairLoop(ctx) })
 	running.Go(func() { s.sweepLoop(ctx) })
-	for _, p := range s.pushers {
-		for range pushesInFlight {
-			running.Go(func() { p.run(ctx) })
-		}
-	}
 	running.Wait()
 }
 
-// Close must follow the end of Run and of every other call.
-func (s *Store) Close() { s.files.close() }
-
 // Put returns once data is durable here and on a majority. The other replicas
-// are sent it too, but are not waited for.
+// are not waited for, and in a burst not even sent it: they fetch it afterwards.
 func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
 	size := int64(len(data) + putOverhead)
 	defer s.pending.Add(-size)
@@ -107,18 +102,18 @@ func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
 	defer cancel()
 
-	p := newPut(data, len(s.peers)/2)
-	defer p.settled.Store(true)
+	hash := sha256.Sum256(data)
+	s.burst.add(time.Now(), len(data))
 	// The local copy comes first, so that a peer which acknowledges the blob and
 	// then loses its disk finds it in our list.
-	durable := s.files.add(p.hash, data)
-	for _, pusher := range s.pushers {
-		pusher.add(p)
-	}
-	if err := await(ctx, durable); err != nil {
+	durable, err := s.files.add(ctx, hash, data)
+	if err != nil {
 		return Hash{}, err
 	}
-	return p.hash, await(ctx, p.replicated)
+	if err := s.spreader.spread(ctx, hash, data, !s.burst.bursting(time.Now())); err != nil {
+		return Hash{}, err
+	}
+	return hash, await(ctx, durable)
 }
 
 // Get reads a blob from the disk or, failing that, from a peer.

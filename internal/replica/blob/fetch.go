@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -20,7 +21,9 @@ import (
 
 const (
 	// hedgeAfter is how long one peer gets before the next is asked as well.
-	hedgeAfter      = 150 * time.Millisecond
+	hedgeAfter = 100 * time.Millisecond
+	// shunFor is how long a peer that took longer than that is asked last.
+	shunFor         = 3 * time.Second
 	fetchesInFlight = 16
 )
 
@@ -88,11 +91,12 @@ func (s *Store) fetchAny(ctx context.Context, hash Hash) ([]byte, error) {
 		err  error
 	}
 	answers := make(chan answer, len(s.peers))
-	unasked := rand.Perm(len(s.peers))
+	unasked := s.promptestFirst()
 	for unanswered := len(s.peers); unanswered > 0; {
 		var hedge <-chan time.Time
+		var member int
 		if len(unasked) > 0 {
-			member := s.peers[unasked[0]]
+			member = unasked[0]
 			unasked, hedge = unasked[1:], time.After(hedgeAfter)
 			go func() {
 				data, err := s.fetch(ctx, member, hash)
@@ -106,12 +110,28 @@ func (s *Store) fetchAny(ctx context.Context, hash Hash) ([]byte, error) {
 			}
 			unanswered--
 		case <-hedge:
+			s.lastSlow.Store(member, time.Now())
 		}
 	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
 	return nil, ErrNotFound
+}
+
+// promptestFirst shuffles the peers, and puts last those that have lately kept a
+// fetch waiting, the latest last of all.
+func (s *Store) promptestFirst() []int {
+	members := slices.Clone(s.peers)
+	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	slowAt := func(member int) time.Time {
+		if at, ok := s.lastSlow.Load(member); ok && time.Since(at.(time.Time)) < shunFor {
+			return at.(time.Time)
+		}
+		return time.Time{}
+	}
+	slices.SortStableFunc(members, func(a, b int) int { return slowAt(a).Compare(slowAt(b)) })
+	return members
 }
 
 // CopyFrom makes durable here every blob that the given peers hold.
@@ -151,7 +171,7 @@ func (s *Store) copyFrom(ctx context.Context, member int) error {
 			if err != nil {
 				return err
 			}
-			return await(ctx, s.files.add(hash, data))
+			return s.files.save(ctx, hash, data)
 		})
 	}
 }

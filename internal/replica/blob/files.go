@@ -6,18 +6,15 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"math/rand/v2"
 	"strconv"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/internal/replica/store"
 )
-
-// segmentSize is where a segment is sealed and the next begun.
-const segmentSize = 64 << 20
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -29,11 +26,14 @@ type files struct {
 	dir  string
 	db   *pebble.DB
 
+	room      *semaphore.Weighted // for the bytes of unwritten
 	appending sync.Mutex
-	active    vfs.File // or nil before the first append
-	tail      location // the active segment and its end
-	open      *group
+	unwritten []*group
 	kick      chan struct{}
+
+	// These are the writer's. It changes the segment only under appending.
+	active vfs.File // or nil before the first write
+	tail   location // the active segment and its end
 
 	// indexing orders changes to the index.
 	indexing sync.Mutex
@@ -49,16 +49,8 @@ type location struct {
 	offset, size, crc uint32
 }
 
-// A group is the appends that share one fsync.
-type group struct {
-	hashes    []Hash
-	locations []location
-	sealed    []vfs.File
-	durable   chan struct{}
-}
-
 func openFiles(disk *store.Disk, dir string, db *pebble.DB) (*files, error) {
-	f := &files{disk: disk, dir: dir, db: db, open: newGroup(), kick: make(chan struct{}, 1)}
+	f := &files{disk: disk, dir: dir, db: db, room: semaphore.NewWeighted(maxUnwrittenBytes), kick: make(chan struct{}, 1)}
 	if err := disk.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -80,91 +72,8 @@ func openFiles(disk *store.Disk, dir string, db *pebble.DB) (*files, error) {
 	return f, nil
 }
 
-func newGroup() *group { return &group{durable: make(chan struct{})} }
-
 func (f *files) path(segment uint64) string {
 	return f.disk.PathJoin(f.dir, fmt.Sprintf("%016x", segment))
-}
-
-// add writes a blob, and returns a channel that is closed when it is durable.
-// A second copy replaces the first, which restarts its grace period.
-func (f *files) add(hash Hash, data []byte) <-chan struct{} {
-	crc := crc32.Checksum(data, castagnoli)
-	f.appending.Lock()
-	defer f.appending.Unlock()
-	if f.active == nil || f.tail.offset >= segmentSize {
-		f.startSegment()
-	}
-	// Write may scribble on data, and WriteAt may not. A failure stops the disk.
-	f.active.WriteAt(data, int64(f.tail.offset))
-	f.open.hashes = append(f.open.hashes, hash)
-	f.open.locations = append(f.open.locations, location{f.tail.segment, f.tail.offset, uint32(len(data)), crc})
-	f.tail.offset += uint32(len(data))
-	signal(f.kick)
-	return f.open.durable
-}
-
-// flush returns a channel that is closed when all earlier adds are durable.
-func (f *files) flush() <-chan struct{} {
-	f.appending.Lock()
-	defer f.appending.Unlock()
-	signal(f.kick)
-	return f.open.durable
-}
-
-func (f *files) startSegment() {
-	if f.active != nil {
-		f.open.sealed = append(f.open.sealed, f.active)
-	}
-	f.tail = location{segment: rand.Uint64()}
-	f.active, _ = f.disk.OpenReadWrite(f.path(f.tail.segment), vfs.WriteCategoryUnspecified)
-	f.disk.SyncDir(f.dir)
-}
-
-// syncGroups makes one group durable while the next gathers, until stop closes.
-func (f *files) syncGroups(stop <-chan struct{}) {
-	for {
-		select {
-		case <-f.kick:
-		case <-stop:
-			return
-		}
-		f.appending.Lock()
-		g, active := f.open, f.active
-		f.open = newGroup()
-		f.appending.Unlock()
-
-		for _, file := range g.sealed {
-			f.disk.Check(errors.Join(file.SyncData(), file.Close()))
-		}
-		if len(g.hashes) > 0 {
-			f.disk.Check(active.SyncData())
-			f.index(g)
-		}
-		close(g.durable)
-	}
-}
-
-func (f *files) index(g *group) {
-	batch := f.db.NewBatch()
-	defer batch.Close()
-	f.indexing.Lock()
-	defer f.indexing.Unlock()
-	for i, at := range g.locations {
-		f.sizes.Store(at.segment, at.offset+at.size)
-		f.disk.Check(batch.Set(indexKey(g.hashes[i]), at.encode(), nil))
-	}
-	f.disk.Check(batch.Commit(pebble.Sync))
-}
-
-// close must follow the end of syncGroups and of every add.
-func (f *files) close() {
-	for _, file := range f.open.sealed {
-		file.Close()
-	}
-	if f.active != nil {
-		f.active.Close()
-	}
 }
 
 func indexKey(hash Hash) []byte { return append([]byte{store.BlobIndex}, hash[:]...) }
@@ -231,8 +140,10 @@ func (f *files) read(hash Hash) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data := make([]byte, at.size)
-	if n, _ := file.ReadAt(data, int64(at.offset)); n < len(data) || crc32.Checksum(data, castagnoli) != at.crc {
+	preferDirect(file)
+	blocks := alignedBuffer(padded(at.size))
+	data := blocks[:at.size:at.size]
+	if n, _ := file.ReadAt(blocks, int64(at.offset)); n < len(data) || crc32.Checksum(data, castagnoli) != at.crc {
 		f.forget(hash, at)
 		return nil, errDamaged
 	}

@@ -10,10 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/replica/peer"
 )
 
 // A push is one request with as many blobs as were waiting, each after its hash
@@ -22,110 +19,19 @@ const (
 	pushHeader     = sha256.Size + 4
 	pushBytes      = 2 << 20
 	pushesInFlight = 8
-	pushRetry      = 50 * time.Millisecond
-	// spareBytes bounds what waits for a peer that no Put is waiting for. The
-	// peer fetches what is dropped, once it learns that the blob is kept.
-	spareBytes = 64 << 20
 )
 
-// A put is a blob on its way to the peers.
-type put struct {
-	hash       Hash
-	data       []byte
-	needed     atomic.Int32 // acknowledgements to go
-	replicated chan struct{}
-	settled    atomic.Bool // nobody waits for it any more
-}
-
-func newPut(data []byte, needed int) *put {
-	p := &put{hash: sha256.Sum256(data), data: data, replicated: make(chan struct{})}
-	p.needed.Store(int32(needed))
-	if needed == 0 {
-		close(p.replicated)
-	}
-	return p
-}
-
-func (p *put) size() int { return len(p.data) + putOverhead }
-
-// A pusher sends blobs to one peer.
-type pusher struct {
-	network *peer.Network
-	member  int
-	added   chan struct{}
-
-	mu    sync.Mutex
-	queue []*put
-	bytes int
-}
-
-func newPusher(network *peer.Network, member int) *pusher {
-	return &pusher{network: network, member: member, added: make(chan struct{}, 1)}
-}
-
-func (p *pusher) add(blob *put) {
-	p.mu.Lock()
-	p.queue = append(p.queue, blob)
-	p.bytes += blob.size()
-	for p.bytes > spareBytes && p.queue[0].settled.Load() {
-		p.pop()
-	}
-	p.mu.Unlock()
-	signal(p.added)
-}
-
-func (p *pusher) pop() *put {
-	blob := p.queue[0]
-	p.queue[0] = nil
-	p.queue = p.queue[1:]
-	p.bytes -= blob.size()
-	return blob
-}
-
-func (p *pusher) take() (batch []*put) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for size := 0; size < pushBytes && len(p.queue) > 0; {
-		blob := p.pop()
-		batch = append(batch, blob)
-		size += blob.size()
-	}
-	if len(p.queue) > 0 {
-		signal(p.added)
-	}
-	return batch
-}
-
-// run makes one push after another. Several run at once for each peer.
-func (p *pusher) run(ctx context.Context) {
-	for await(ctx, p.added) == nil {
-		batch := p.take()
-		for len(batch) > 0 && p.push(ctx, batch) != nil {
-			if sleep(ctx, pushRetry) != nil {
-				return
-			}
-			batch = slices.DeleteFunc(batch, func(blob *put) bool { return blob.settled.Load() })
-		}
-	}
-}
-
-func (p *pusher) push(ctx context.Context, batch []*put) error {
+func (s *Store) push(ctx context.Context, member int, batch []*put) error {
 	body := make(net.Buffers, 0, 2*len(batch))
 	for _, blob := range batch {
 		header := append(make([]byte, 0, pushHeader), blob.hash[:]...)
 		body = append(body, binary.BigEndian.AppendUint32(header, uint32(len(blob.data))), blob.data)
 	}
-	answer, err := p.network.Do(ctx, p.member, "POST", "blobs", &body)
-	if err != nil {
-		return err
+	answer, err := s.cfg.Network.Do(ctx, member, "POST", "blobs", &body)
+	if err == nil {
+		answer.Close()
 	}
-	answer.Close()
-	for _, blob := range batch {
-		if blob.needed.Add(-1) == 0 {
-			close(blob.replicated)
-		}
-	}
-	return nil
+	return err
 }
 
 var pushBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -137,23 +43,37 @@ func (s *Store) servePush(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "at the recovery gate", http.StatusServiceUnavailable)
 		return
 	}
-	buffer := pushBuffers.Get().(*[]byte)
-	defer pushBuffers.Put(buffer)
+	if err := s.savePushed(r.Context(), r.Body); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+func (s *Store) savePushed(ctx context.Context, body io.Reader) error {
+	var buffers []*[]byte
 	var durable <-chan struct{}
 	for {
-		hash, err := readPushed(r.Body, buffer)
+		buffer := pushBuffers.Get().(*[]byte)
+		buffers = append(buffers, buffer)
+		hash, err := readPushed(body, buffer)
 		if err == io.EOF && durable != nil {
 			break
 		}
 		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadRequest)
-			return
+			return err
 		}
-		durable = s.files.add(hash, *buffer)
+		s.burst.add(time.Now(), len(*buffer))
+		if durable, err = s.files.add(ctx, hash, *buffer); err != nil {
+			return err
+		}
 	}
-	if err := await(r.Context(), durable); err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	if err := await(ctx, durable); err != nil {
+		return err
 	}
+	// Only now is it certain that the disk has no more use for them.
+	for _, buffer := range buffers {
+		pushBuffers.Put(buffer)
+	}
+	return nil
 }
 
 // readPushed returns io.EOF only between blobs.

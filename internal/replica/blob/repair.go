@@ -11,8 +11,11 @@ import (
 
 const (
 	// A blob is fetched one to two repairIntervals after it is kept. Until then
-	// it is most likely on its way, in a push that was not waited for.
+	// it may be on its way, in a push that was not waited for.
 	repairInterval = time.Second
+	// maxYield bounds how long a round of repair gives way to a burst.
+	maxYield        = 10 * time.Second
+	repairsInFlight = 8
 	// maxSuspects bounds the lists below. Beyond it the whole state is scanned.
 	maxSuspects = 1 << 16
 )
@@ -79,16 +82,20 @@ func (s *Store) scan(ctx context.Context, missing map[Hash]bool) {
 	}
 }
 
-// repair fetches blobs, and returns those that it could not.
+// repair fetches blobs, and returns those that it could not. Most were left on a
+// bare majority by a burst, which it lets pass first.
 func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Hash) {
 	s.repairs.missing.Store(int64(len(missing)))
 	var mu sync.Mutex
 	var fetches errgroup.Group
-	fetches.SetLimit(fetchesInFlight)
+	fetches.SetLimit(repairsInFlight)
+	began := time.Now()
 	for hash := range missing {
+		for s.burst.bursting(time.Now()) && time.Since(began) < maxYield && sleep(ctx, burstLead) == nil {
+		}
 		fetches.Go(func() error {
 			data, err := s.fetchAny(ctx, hash)
-			if err == nil && await(ctx, s.files.add(hash, data)) == nil {
+			if err == nil && s.files.save(ctx, hash, data) == nil {
 				s.repairs.missing.Add(-1)
 				return nil
 			}

@@ -35,7 +35,7 @@ func (f *files) sweep(ctx context.Context, wanted func(Hash) bool) {
 			doomed[at] = true
 		}
 		if _, sealed := live[at.segment]; sealed {
-			live[at.segment] += at.size
+			live[at.segment] += padded(at.size)
 		}
 	}
 	f.doomed = doomed
@@ -61,7 +61,7 @@ func (f *files) vacate(ctx context.Context, segments map[uint64]bool) {
 		if errors.Is(err, ErrNotFound) || errors.Is(err, errDamaged) {
 			continue // left to repair
 		}
-		if err != nil || await(ctx, f.add(hash, data)) != nil {
+		if err != nil || f.save(ctx, hash, data) != nil {
 			return
 		}
 	}
