@@ -1,0 +1,40 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// trialsAtOnce share even two cores well: a trial mostly waits for its close.
+const trialsAtOnce = 4
+
+func TestTrials(t *testing.T) {
+	bin := product(t)
+	try := func(name string, want error, args ...string) {
+		t.Run(name, func(t *testing.T) {
+			if err := command(t.Context(), t, append(args, "--bin", bin, "--dir", t.TempDir())...); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		})
+	}
+	var group errgroup.Group
+	group.SetLimit(trialsAtOnce)
+	start := func(name string, want error, args ...string) {
+		group.Go(func() error { try(name, want, args...); return nil })
+	}
+	for _, s := range staged {
+		if s.name != "flood" {
+			start(s.name, nil, s.name, "--profile", "toy")
+		}
+	}
+	start("whale", nil, "whale", "testdata/whale.json", "--committees", "3")
+	start("rush", nil, "rush", "testdata/rush.json")
+	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")
+	group.Wait()
+	// These go alone. The flood takes all the cores that there are, and the soak's
+	// many timed faults would come late while other networks were starting.
+	try("flood", nil, "flood", "--profile", "toy")
+	try("soak", nil, "soak", "--length", "15s", "--polls", "12", "--operators", "20", "--seed", "1")
+}
