@@ -17,3 +17,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - In the lab itself: a workload that wiped a gateway failed, because a gateway has no folder to set aside. `TestANodeWithNoFolderCanLoseIt`.
 - client: printing a `Ballot`, as a log line would, showed its vote and its randomness. Found by review. Test: `TestClient/logged_ballot`.
 - Five addresses could halt a network by stalling requests: they filled the ledger's budgets and its line for dealings, and the gateway's slots for relayed calls, so that no poll could even be requested. Every such limit is now shared among callers. Found by `quorumglass-lab flood`. Tests: `admission.TestStalledCallersLeaveRoom`, `TestTrials/flood`.
+- In the lab itself: it timed waits by the monotonic clock against closing times in ledger time. While the machine's wall clock was being slewed by 0.5%, a tally wait came out 5 ms too short for every second of the run, and some were negative. Found by the `orphan` trial. Test: `history.TestALogFollowsTheWallClock`.

@@ -102,6 +102,7 @@ func Host(ctx context.Context, dir string, machine Machine, start time.Time, opt
 	} else if err := s.beginBefore(machine.Host, start); err != nil {
 		return err
 	}
+	s.log.Clock = s.log.Steady() // a jump of this machine's clock may be one of the faults
 	if err := s.play(ctx, nil); err != nil {
 		return err
 	}

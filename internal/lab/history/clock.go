@@ -12,8 +12,17 @@ type Clock struct {
 	Start time.Time
 }
 
-// NewClock returns a clock that starts at about the given time.
+// NewClock returns a clock that starts at about the given time. It follows the wall
+// clock, as ledger time does: the monotonic clock can drift from that by half a
+// second in two minutes, and a wait is the difference between the two.
 func NewClock(start time.Time) Clock { return Clock{start.Truncate(time.Millisecond)} }
+
+// Steady returns a clock that ignores whatever is done to the wall clock from now
+// on. It is for a machine that measures no waits.
+func (c Clock) Steady() Clock {
+	now := time.Now()
+	return Clock{now.Add(c.Start.Sub(now))}
+}
 
 // Now returns the present time, to the microsecond.
 func (c Clock) Now() float64 { return c.Of(time.Now()) }

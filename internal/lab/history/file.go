@@ -10,7 +10,6 @@ import (
 	"reflect"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -27,9 +26,7 @@ type Log struct {
 
 // NewLog begins a history with run.
 func NewLog(w io.Writer, run Run) *Log {
-	// Counting from now by the monotonic clock, a jump of this machine's own time changes nothing.
-	now := time.Now()
-	l := &Log{Clock: Clock{now.Add(run.Start.Sub(now))}, Part: run.Part, buffer: bufio.NewWriterSize(w, 1<<20)}
+	l := &Log{Clock: NewClock(run.Start), Part: run.Part, buffer: bufio.NewWriterSize(w, 1<<20)}
 	l.Add(Event{Run: &run})
 	return l
 }
