@@ -20,8 +20,8 @@ const (
 
 	// sparesPerWindow shortens the spares' delay in a short window.
 	sparesPerWindow = 8
-	// A spare waits for the ledger's call only in the first quarter of a window.
-	maxCallWait = 10 * time.Second
+	// A spare waits for the ledger's call only in the first half of a window.
+	maxCallWait = 30 * time.Second
 )
 
 // preparingDelay returns how long to wait before preparing, with so long left to vote.
@@ -49,7 +49,7 @@ func (s *seat) awaitTurn(now stage) error {
 	}
 
 	// A member that comes back late in the window has no time to spare.
-	ctx, cancel := context.WithTimeout(now.ctx, min(s.until(now.DeadlineMs)-window*3/4, maxCallWait))
+	ctx, cancel := context.WithTimeout(now.ctx, min(s.until(now.DeadlineMs)-window/2, maxCallWait))
 	defer cancel()
 	need, err := s.ledger.AwaitNeed(ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage})
 	if err == nil && (need.Missing == 0 || spare > int(need.Missing)) {

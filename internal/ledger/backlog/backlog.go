@@ -4,7 +4,8 @@
 // No fixed delay tells the two apart. One that suits a lone job sends every
 // spare to work in a rush, just when the network can least afford it. So a job
 // is given time in proportion to what all jobs still lack. As a rush drains
-// that shrinks, and the spares of the few jobs left behind go at once.
+// that shrinks, and the spares of the few jobs left behind go at once. So they do
+// if it stops draining, since then what is lacking is not on its way.
 package backlog
 
 import (
@@ -21,9 +22,13 @@ const (
 	perDealing = 15 * time.Millisecond
 	perShare   = 4 * time.Millisecond
 
+	// A backlog has stalled if it changes by fewer than this many messages in the
+	// time given for that many.
+	stallMessages = 100
+
 	// MaxAge is when a job stops being part of a rush. It is then stuck for sure,
 	// and holds up no other job's spares.
-	MaxAge = 10 * time.Second
+	MaxAge = 30 * time.Second
 
 	// Freshness is how long one count is used.
 	Freshness = 20 * time.Millisecond
@@ -50,10 +55,17 @@ type Gauge struct {
 	// Open returns the jobs that are not final.
 	Open func() []*api.Job
 
-	mu       sync.Mutex
-	counted  time.Time
-	dealings int
-	shares   int
+	mu               sync.Mutex
+	counted          time.Time
+	dealings, shares queue
+}
+
+// A queue is the backlog of one kind of message.
+type queue struct {
+	missing, wanted int
+	// The backlog has stayed near level since levelSince.
+	level      int
+	levelSince time.Time
 }
 
 // Stuck reports whether a job has waited longer than the backlog explains.
@@ -63,22 +75,37 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	if now.Sub(g.counted).Abs() >= Freshness {
 		g.count(now)
 	}
-	allowed := time.Duration(g.shares) * perShare
+	q, each := g.queueOf(job)
+	// Before a quarter has come, silence only means that everyone is still proving.
+	stalled := now.Sub(q.levelSince) >= stallMessages*each && 4*q.missing <= 3*q.wanted
+	return stalled || age(job, now) >= min(time.Duration(q.missing)*each, MaxAge)
+}
+
+func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
 	if job.Stage == api.Stage_STAGE_KEYGEN {
-		allowed = time.Duration(g.dealings) * perDealing
+		return &g.dealings, perDealing
 	}
-	return age(job, now) >= min(allowed, MaxAge)
+	return &g.shares, perShare
 }
 
 func (g *Gauge) count(now time.Time) {
-	g.counted, g.dealings, g.shares = now, 0, 0
+	queues := []*queue{&g.dealings, &g.shares}
+	for _, q := range queues {
+		q.missing, q.wanted = 0, 0
+	}
 	for _, job := range g.Open() {
-		switch {
-		case age(job, now) >= MaxAge:
-		case job.Stage == api.Stage_STAGE_KEYGEN:
-			g.dealings += Missing(job)
-		default:
-			g.shares += Missing(job)
+		if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {
+			q, _ := g.queueOf(job)
+			q.missing += missing
+			q.wanted += int(job.Spec().GetThreshold())
 		}
 	}
+	// Nothing is counted while no spare asks, and nothing is known of that time.
+	unwatched := now.Sub(g.counted) > time.Second
+	for _, q := range queues {
+		if change := q.missing - q.level; unwatched || max(change, -change) >= stallMessages {
+			q.level, q.levelSince = q.missing, now
+		}
+	}
+	g.counted = now
 }

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,6 +39,30 @@ func TestStuck(t *testing.T) {
 		gauge := Gauge{Open: func() []*api.Job { return open }}
 		if got := gauge.Stuck(job, now); got != test.want {
 			t.Errorf("%s: stuck is %v", test.name, got)
+		}
+	}
+}
+
+func TestStalledBacklogHoldsNobodyUp(t *testing.T) {
+	closed := time.UnixMilli(1e12)
+	for _, test := range []struct {
+		name   string
+		shares func(elapsed time.Duration) int
+		want   bool
+	}{
+		{"everyone is still proving", func(time.Duration) int { return 0 }, false},
+		{"shares keep coming", func(elapsed time.Duration) int { return int(elapsed / (300 * time.Millisecond)) }, false},
+		{"half of all members are dead", func(time.Duration) int { return 3 }, true},
+	} {
+		var open []*api.Job
+		gauge := Gauge{Open: func() []*api.Job { return open }}
+		stuck := false
+		for elapsed := time.Duration(0); elapsed < time.Second; elapsed += Freshness {
+			open = slices.Repeat([]*api.Job{decrypting(closed, test.shares(elapsed))}, 300)
+			stuck = stuck || gauge.Stuck(open[0], closed.Add(elapsed))
+		}
+		if stuck != test.want {
+			t.Errorf("%s: stuck is %v", test.name, stuck)
 		}
 	}
 }
