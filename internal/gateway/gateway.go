@@ -77,6 +77,11 @@ const (
 	maxWatching = 750
 )
 
+// ballastSize is memory that the collector counts and nothing touches. A
+// gateway keeps a few megabytes and throws away 100 KB a ballot, so without it
+// there would be a collection for every batch or two.
+const ballastSize = 64 << 20
+
 const (
 	statusEvery  = 500 * time.Millisecond
 	unreadyAfter = 5 * time.Second
@@ -88,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(make([]byte, ballastSize))
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	dialer := transport.Dialer{Proxy: config.Proxy}
