@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/gateway"
 	"github.com/quorumglass/quorumglass/internal/ledger"
+	"github.com/quorumglass/quorumglass/internal/ledger/heappace"
 	"github.com/quorumglass/quorumglass/internal/operator"
 )
 
@@ -30,6 +31,7 @@ be old or empty. Restart replicas one at a time.`,
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		go heappace.Run(ctx, ledger.HeapCeiling)
 		return ledger.Run(ctx, config)
 	})
 }

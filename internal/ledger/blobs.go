@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/ledger/cache"
 	"github.com/quorumglass/quorumglass/internal/replica"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 )
@@ -19,6 +20,12 @@ const (
 	blobsAtOnce   = 6
 	// maxBlobsBytes leaves room in a message for the blobs' tags and lengths.
 	maxBlobsBytes = rpc.MaxMessageSize - 1024
+
+	maxSmallBlob      = 64 << 10
+	smallBlobOverhead = 8 << 10
+	smallBlobBudget   = 96 << 20
+	smallBlobLife     = 5 * time.Minute
+	blobTimeout       = 20 * time.Second
 
 	// prepareAhead is how long before its close a job's share verifiers are made.
 	prepareAhead    = time.Minute
@@ -73,9 +80,23 @@ func (n *node) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
 		}
 		data, err := n.state.Registry(hash[:])
 		if data == nil && err == nil {
-			data, err = n.replica.GetBlob(ctx, hash)
+			data, err = n.readBlob(ctx, hash)
 		}
 		return data, true, named(err)
+	})
+}
+
+// readBlob keeps the small blobs, which are epoch keys, in memory: each is read by
+// every member of every committee that its operator is on.
+func (n *node) readBlob(ctx context.Context, hash replica.Hash) ([]byte, error) {
+	return n.smallBlobs.Get(ctx, hash, func() ([]byte, int, error) {
+		ctx, cancel := context.WithTimeout(n.life, blobTimeout) // others may be waiting
+		defer cancel()
+		data, err := n.replica.GetBlob(ctx, hash)
+		if len(data) > maxSmallBlob {
+			return data, cache.Unkept, err
+		}
+		return data, len(data) + smallBlobOverhead, err
 	})
 }
 
@@ -116,6 +137,7 @@ func (n *node) prepareCloses(ctx context.Context) {
 	prepared := map[uint64]bool{}
 	every(ctx, prepareInterval, func() {
 		n.verifier.DropIdle()
+		n.smallBlobs.DropIdle(smallBlobLife)
 		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
 		still := map[uint64]bool{}
 		for _, record := range n.openJobs() {

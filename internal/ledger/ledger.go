@@ -31,6 +31,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/ledger/cache"
 	"github.com/quorumglass/quorumglass/internal/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/ledger/verify"
@@ -51,6 +52,10 @@ const (
 	// maxLightRequest bounds the two requests that pass by those budgets.
 	maxLightRequest = 64 << 10
 )
+
+// HeapCeiling is the heap that a replica's process should keep to while it can.
+// With stacks and the runtime's own memory, the whole is then under 1.5 GB.
+const HeapCeiling = 1000 << 20
 
 // Config describes one replica.
 type Config struct {
@@ -101,9 +106,10 @@ type node struct {
 	presence *presence.Tracker
 	drand    *drand.Fetcher // nil if the ledger signs its own beacons
 
-	inFlight  singleflight.Group
-	turnstile turnstile
-	backlog   backlog.Gauge
+	smallBlobs *cache.Cache[replica.Hash, []byte]
+	inFlight   singleflight.Group
+	turnstile  turnstile
+	backlog    backlog.Gauge
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
 }
@@ -150,17 +156,18 @@ func open(life context.Context, cfg Config) (*node, error) {
 		return nil, err
 	}
 	n := &node{
-		genesis:  cfg.Genesis,
-		network:  network,
-		secrets:  secrets,
-		dialer:   transport.Dialer{Identity: secrets.identity, Proxy: cfg.Proxy},
-		log:      cmp.Or(cfg.Log, slog.Default()),
-		metrics:  newMetrics(),
-		life:     life,
-		state:    state.New(cfg.Genesis, secrets.log),
-		gate:     admission.NewGate(smallRequestBudget, largeRequestBudget),
-		pool:     workpool.New(runtime.GOMAXPROCS(0)),
-		presence: presence.NewTracker(),
+		genesis:    cfg.Genesis,
+		network:    network,
+		secrets:    secrets,
+		dialer:     transport.Dialer{Identity: secrets.identity, Proxy: cfg.Proxy},
+		log:        cmp.Or(cfg.Log, slog.Default()),
+		metrics:    newMetrics(),
+		life:       life,
+		state:      state.New(cfg.Genesis, secrets.log),
+		gate:       admission.NewGate(smallRequestBudget, largeRequestBudget),
+		pool:       workpool.New(runtime.GOMAXPROCS(0)),
+		presence:   presence.NewTracker(),
+		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
 	}
 	if cfg.Genesis.Drand != nil {
 		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
@@ -185,7 +192,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 		return nil, err
 	}
 	n.backlog.Open = n.openJobs
-	n.verifier = verify.New(network, n.pool, n.replica.GetBlob)
+	n.verifier = verify.New(network, n.pool, n.readBlob)
 	return n, nil
 }
 

@@ -159,6 +159,7 @@ func (r *Replica) PutBlob(ctx context.Context, data []byte) (Hash, error) {
 }
 
 // GetBlob reads a blob from this replica's disk or, failing that, from a peer.
+// The caller must not modify it.
 func (r *Replica) GetBlob(ctx context.Context, hash Hash) ([]byte, error) {
 	ctx, leave, err := r.enter(ctx)
 	if err != nil {

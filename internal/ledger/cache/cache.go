@@ -11,6 +11,9 @@ import (
 
 var errPanicked = errors.New("cache: the loader panicked")
 
+// Unkept is the size that a loader gives a value which is not worth keeping.
+const Unkept = -1
+
 // A Cache drops the least recently used values first. It is safe for concurrent use.
 type Cache[K comparable, V any] struct {
 	budget int
@@ -39,7 +42,7 @@ func New[K comparable, V any](budget int) *Cache[K, V] {
 
 // Get returns the key's value. If there is none, the first caller loads it and
 // the others wait for that, so load should not depend on its caller's patience.
-// An error is not kept.
+// An error is not kept, and nor is a value whose size is given as Unkept.
 func (c *Cache[K, V]) Get(ctx context.Context, key K, load func() (value V, size int, err error)) (V, error) {
 	e, isNew := c.find(key)
 	if isNew {
@@ -75,7 +78,7 @@ func (c *Cache[K, V]) finish(e *entry[K, V]) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	close(e.loaded)
-	if e.err != nil {
+	if e.err != nil || e.size == Unkept {
 		delete(c.entries, e.key)
 		return
 	}

@@ -19,6 +19,9 @@ func TestLoadingAndDropping(t *testing.T) {
 					if key == '!' {
 						return 0, 0, errors.New("no such value")
 					}
+					if key == '-' {
+						return key, Unkept, nil
+					}
 					return key, 10, nil
 				})
 				if (err != nil) != (key == '!') || err == nil && value != key {
@@ -33,8 +36,8 @@ func TestLoadingAndDropping(t *testing.T) {
 		time.Sleep(time.Minute)
 		get("a")
 		c.DropIdle(time.Minute)
-		get("acb")
-		if want := "abc!!cb"; loads != want || c.Bytes() != 20 {
+		get("acb--")
+		if want := "abc!!cb--"; loads != want || c.Bytes() != 20 {
 			t.Errorf("loaded %q and kept %d bytes, want %q and 20", loads, c.Bytes(), want)
 		}
 	})

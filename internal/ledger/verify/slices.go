@@ -3,6 +3,8 @@ package verify
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
@@ -53,11 +55,15 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 
 func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
 	dealings := make([][]byte, len(job.Keyed.Dealings))
+	reads, ctx := errgroup.WithContext(ctx)
 	for i, dealing := range job.Keyed.Dealings {
-		var err error
-		if dealings[i], err = v.blob(ctx, [32]byte(dealing.Hash)); err != nil {
-			return nil, err
-		}
+		reads.Go(func() (err error) {
+			dealings[i], err = v.blob(ctx, [32]byte(dealing.Hash))
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
 	}
 	return params.SumSlices(dealings)
 }

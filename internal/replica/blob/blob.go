@@ -116,12 +116,17 @@ func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
 	return hash, await(ctx, durable)
 }
 
-// Get reads a blob from the disk or, failing that, from a peer.
+// Get reads a blob from the disk or, failing that, from a peer. The caller must
+// not modify it.
 func (s *Store) Get(ctx context.Context, hash Hash) ([]byte, error) {
 	if data, err := s.readLocal(hash); err == nil {
 		return data, nil
 	}
-	return s.fetchAny(ctx, hash)
+	data, err := s.fetchAny(ctx, hash)
+	if err == nil && s.cfg.Keeps(hash) {
+		s.files.add(ctx, hash, data) // or else repair would fetch it a second time
+	}
+	return data, err
 }
 
 func (s *Store) readLocal(hash Hash) ([]byte, error) {

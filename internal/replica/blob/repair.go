@@ -94,8 +94,7 @@ func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Has
 		for s.burst.bursting(time.Now()) && time.Since(began) < maxYield && sleep(ctx, burstLead) == nil {
 		}
 		fetches.Go(func() error {
-			data, err := s.fetchAny(ctx, hash)
-			if err == nil && s.files.save(ctx, hash, data) == nil {
+			if s.obtain(ctx, hash) == nil {
 				s.repairs.missing.Add(-1)
 				return nil
 			}
@@ -107,4 +106,15 @@ func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Has
 	}
 	fetches.Wait()
 	return failed
+}
+
+func (s *Store) obtain(ctx context.Context, hash Hash) error {
+	if s.files.has(hash) {
+		return nil // a reader has fetched it meanwhile
+	}
+	data, err := s.fetchAny(ctx, hash)
+	if err != nil {
+		return err
+	}
+	return s.files.save(ctx, hash, data)
 }

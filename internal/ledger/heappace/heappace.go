@@ -1,0 +1,70 @@
+// Package heappace sets the garbage collector's pace for a process whose work
+// comes in bursts.
+//
+// Go lets the heap grow to twice what is live, and gives the rest back to the
+// kernel. In a burst that doubles a large heap, and after it the memory is gone
+// again just before the next burst has to fault it back in. So this package caps
+// the heap's goal, and lets it fall only slowly. It is not a memory limit, which
+// would have the collector run without pause if the live heap outgrew it.
+package heappace
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	interval = 50 * time.Millisecond
+	// keepWarm is how long a goal is kept after it was last needed.
+	keepWarm = 3 * time.Minute
+	// minPercent is the growth that is allowed however much is live.
+	minPercent     = 25
+	defaultPercent = 100
+	// minLive is about what the runtime's own least goal is scaled from.
+	minLive = 4 << 20
+)
+
+// Run paces the whole process until ctx ends, so that its heap stays under
+// ceiling bytes unless four fifths of that are live. It leaves the pace alone if
+// the environment has GOGC.
+func Run(ctx context.Context, ceiling uint64) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	defer debug.SetGCPercent(defaultPercent)
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	p, percent := pacer{ceiling: ceiling}, defaultPercent
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case now := <-ticker.C:
+			metrics.Read(live)
+			// Setting it stops the world, so only when it has changed.
+			if next := p.percent(now, live[0].Value.Uint64()); next != percent {
+				percent = next
+				debug.SetGCPercent(percent)
+			}
+		}
+	}
+}
+
+type pacer struct {
+	ceiling uint64
+	goal    uint64
+	needed  time.Time // when the live heap last called for a goal this high
+}
+
+// percent is how far the heap may grow beyond what is live.
+func (p *pacer) percent(now time.Time, live uint64) int {
+	live = max(live, minLive)
+	if usual := min(2*live, p.ceiling); usual >= p.goal || now.Sub(p.needed) > keepWarm {
+		p.goal, p.needed = usual, now
+	}
+	return max(int(p.goal*100/live)-100, minPercent)
+}

@@ -1,0 +1,29 @@
+package heappace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestThePaceThroughABurst(t *testing.T) {
+	const mb = 1 << 20
+	p, now := pacer{ceiling: 1000 * mb}, time.Unix(1e9, 0)
+	for _, step := range []struct {
+		name    string
+		after   time.Duration
+		live    uint64
+		percent int
+	}{
+		{"before the first collection", 0, 0, 100},
+		{"a small heap is left alone", time.Second, 100 * mb, 100},
+		{"a burst meets the ceiling", time.Second, 625 * mb, 60},
+		{"but the collector is never left without room", time.Second, 2000 * mb, minPercent},
+		{"the memory is kept for the next burst", time.Minute, 250 * mb, 300},
+		{"and at last given back", keepWarm, 250 * mb, 100},
+	} {
+		now = now.Add(step.after)
+		if got := p.percent(now, step.live); got != step.percent {
+			t.Errorf("%s: %d%%, want %d%%", step.name, got, step.percent)
+		}
+	}
+}
