@@ -74,6 +74,8 @@ export interface Poll {
 
   /** Checks that the poll was open and that its registrar issued the pass. It sends nothing. */
   checkPass(pass: string): Promise<Voter>;
+  /** Optional: call it while the voter reads, and makeBallot is quicker. It sends nothing. */
+  warmUp(pass: string): Promise<void>;
   /** Encrypts and proves one answer for each question. It sends nothing. */
   makeBallot(pass: string, answers: Answer[]): Promise<Ballot>;
 }

@@ -163,6 +163,10 @@ class Poll {
     return this.#engine.call("checkPass", { ...this.#fetched, pass });
   }
 
+  async warmUp(pass) {
+    await this.#engine.call("warmUp", { ...this.#fetched, pass });
+  }
+
   async makeBallot(pass, answers) {
     return new Ballot(await this.#engine.call("makeBallot", { ...this.#fetched, pass, answers }));
   }

@@ -64,6 +64,8 @@ func (e *Engine) dispatch(method string, argument []byte) (any, error) {
 		return call(e.checkPass, argument)
 	case "makeBallot":
 		return call(e.makeBallot, argument)
+	case "warmUp":
+		return call(e.warmUp, argument)
 	case "checkReceipt":
 		return call(e.checkReceipt, argument)
 	case "checkResult":

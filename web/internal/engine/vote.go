@@ -89,7 +89,11 @@ func (e *Engine) makeBallot(request voteRequest) (madeBallot, error) {
 	if err != nil {
 		return madeBallot{}, err
 	}
-	vote, err := ballot.Encode(b.contests, request.Answers)
+	return b.make(request.Answers)
+}
+
+func (b booth) make(answers []ballot.Answer) (madeBallot, error) {
+	vote, err := ballot.Encode(b.contests, answers)
 	if err != nil {
 		return madeBallot{}, err
 	}
@@ -98,6 +102,27 @@ func (e *Engine) makeBallot(request voteRequest) (madeBallot, error) {
 		return madeBallot{}, err
 	}
 	return madeBallot{data, ballot.NewChallenge(data, opening), fingerprint(data)}, nil
+}
+
+// warmUp makes a ballot in nobody's name and throws it away. A browser compiles
+// code well only once it has run, so the voter's own then takes much less time.
+func (e *Engine) warmUp(request voteRequest) (bool, error) {
+	b, err := e.admit(request)
+	if err != nil {
+		return false, err
+	}
+	answers := make([]ballot.Answer, len(b.contests))
+	for i, contest := range b.contests {
+		if contest.Scored() {
+			answers[i] = make(ballot.Answer, contest.Options)
+		}
+		for option := range contest.Min {
+			answers[i] = append(answers[i], option)
+		}
+	}
+	b.pass = ballot.Pass{}
+	_, err = b.make(answers)
+	return err == nil, err
 }
 
 type receiptView struct {

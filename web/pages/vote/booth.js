@@ -42,6 +42,7 @@ export class Booth {
     }
     this.#voter = await poll.checkPass(this.#pass);
     this.#ask(poll);
+    await poll.warmUp(this.#pass);
   });
 
   /** Wraps an action so that whatever goes wrong ends in plain words. */
