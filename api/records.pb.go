@@ -1696,10 +1696,13 @@ func (*Event_Transferred) isEvent_Kind() {}
 func (*Event_Operator) isEvent_Kind() {}
 
 type Transferred struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
-	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	From   []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To     []byte                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Amount uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The SHA-256 of the signer and the encoded write, which tells a transfer
+	// from an earlier one like it.
+	WriteId       []byte `protobuf:"bytes,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1756,13 @@ func (x *Transferred) GetAmount() uint64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Transferred) GetWriteId() []byte {
+	if x != nil {
+		return x.WriteId
+	}
+	return nil
 }
 
 type Operator struct {
@@ -2480,11 +2490,12 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
 	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperatorB\x06\n" +
-	"\x04kind\"I\n" +
+	"\x04kind\"d\n" +
 	"\vTransferred\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amount\"\x99\x02\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\x99\x02\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -774,8 +774,10 @@ type Outcome struct {
 	// The job that was made or changed, if any.
 	Job uint64 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// For Publish.
-	Final         *Final `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
-	AlreadyFinal  bool   `protobuf:"varint,3,opt,name=already_final,json=alreadyFinal,proto3" json:"already_final,omitempty"`
+	Final        *Final `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
+	AlreadyFinal bool   `protobuf:"varint,3,opt,name=already_final,json=alreadyFinal,proto3" json:"already_final,omitempty"`
+	// For a Transfer: the place of its event in the log.
+	Leaf          uint64 `protobuf:"varint,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Outcome) GetAlreadyFinal() bool {
 	return false
 }
 
+func (x *Outcome) GetLeaf() uint64 {
+	if x != nil {
+		return x.Leaf
+	}
+	return 0
+}
+
 var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_writes_proto_rawDesc = "" +
@@ -881,11 +890,12 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\v\n" +
-	"\tHeartbeat\"m\n" +
+	"\tHeartbeat\"\x81\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05final\x18\x02 \x01(\v2\x15.quorumglass.v1.FinalR\x05final\x12#\n" +
-	"\ralready_final\x18\x03 \x01(\bR\falreadyFinalB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\ralready_final\x18\x03 \x01(\bR\falreadyFinal\x12\x12\n" +
+	"\x04leaf\x18\x04 \x01(\x04R\x04leafB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_writes_proto_rawDescOnce sync.Once

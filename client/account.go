@@ -43,11 +43,11 @@ func (c *Client) Operator(ctx context.Context, identity ed25519.PublicKey) (*api
 	})
 }
 
-// Transfer moves money from key's account. Success is believed, like a refusal,
-// on the word of two gateways. After an Unavailable error the transfer may yet
-// have been made, and calling again would make a second one.
+// Transfer moves money from key's account, and returns nil once the log shows it.
+// After an Unavailable error the transfer may yet have been made, and calling
+// again would make a second one.
 func (c *Client) Transfer(ctx context.Context, key ed25519.PrivateKey, to ed25519.PublicKey, amount uint64) error {
-	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: to, Amount: amount}}}, nil)
+	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: to, Amount: amount}}}, c.proveTransfer)
 	return err
 }
 
@@ -62,40 +62,63 @@ func (c *Client) Leave(ctx context.Context, key ed25519.PrivateKey) error {
 // poll's number once the log shows the request. After an Unavailable error the
 // poll may yet exist: look for it with [Client.Jobs] before asking again.
 func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
-	return c.submit(ctx, key, &api.Write{Action: &api.Write_Request{Request: spec}}, func(job *api.Job) bool {
+	return c.submit(ctx, key, &api.Write{Action: &api.Write_Request{Request: spec}}, c.proveJob(func(job *api.Job) bool {
 		return bytes.Equal(job.GetRequested().GetRequester(), keyfile.Public(key)) && proto.Equal(job.Spec(), spec)
-	})
+	}))
 }
 
 // Cancel ends a poll that key requested and refunds its fee. It is refused once
 // a ballot has been counted.
 func (c *Client) Cancel(ctx context.Context, key ed25519.PrivateKey, id uint64) error {
-	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: id}}}, func(job *api.Job) bool {
+	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: id}}}, c.proveJob(func(job *api.Job) bool {
 		return job.GetId() == id && job.GetFinal().GetFailure() == api.Failure_FAILURE_CANCELLED
-	})
+	}))
 	return err
 }
 
+// A prover has a gateway prove that the write with this id had the outcome it claims.
+type prover func(ctx context.Context, g *gateway, id [32]byte, outcome *api.Outcome) error
+
+var errNotLogged = falseAnswer(errors.New("the log does not show the write that it claims to have made"))
+
+// proveJob looks for a write's effect in the proven record of its job.
+func (c *Client) proveJob(shows func(*api.Job) bool) prover {
+	return func(ctx context.Context, g *gateway, _ [32]byte, outcome *api.Outcome) error {
+		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: outcome.GetJob()})
+		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND || (err == nil && !shows(job.Record)) {
+			return errNotLogged
+		}
+		return err
+	}
+}
+
+func (c *Client) proveTransfer(ctx context.Context, g *gateway, id [32]byte, outcome *api.Outcome) error {
+	response, err := g.ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: outcome.GetLeaf(), Limit: 1})
+	if err != nil {
+		return err
+	}
+	events, err := c.network.Events(response.Proof)
+	if err != nil || len(events) != 1 || !bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:]) {
+		return errNotLogged
+	}
+	return nil
+}
+
 // submit signs a write once, and offers those bytes to gateways until it is
-// known to be applied. If the write concerns a job, shows must find its effect
-// in the job's proven record. It returns that job's number.
-func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write, shows func(*api.Job) bool) (uint64, error) {
+// known to be applied: by proof or, if prove is nil, on the word of two. It
+// returns the number of the job that the write concerns, if any.
+func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write, prove prover) (uint64, error) {
 	signed, err := write.Sign(key, c.network.ID, time.Now().Add(writeLifetime), w)
 	if err != nil {
 		return 0, err
 	}
-	q := question[uint64]{first: rand.Uint64(), doubt: func(uint64) bool { return shows == nil }}
+	q := question[uint64]{first: rand.Uint64(), doubt: func(uint64) bool { return prove == nil }}
 	q.put = func(ctx context.Context, g *gateway) (uint64, error) {
 		response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: signed})
-		id := response.GetOutcome().GetJob()
-		if err != nil || shows == nil {
-			return id, err
+		if err == nil && prove != nil {
+			err = prove(ctx, g, write.ID(signed), response.Outcome)
 		}
-		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
-		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND || (err == nil && !shows(job.Record)) {
-			return 0, falseAnswer(errors.New("the log does not show the write that it claims to have made"))
-		}
-		return id, err
+		return response.GetOutcome().GetJob(), err
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()

@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/devnet"
 	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 )
 
 func TestMain(m *testing.M) {
@@ -229,7 +230,7 @@ func (w *world) testWrites(t *testing.T) {
 	ctx := t.Context()
 	payee := keyfile.Public(must(keyfile.Generate(t.TempDir() + "/payee.key")))
 	var paid uint64
-	for _, lie := range []lie{losesReply("Submit"), invents("Submit", &api.SubmitResponse{})} {
+	for _, lie := range []lie{losesReply("Submit"), stalls("Submit"), invents("Submit", &api.SubmitResponse{})} {
 		w.despite(t, lie, func(c *client.Client) {
 			must(0, c.Transfer(ctx, w.Treasury, payee, 1))
 			paid++
@@ -237,6 +238,14 @@ func (w *world) testWrites(t *testing.T) {
 	}
 	if balance := must(w.client.Balance(ctx, payee)); balance != paid {
 		t.Errorf("%d transfers of 1 gave %d", paid, balance)
+	}
+
+	// A claim may point at an earlier transfer just like this one, or beyond the log.
+	like := &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: payee, Amount: 1}}}
+	earlier := must(ledgerclient.ViaGateways(w.Genesis, []string{w.honest}, http.DefaultClient).Write(ctx, w.Treasury, like, nil))
+	for _, outcome := range []*api.Outcome{earlier, {Leaf: 1 << 40}} {
+		claim := invents("Submit", &api.SubmitResponse{Outcome: outcome})
+		w.caught(t, claim, func(c *client.Client) error { return c.Transfer(ctx, w.Treasury, payee, 1) })
 	}
 
 	w.despite(t, stalls("Submit"), func(c *client.Client) { must(c.Request(ctx, w.Treasury, w.spec(time.Hour))) })

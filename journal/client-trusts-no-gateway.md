@@ -19,8 +19,8 @@ surely as one that drops the ballot, and failing over on errors does not help: i
 second. Tests in simulated time showed what that gives a liar: with the honest gateway
 merely slow, or reporting a ledger outage, the false refusal won. It also returned the first
 of two unproven answers that disagreed. Now a lone word is taken only when every other
-gateway is unreachable. The price: beside a paused gateway, and with no third, a refusal or a
-transfer takes 30 s; and a liar that says `Unavailable` for ever turns a true refusal into
+gateway is unreachable. The price: beside a paused gateway, and with no third, a refusal
+takes 30 s (so did a transfer, until its event in the log was made to name its write); and a liar that says `Unavailable` for ever turns a true refusal into
 `Unavailable`. Neither is a wrong answer.
 
 **Watches are hints.** A stream can be kept alive and say nothing, so it only decides when to

@@ -85,3 +85,16 @@ changed sum not listed, a stale registry, and so on). The scenarios caught all 2
 histories caught 18. They missed a write accepted at the very instant of its expiry, and a wrong
 result accepted from a publisher; the second does no harm to the record, which takes the ledger's own
 counts. Unchanged, the rules passed 2,000 histories.
+
+## A flood of writes
+
+The table of remembered writes first had one limit, which a single account could fill for free. A limit for each
+account fails too: one coin can pass through a million accounts. A fixed deposit for each write shuts out small
+holders for nothing, and a fee on transfers would change the design. So the table is free up to 262,144, and beyond that a
+signer must keep an amount for each of its remembered writes that doubles with every 4,096. Nothing is charged. A flood
+stops where its author's money does, and whoever holds more than it can spare for one write is still served. A rich flooder
+can still shut out the poor, for as long as it keeps writing.
+
+Empty accounts now leave memory. Their rows stay on disk, where the ledger looks before it treats a signer as a stranger.
+Two things still grow without bound: accounts that hold a little money, and operators that have left, whose last epoch
+must be kept. The first costs an attacker a coin each, and the second a 39 KB key.

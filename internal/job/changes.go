@@ -26,7 +26,8 @@ type Changes struct {
 	Keep, Release [][32]byte
 }
 
-// An Account is a balance. One that has been funded is kept, even when empty.
+// An Account is a balance. An empty one leaves memory, but is stored all the
+// same: see [EmptyAccountError].
 type Account struct {
 	Key     [32]byte
 	Balance uint64

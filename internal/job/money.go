@@ -4,18 +4,23 @@ import (
 	"math/bits"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/job/jobpb"
 )
 
 // No sum of money overflows, because a genesis holds less than 2^63 in all and
 // nothing is ever minted.
 
 func (s *State) credit(account []byte, amount uint64) {
-	s.accounts[key(account)] += amount
+	if amount > 0 {
+		s.accounts[key(account)] += amount
+	}
 	s.changed.accounts = append(s.changed.accounts, key(account))
 }
 
 func (s *State) debit(account []byte, amount uint64) {
-	s.accounts[key(account)] -= amount
+	if s.accounts[key(account)] -= amount; s.accounts[key(account)] == 0 {
+		delete(s.accounts, key(account))
+	}
 	s.changed.accounts = append(s.changed.accounts, key(account))
 }
 
@@ -26,19 +31,23 @@ func (s *State) checkFunds(account []byte, amount uint64, purpose string) error 
 	return nil
 }
 
-func (s *State) planTransfer(from []byte, transfer *api.Transfer) (plan, error) {
+func (s *State) planTransfer(w *jobpb.Write, transfer *api.Transfer) (plan, error) {
+	from := w.Signer
 	if !isKey(transfer.GetTo()) || transfer.Amount == 0 {
 		return refuse(api.Reason_REASON_MALFORMED, "a transfer needs a recipient's public key and an amount")
 	}
 	if err := s.checkFunds(from, transfer.Amount, "the transfer"); err != nil {
 		return plan{}, err
 	}
-	return will(0, func() {
+	p := done(0)
+	p.commit = func() error {
 		s.debit(from, transfer.Amount)
 		s.credit(transfer.To, transfer.Amount)
-		transferred := &api.Transferred{From: from, To: transfer.To, Amount: transfer.Amount}
-		s.log(&api.Event{Kind: &api.Event_Transferred{Transferred: transferred}})
-	}), nil
+		transferred := &api.Transferred{From: from, To: transfer.To, Amount: transfer.Amount, WriteId: w.Id}
+		p.outcome.Leaf = s.log(&api.Event{Kind: &api.Event_Transferred{Transferred: transferred}})
+		return nil
+	}
+	return p, nil
 }
 
 // settle pays out or refunds a final job's fee, and frees its members.

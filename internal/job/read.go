@@ -98,6 +98,8 @@ func (s *State) EpochsInUse(identity []byte) []uint64 {
 type Stats struct {
 	Jobs, Leaves, Burnt                uint64
 	OpenJobs, Operators, OperatorsAway int
+	// Accounts counts those that hold money.
+	Accounts int
 }
 
 // Stats counts without looking at any record.
@@ -109,6 +111,7 @@ func (s *State) Stats() Stats {
 		OpenJobs:      len(s.open),
 		Operators:     s.roster.count,
 		OperatorsAway: s.roster.away,
+		Accounts:      len(s.accounts),
 	}
 }
 

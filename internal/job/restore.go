@@ -14,7 +14,7 @@ import (
 // Saved is the latest of each record that [Changes] has listed. Order does not matter.
 type Saved struct {
 	Counters  *jobpb.Counters // nil in a new network
-	Accounts  []Account
+	Accounts  []Account       // empty ones may be left out
 	Operators []*api.Operator // those that have left, too
 	Jobs      []Record        // the open ones
 	Answers   []*jobpb.Answer
@@ -34,7 +34,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		network:   network,
 		accounts:  make(map[key]uint64),
 		operators: make(map[key]*api.Operator),
-		answers:   answers{byID: make(map[hash]*jobpb.Answer)},
+		answers:   newAnswers(),
 		open:      make(map[uint64]*openJob),
 		drawing:   make(map[uint64]*openJob),
 		roster:    roster{idleLeavers: make(map[key]struct{})},
@@ -49,7 +49,9 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
 	for _, account := range saved.Accounts {
-		s.accounts[account.Key] = account.Balance
+		if account.Balance > 0 {
+			s.accounts[account.Key] = account.Balance
+		}
 	}
 	for _, op := range saved.Operators {
 		s.putOperator(op)

@@ -9,6 +9,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
+// Edition numbers these rules in every command. A program that would apply some
+// entry differently from this one must have a later edition.
+const Edition = 0
+
 // A key names an account or an operator, and a hash a blob or a write.
 type (
 	key  = [32]byte
@@ -98,7 +102,7 @@ func (s *State) Apply(entry Entry) Result {
 // in flight could succeed after its author had been told no.
 func (s *State) Check(command *jobpb.Command, now time.Time) (*api.Outcome, error) {
 	p, err := s.plan(command, now.UnixMilli())
-	if p.commit != nil {
+	if p.commit != nil && err == nil {
 		return nil, nil
 	}
 	return p.outcome, err

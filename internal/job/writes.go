@@ -1,16 +1,12 @@
 package job
 
 import (
-	"container/heap"
 	"errors"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/job/jobpb"
 	"github.com/quorumglass/quorumglass/internal/write"
 )
-
-// maxAnswers bounds the memory of writes. Even when it is full, jobs get on.
-const maxAnswers = 1 << 20
 
 // planWrite sees to it that a write takes effect once, however often it comes.
 func (s *State) planWrite(w *jobpb.Write, now int64) (plan, error) {
@@ -63,21 +59,47 @@ func checkExpiry(w *api.Write, now int64) error {
 }
 
 // planAccountWrite plans the writes that belong to no job yet. Whether they are
-// admissible can change from no to yes, so a refusal is remembered too, except
-// from a signer with no account: those could fill the memory for free.
+// admissible can change from no to yes, so a refusal is remembered too.
 func (s *State) planAccountWrite(w *jobpb.Write, now int64) (plan, error) {
-	if len(s.answers.byID) >= maxAnswers {
-		return refuse(api.Reason_REASON_OVERLOADED, "the ledger remembers as many writes as it can")
-	}
-	p, err := s.planAction(w.Signer, w.Write, now)
-	if err == nil {
-		return s.remembering(w, p), nil
-	}
-	if _, known := s.accounts[key(w.Signer)]; !known || !mayChange(api.ReasonOf(err)) {
+	p, err := s.planAction(w, now)
+	holds := s.Balance(w.Signer) + s.Operator(w.Signer).GetStake()
+	switch {
+	case err == nil:
+		holds -= s.spending(w.Write)
+	case mayChange(api.ReasonOf(err)):
+		p = plan{commit: func() error { return err }}
+	default:
 		return plan{}, err
 	}
-	return s.remembering(w, plan{commit: func() error { return err }}), nil
+	if !s.answers.haveRoom(key(w.Signer), holds) {
+		return refuse(api.Reason_REASON_OVERLOADED,
+			"the ledger remembers too many writes, and for now takes more only from accounts that hold more")
+	}
+	if err != nil && s.Balance(w.Signer) == 0 {
+		return s.remembering(w, p), &EmptyAccountError{Account: w.Signer, Refusal: err}
+	}
+	return s.remembering(w, p), nil
 }
+
+// spending is what an admissible write takes from its signer.
+func (s *State) spending(w *api.Write) uint64 {
+	if spec := w.GetRequest(); spec != nil {
+		return spec.Fee + s.genesis.DrawCharge
+	}
+	return w.GetTransfer().GetAmount()
+}
+
+// An EmptyAccountError is how [State.Check] refuses a signer who has no money.
+// If the stored accounts show that it once had some, the write should be logged
+// all the same, so that its refusal is remembered. Otherwise it should not: any
+// stranger could then fill the log.
+type EmptyAccountError struct {
+	Account []byte
+	Refusal error
+}
+
+func (e *EmptyAccountError) Error() string { return e.Refusal.Error() }
+func (e *EmptyAccountError) Unwrap() error { return e.Refusal }
 
 // mayChange reports whether a refusal is meant as final, yet rests on state that may change.
 func mayChange(reason api.Reason) bool {
@@ -86,10 +108,11 @@ func mayChange(reason api.Reason) bool {
 		reason == api.Reason_REASON_DUPLICATE
 }
 
-func (s *State) planAction(signer []byte, w *api.Write, now int64) (plan, error) {
-	switch action := w.GetAction().(type) {
+func (s *State) planAction(w *jobpb.Write, now int64) (plan, error) {
+	signer := w.Signer
+	switch action := w.Write.GetAction().(type) {
 	case *api.Write_Transfer:
-		return s.planTransfer(signer, action.Transfer)
+		return s.planTransfer(w, action.Transfer)
 	case *api.Write_Register:
 		return s.planRegister(signer, action.Register)
 	case *api.Write_Rotate:
@@ -110,7 +133,7 @@ func (s *State) remembering(w *jobpb.Write, p plan) plan {
 	}
 	p.commit = func() error {
 		err := commit()
-		answer := &jobpb.Answer{Id: w.Id, ExpiresMs: w.Write.ExpiresMs}
+		answer := &jobpb.Answer{Id: w.Id, Signer: w.Signer, ExpiresMs: w.Write.ExpiresMs}
 		if !errors.As(err, &answer.Refusal) {
 			answer.Outcome = p.outcome
 		}
@@ -119,45 +142,4 @@ func (s *State) remembering(w *jobpb.Write, p plan) plan {
 		return err
 	}
 	return p
-}
-
-func (s *State) forgetExpired() {
-	for len(s.answers.queue) > 0 && s.answers.queue[0].ExpiresMs <= s.step.now {
-		answer := heap.Pop(&s.answers.queue).(*jobpb.Answer)
-		delete(s.answers.byID, hash(answer.Id))
-		s.changed.forgotten = append(s.changed.forgotten, answer)
-	}
-}
-
-// answers holds what the unexpired writes were told.
-type answers struct {
-	byID  map[hash]*jobpb.Answer
-	queue expiryQueue
-}
-
-func (a *answers) add(answer *jobpb.Answer) {
-	a.byID[hash(answer.Id)] = answer
-	heap.Push(&a.queue, answer)
-}
-
-// An expiryQueue is a heap with the first answer to expire on top.
-type expiryQueue []*jobpb.Answer
-
-func (q expiryQueue) Len() int      { return len(q) }
-func (q expiryQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *expiryQueue) Push(x any)   { *q = append(*q, x.(*jobpb.Answer)) }
-
-func (q expiryQueue) Less(i, j int) bool {
-	if q[i].ExpiresMs != q[j].ExpiresMs {
-		return q[i].ExpiresMs < q[j].ExpiresMs
-	}
-	return string(q[i].Id) < string(q[j].Id)
-}
-
-func (q *expiryQueue) Pop() any {
-	last := len(*q) - 1
-	answer := (*q)[last]
-	(*q)[last] = nil
-	*q = (*q)[:last]
-	return answer
 }

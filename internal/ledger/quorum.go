@@ -63,6 +63,7 @@ func lookUp[T any](ctx context.Context, n *node, look func() (answer T, sure boo
 
 // propose commits a verified command. The result has the rules' verdict.
 func (n *node) propose(ctx context.Context, command *jobpb.Command) (job.Result, error) {
+	command.Edition = job.Edition
 	data, err := proto.Marshal(command)
 	if err != nil {
 		return job.Result{}, err

@@ -35,7 +35,10 @@ type Command struct {
 	//	*Command_Batch
 	//	*Command_Draw
 	//	*Command_Presence
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The edition of the rules that the proposer ran; the first is 0. A replica
+	// stops at a later one than its own, rather than apply it differently.
+	Edition       uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,6 +114,13 @@ func (x *Command) GetPresence() *Presence {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -454,6 +464,7 @@ type Answer struct {
 	// Exactly one of these is set.
 	Outcome       *api.Outcome `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Refusal       *api.Refusal `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Signer        []byte       `protobuf:"bytes,5,opt,name=signer,proto3" json:"signer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +523,13 @@ func (x *Answer) GetOutcome() *api.Outcome {
 func (x *Answer) GetRefusal() *api.Refusal {
 	if x != nil {
 		return x.Refusal
+	}
+	return nil
+}
+
+func (x *Answer) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
 	}
 	return nil
 }
@@ -625,12 +643,13 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xeb\x01\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x85\x02\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x12<\n" +
-	"\bpresence\x18\x04 \x01(\v2\x1e.quorumglass.rules.v1.PresenceH\x00R\bpresenceB\x06\n" +
+	"\bpresence\x18\x04 \x01(\v2\x1e.quorumglass.rules.v1.PresenceH\x00R\bpresence\x12\x18\n" +
+	"\aedition\x18\x05 \x01(\rR\aeditionB\x06\n" +
 	"\x04kind\"w\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -656,13 +675,14 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x06losses\x18\x04 \x03(\v2#.quorumglass.rules.v1.Counters.LossR\x06losses\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
-	"\x02ms\x18\x02 \x01(\x03R\x02ms\"\x9d\x01\n" +
+	"\x02ms\x18\x02 \x01(\x03R\x02ms\"\xb5\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x121\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\x121\n" +
-	"\arefusal\x18\x04 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusalB7Z5github.com/quorumglass/quorumglass/internal/job/jobpbb\x06proto3"
+	"\arefusal\x18\x04 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x16\n" +
+	"\x06signer\x18\x05 \x01(\fR\x06signerB7Z5github.com/quorumglass/quorumglass/internal/job/jobpbb\x06proto3"
 
 var (
 	file_quorumglass_rules_v1_rules_proto_rawDescOnce sync.Once

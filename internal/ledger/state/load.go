@@ -79,7 +79,9 @@ func loadSaved(db pebble.Reader) (saved job.Saved, err error) {
 		return saved, err
 	}
 	err = scan(db, accounts.at(), accounts.end(), func(key, value []byte) error {
-		saved.Accounts = append(saved.Accounts, job.Account{Key: [32]byte(key[1:]), Balance: lastNumber(value)})
+		if balance := lastNumber(value); balance > 0 {
+			saved.Accounts = append(saved.Accounts, job.Account{Key: [32]byte(key[1:]), Balance: balance})
+		}
 		return nil
 	})
 	if err != nil {

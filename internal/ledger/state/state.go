@@ -2,12 +2,13 @@
 // package job on committed entries, stores what they change together with the
 // Merkle log, and answers questions about the outcome.
 //
-// Memory holds the open jobs, accounts, operators and unexpired writes. History
+// Memory holds the open jobs, funded accounts, operators and unexpired writes. History
 // is only on disk, and a restart reads none of it.
 package state
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -124,6 +125,9 @@ func decodeEntries(entries []replica.Entry) ([]job.Entry, error) {
 		if steps[i].Command, err = decode[jobpb.Command](entry.Command); err != nil {
 			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
 		}
+		if edition := steps[i].Command.Edition; edition > job.Edition {
+			return nil, fmt.Errorf("entry %d is of edition %d of the rules, and this program has %d: upgrade it", entry.Index, edition, job.Edition)
+		}
 	}
 	return steps, nil
 }
@@ -188,10 +192,15 @@ func (s *State) Check(ctx context.Context, command *jobpb.Command, now time.Time
 	outcome, visible, err := s.check(command, now)
 	select {
 	case <-visible:
-		return outcome, err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if empty, ok := errors.AsType[*job.EmptyAccountError](err); ok {
+		if stored, err := s.get(accounts.key(empty.Account)); stored != nil || err != nil {
+			return nil, err
+		}
+	}
+	return outcome, err
 }
 
 func (s *State) check(command *jobpb.Command, now time.Time) (*api.Outcome, <-chan struct{}, error) {
