@@ -136,7 +136,7 @@ func Run(ctx context.Context, config Config) error {
 // addresses fresh, and finds a paused replica before a request has to.
 func (g *gateway) trackLedger(client *ledgerclient.Client) {
 	for {
-		if status, err := client.Status(g.ctx); err == nil && status.Open && status.Leader != 0 {
+		if status, err := client.Status(g.ctx); err == nil && ledgerclient.Serving(status) {
 			g.ledgerSeen.Store(new(time.Now()))
 		} else if err != nil && g.ctx.Err() == nil {
 			g.log.Warn("cannot reach the ledger", "err", err)

@@ -104,18 +104,29 @@ func (c *Client) connect(g *genesis.Genesis, servers []failover.Server, hedgeAft
 func (c *Client) Close() { c.Pool.Close() }
 
 func (c *Client) probe(ctx context.Context) error {
-	status, err := c.Status(ctx)
-	if err == nil && c.direct && !serving(status) {
+	status, err := c.status(ctx)
+	if err == nil && c.direct && !Serving(status) {
 		return errors.New("the replica has no quorum")
 	}
 	return err
 }
 
-func serving(status *api.GetStatusResponse) bool { return status.Open && status.Leader != 0 }
+// Serving reports whether a status is from a replica that has a quorum. Only
+// then is its time the ledger's, and not one machine's.
+func Serving(status *api.GetStatusResponse) bool { return status.Open && status.Leader != 0 }
 
 // Status is GetStatus, and learns from the answer the time, the leader and the
 // addresses of replicas that have moved.
 func (c *Client) Status(ctx context.Context) (*api.GetStatusResponse, error) {
+	status, err := c.status(ctx)
+	if err == nil && c.direct && !Serving(status) {
+		// It will go on answering, so the pool would never pass it over.
+		c.Pool.SetHome(int(status.Replica) % c.Pool.Len())
+	}
+	return status, err
+}
+
+func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, error) {
 	status, err := c.GetStatus(ctx, &api.GetStatusRequest{})
 	if err != nil {
 		return nil, err
@@ -124,7 +135,7 @@ func (c *Client) Status(ctx context.Context) (*api.GetStatusResponse, error) {
 		return nil, api.Refuse(api.Reason_REASON_WRONG_NETWORK,
 			"the server is on network %x, and the genesis file is of %x", status.Network, c.network)
 	}
-	if !serving(status) {
+	if !Serving(status) {
 		return status, nil
 	}
 	c.noteTime(status.TimeMs)

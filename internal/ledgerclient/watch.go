@@ -20,6 +20,10 @@ const (
 
 	minWatchBackoff = 20 * time.Millisecond
 	maxWatchBackoff = 500 * time.Millisecond
+
+	// maxHeld bounds the open jobs with which a watch begins.
+	maxHeld          = 512 << 20
+	responseOverhead = 1 << 10
 )
 
 // Watch calls handle with every response of a watch, keepalives included, and
@@ -87,22 +91,40 @@ func (w *watch) follow(parent context.Context, server int) error {
 	}
 	defer stream.Close()
 	defer cancel() // first, or Close would wait to drain the stream
-	for stream.Receive() {
+	var held []*api.WatchJobsResponse
+	for size := 0; stream.Receive(); {
 		watchdog.Stop() // a slow handler is not the server's fault
 		response := stream.Msg()
+		w.client.noteTime(response.TimeMs)
+		held = append(held, response)
+		// With no revision to resume from, a watch that broke would never tell
+		// how the jobs that it had shown ended. So it shows none until it has one.
+		if response.Synced || w.request.AfterRevision > 0 {
+			if err := w.deliver(held); err != nil {
+				return err
+			}
+			held = nil
+		} else if size += proto.Size(response) + responseOverhead; size > maxHeld {
+			return nil
+		}
+		// After a Reset the runtime would still wake at the old time, to no purpose.
+		watchdog = time.AfterFunc(silence, overdue)
+	}
+	return fatal(parent, stream.Err())
+}
+
+func (w *watch) deliver(responses []*api.WatchJobsResponse) error {
+	for _, response := range responses {
 		first := !w.heard
 		w.heard = true
-		w.client.noteTime(response.TimeMs)
 		if err := w.handle(response, first); err != nil {
 			return err
 		}
 		if response.Synced {
 			w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
 		}
-		// After a Reset the runtime would still wake at the old time, to no purpose.
-		watchdog = time.AfterFunc(silence, overdue)
 	}
-	return fatal(parent, stream.Err())
+	return nil
 }
 
 // fatal returns nil for an error that trying again may cure.

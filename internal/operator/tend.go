@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/operator/schedule"
 	"github.com/quorumglass/quorumglass/internal/pieces"
@@ -61,7 +62,7 @@ func (r *repairer) tend(ctx context.Context, id uint64, last findings) (findings
 	if found.checkWithin <= 0 {
 		// Deleting cannot be undone, so the time is not left to an estimate.
 		status, err := r.ledger.Status(ctx)
-		if err != nil || status.TimeMs < job.Final.GetTimeMs()+r.config.Genesis.RetentionMs {
+		if err != nil || !ledgerclient.Serving(status) || status.TimeMs < job.Final.GetTimeMs()+r.config.Genesis.RetentionMs {
 			last.checkWithin = minRepairRetry
 			return last, err
 		}

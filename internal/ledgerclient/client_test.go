@@ -1,0 +1,87 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/genesis"
+)
+
+var network = genesis.New("test", "toy")
+
+// A fake answers as a replica would. Its one job ends while its first watch is
+// still being sent the open jobs.
+type fake struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	replica, leader uint32
+	watches         atomic.Int32
+}
+
+func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true}, nil
+}
+
+func (f *fake) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	job := func(stage api.Stage) []*api.WatchJobsResponse_Update {
+		return []*api.WatchJobsResponse_Update{{Job: &api.Job{Id: 1, Stage: stage}}}
+	}
+	switch {
+	case f.watches.Add(1) == 1:
+		return stream.Send(&api.WatchJobsResponse{Updates: job(api.Stage_STAGE_VOTING)})
+	case request.AfterRevision == 0: // which asks for the open jobs only
+		return stream.Send(&api.WatchJobsResponse{Revision: 9, Synced: true})
+	}
+	return stream.Send(&api.WatchJobsResponse{Updates: job(api.Stage_STAGE_COMPLETE), Revision: 9, Synced: true})
+}
+
+func clientOf(t *testing.T, replicas ...*fake) *Client {
+	var servers []failover.Server
+	for _, replica := range replicas {
+		_, handler := apiconnect.NewLedgerServiceHandler(replica)
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		servers = append(servers, failover.Server{URL: server.URL, Client: new(http.Client)})
+	}
+	c := &Client{direct: true, followLeader: true, given: make([]string, len(replicas))}
+	return c.connect(network, servers, time.Second)
+}
+
+func TestAWatchThatBreaksAsItBeginsLeavesNoJobOpen(t *testing.T) {
+	var last *api.Job
+	errSynced := errors.New("synced")
+	err := clientOf(t, new(fake)).Watch(t.Context(), new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			last = update.Job
+		}
+		if response.Synced {
+			return errSynced
+		}
+		return nil
+	})
+	if err != errSynced || last != nil && !last.Stage.Final() {
+		t.Errorf("the watch ended with %v, and its last word on a final job was %v", err, last)
+	}
+}
+
+// The leader is cut off from its peers, but not from its clients.
+func TestStatusMovesOnFromAReplicaWithNoQuorum(t *testing.T) {
+	c := clientOf(t, &fake{replica: 1}, &fake{replica: 2, leader: 3}, &fake{replica: 3, leader: 3})
+	c.Pool.SetHome(0)
+	for range c.Pool.Len() {
+		if status, err := c.Status(t.Context()); err == nil && Serving(status) {
+			return
+		}
+	}
+	t.Error("the client hears only from the replica that has no quorum")
+}
