@@ -137,7 +137,9 @@ func (r *Replica) networkConfig() peer.Config {
 
 func (r *Replica) instant() core.Instant {
 	// Round strips the monotonic reading, which would hide a jump of the clock.
-	return core.Instant{Mono: time.Since(r.started), Wall: r.cfg.WallClock().Round(0)}
+	wall := r.cfg.WallClock().Round(0)
+	// In this order, a delay between the two can make ledger time late, but never early.
+	return core.Instant{Mono: time.Since(r.started), Wall: wall}
 }
 
 // Run takes the replica through the gate and serves until ctx ends, when it

@@ -282,3 +282,21 @@ func TestLostQuorumIsNamedAndMarked(t *testing.T) {
 		t.Errorf("an outage of over %v was marked as %v", down, outage)
 	}
 }
+
+// A goroutine can be held up between reading one clock and the other. That once
+// put ledger time ahead of every wall clock, so that deadlines fired early.
+func TestASlowClockReadingDoesNotPutLedgerTimeAhead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(cfg *Config) {
+		cfg.WallClock = func() time.Time {
+			time.Sleep(5 * time.Millisecond)
+			return time.Now()
+		}
+	})
+	for range 10 {
+		c.write(0, 1, 100)
+		if ahead := time.Until(c.processes[0].Now()); ahead > 0 {
+			t.Fatalf("ledger time is %v ahead", ahead)
+		}
+	}
+}
