@@ -20,7 +20,10 @@ import (
 const headFile = "log-head"
 
 // headFormat has a fixed width, so that the file can be written in place.
-const headFormat = "%020d %064x %08x\n"
+const (
+	headFormat  = "v%d %020d %064x %08x\n"
+	headVersion = 1
+)
 
 // ErrContradicted means that the ledger's log is not an extension of one that it
 // showed before: it has lost confirmed entries, or forked. Its totals are then
@@ -36,31 +39,38 @@ type logHead struct {
 	tree, saved tlog.Tree
 }
 
-// loadHead takes a missing or damaged file for a log of which nothing is known.
-// The record of answered totals, not this, is the last defence.
 func loadHead(path string, g *genesis.Genesis) (*logHead, error) {
 	log, err := evidence.NewNetwork(g)
 	if err != nil {
 		return nil, err
 	}
-	h := &logHead{path: path, log: log}
+	tree, err := readHead(path)
+	return &logHead{path: path, log: log, tree: tree, saved: tree}, err
+}
+
+// readHead takes a missing or damaged file for a log of which nothing is known.
+// The record of answered totals, not this, is the last defence.
+func readHead(path string) (tlog.Tree, error) {
 	text, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return tlog.Tree{}, err
 	}
+	var version int
 	var tree tlog.Tree
 	var root []byte
-	if _, err := fmt.Sscanf(string(text), "%d %x", &tree.N, &root); err == nil {
-		if copy(tree.Hash[:], root); formatHead(tree) == string(text) {
-			h.tree, h.saved = tree, tree
-		}
+	fields, _ := fmt.Sscanf(string(text), "v%d %d %x", &version, &tree.N, &root)
+	if fields > 0 && version > headVersion {
+		return tlog.Tree{}, fmt.Errorf("%s is of version %d, and this program reads version %d", path, version, headVersion)
 	}
-	return h, nil
+	if copy(tree.Hash[:], root); formatHead(tree) != string(text) {
+		return tlog.Tree{}, nil
+	}
+	return tree, nil
 }
 
 func formatHead(tree tlog.Tree) string {
 	checksum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %x", tree.N, tree.Hash[:]))
-	return fmt.Sprintf(headFormat, tree.N, tree.Hash[:], checksum)
+	return fmt.Sprintf(headFormat, headVersion, tree.N, tree.Hash[:], checksum)
 }
 
 func (h *logHead) get() tlog.Tree {

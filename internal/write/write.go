@@ -63,6 +63,9 @@ func Open(signed *api.SignedWrite, network [32]byte) (*api.Write, error) {
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(signed.Write, w); err != nil {
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "cannot decode the write: %v", err)
 	}
+	if whole := new(api.Write); proto.Unmarshal(signed.Write, whole) != nil || !proto.Equal(whole, w) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the write has a field that this ledger does not know, and so cannot honour")
+	}
 	if !bytes.Equal(w.Network, network[:]) {
 		return nil, api.Refuse(api.Reason_REASON_WRONG_NETWORK, "this is network %x; check your genesis file", network)
 	}

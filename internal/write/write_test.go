@@ -59,3 +59,16 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+// The signer meant something by every field, so none may be passed over.
+func TestAFieldFromALaterVersionIsRefused(t *testing.T) {
+	transfer := &api.Transfer{Amount: 5}
+	transfer.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	signed, err := Sign(key, network, time.UnixMilli(1), &api.Write{Action: &api.Write_Transfer{Transfer: transfer}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(signed, network); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+		t.Errorf("got %v", err)
+	}
+}

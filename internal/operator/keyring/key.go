@@ -28,7 +28,10 @@ const (
 // ErrOtherTotal refuses a second decryption for one job.
 var ErrOtherTotal = errors.New("keyring: another total has been answered for this job")
 
-var errDamaged = errors.New("keyring: the epoch's file is damaged")
+var (
+	errDamaged = errors.New("keyring: the epoch's file is damaged")
+	errVersion = errors.New("keyring: an epoch's file is of a version that this program does not read")
+)
 
 // A Key is one epoch's lattice key.
 type Key struct {
@@ -122,6 +125,9 @@ func (h header) encode() []byte {
 // decode reads a whole file, and returns the offset after its last slot in use.
 // A damaged answer might have been for any job, so it condemns the key.
 func decode(contents []byte) (h header, answered map[bfv.Digest]bfv.Digest, used int, err error) {
+	if ofAnotherVersion(contents) {
+		return header{}, nil, 0, errVersion
+	}
 	if len(contents)%slotSize != 0 || !bytes.HasPrefix(contents, []byte(magic)) || !sound(contents[:slotSize]) {
 		return header{}, nil, 0, errDamaged
 	}
@@ -139,6 +145,20 @@ func decode(contents []byte) (h header, answered map[bfv.Digest]bfv.Digest, used
 		}
 	}
 	return h, answered, used, nil
+}
+
+// ofAnotherVersion tells a file whose magic ends in another version from one of
+// ours that is damaged just there.
+func ofAnotherVersion(contents []byte) bool {
+	version := len(magic) - 1
+	if len(contents) < len(magic) || string(contents[:version]) != magic[:version] || contents[version] == magic[version] {
+		return false
+	}
+	var mended [slotSize]byte
+	defer clear(mended[:])
+	copy(mended[:], contents)
+	mended[version] = magic[version]
+	return !sound(mended[:])
 }
 
 // seal makes a slot of the fields.

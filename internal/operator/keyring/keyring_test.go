@@ -140,3 +140,16 @@ func BenchmarkAnswer(b *testing.B) {
 		}
 	}
 }
+
+// Taken for damaged, the key would be replaced and then erased.
+func TestAFileOfALaterVersionIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	key := must(open(dir).Generate(1, time.Now()))
+	later := seal([]byte("QGEPOCH2"), []byte("whatever that version keeps"))
+	if err := os.WriteFile(key.path, later, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(dir, bfv.Toy, network); err == nil {
+		t.Error("the file was passed over")
+	}
+}

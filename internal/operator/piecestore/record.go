@@ -68,6 +68,19 @@ func decodeHeader(data []byte) (h header, ok bool) {
 	return h, h.length <= maxPieceSize
 }
 
+var errVersion = errors.New("piecestore: the file has a record of a version that this program does not read")
+
+// ofAnotherVersion tells a record whose magic ends in another digit from one of
+// ours that is torn or damaged just there.
+func ofAnotherVersion(data []byte) bool {
+	at := len(magic) - 1
+	if len(data) < len(magic) || string(data[:at]) != magic[:at] || data[at] <= magic[at] || data[at] > '9' {
+		return false
+	}
+	_, ours := decodeHeader(append([]byte(magic), data[len(magic):]...))
+	return !ours
+}
+
 // scan visits every whole record with a sound header, and returns the offset
 // at which the last one ends. What lies beyond is a torn tail.
 func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
@@ -76,6 +89,9 @@ func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end in
 		n, err := r.ReadAt(buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
+		}
+		if offset == end && ofAnotherVersion(buffer[:n]) {
+			return 0, errVersion
 		}
 		h, ok := decodeHeader(buffer[:n])
 		if next := offset + h.size() + int64(h.length); ok && next <= size {

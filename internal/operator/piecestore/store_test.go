@@ -210,3 +210,21 @@ func FuzzScan(f *testing.F) {
 		}
 	})
 }
+
+// Taken for a torn tail, the record would be cut off.
+func TestARecordOfALaterVersionIsLeftAlone(t *testing.T) {
+	contents, ends := threePieces(t)
+	for _, known := range []int{0, ends[1]} {
+		s := open(t, t.TempDir())
+		later := slices.Concat(contents[:known], []byte("QGP2 and whatever that version keeps"))
+		if err := os.WriteFile(s.path(job), later, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Put(job, piece(7)); err == nil {
+			t.Error("the file was taken for this version's")
+		}
+		if !bytes.Equal(must(os.ReadFile(s.path(job))), later) {
+			t.Error("the file was changed")
+		}
+	}
+}

@@ -21,7 +21,8 @@ const (
 	prefixEnd      = 0xff // the application's keys lie before this
 )
 
-// formatVersion is the first byte of the stamp.
+// formatVersion is the first byte of the stamp and of a snapshot. It covers all
+// that is in the data folder: the log, the blobs and the application's keys.
 const formatVersion = 1
 
 var (

@@ -17,8 +17,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/replica/core"
 )
 
-// A snapshot is a stream of keys and values in order, each after its length,
-// ended by an empty key. The first pair is the progress.
+// A snapshot is the format's version, and then keys and values in order, each after
+// its length, ended by an empty key. The first pair is the progress.
 
 const (
 	snapshotBuffer = 256 << 10
@@ -35,6 +35,7 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 	}
 	defer iter.Close()
 	buffered := bufio.NewWriterSize(w, snapshotBuffer)
+	buffered.WriteByte(formatVersion) // errors stick
 	for iter.First(); iter.Valid(); iter.Next() {
 		value, err := iter.ValueAndErr()
 		if err := errors.Join(err, writeField(buffered, iter.Key()), writeField(buffered, value)); err != nil {
@@ -73,6 +74,9 @@ func (s *Store) InstallSnapshot(received core.Progress) {
 }
 
 func spool(table *sstable.Writer, r *bufio.Reader, atLeast uint64) (progress core.Progress, err error) {
+	if version, err := r.ReadByte(); err != nil || version != formatVersion {
+		return progress, fmt.Errorf("%w: it is not of format %d", errSnapshot, formatVersion)
+	}
 	var key, value []byte
 	for first := true; ; first = false {
 		if key, err = readField(r, key); err != nil {

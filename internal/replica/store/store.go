@@ -178,23 +178,25 @@ func (s *Store) check(err error) {
 	disk.Check(err)
 }
 
+// checkStamp reads the version before all else: a stamp of a later format may
+// have another length, and must not be taken for corruption.
 func (s *Store) checkStamp() error {
-	type versioned struct {
-		Version byte
-		Stamp
-	}
-	want := versioned{formatVersion, s.cfg.Stamp}
-	var got versioned
-	found, err := load(s.db, stampKey, &got)
-	switch {
-	case err != nil:
+	want := append([]byte{formatVersion}, encode(s.cfg.Stamp)...)
+	got, closer, err := s.db.Get(stampKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return s.db.Set(stampKey, want, pebble.Sync)
+	} else if err != nil {
 		return err
-	case !found:
-		return s.db.Set(stampKey, encode(want), pebble.Sync)
-	case got.Version != want.Version:
-		return fmt.Errorf("replica: %s has format %d, and this program reads format %d", s.cfg.Dir, got.Version, want.Version)
-	case got != want:
-		return fmt.Errorf("%w: %s is replica %x's in network %x", ErrWrongDisk, s.cfg.Dir, got.Identity, got.Network)
+	}
+	defer closer.Close()
+	switch {
+	case len(got) > 0 && got[0] != formatVersion:
+		return fmt.Errorf("replica: %s has format %d, and this program reads format %d", s.cfg.Dir, got[0], formatVersion)
+	case len(got) != len(want):
+		return fmt.Errorf("%w: the stamp has %d bytes", errCorrupt, len(got))
+	case !bytes.Equal(got, want):
+		network, identity := got[1:33], got[33:]
+		return fmt.Errorf("%w: %s is replica %x's in network %x", ErrWrongDisk, s.cfg.Dir, identity, network)
 	}
 	return nil
 }

@@ -206,3 +206,22 @@ func TestCorruptionFoundLater(t *testing.T) {
 		t.Errorf("a corrupt store opened as %+v", state)
 	}
 }
+
+// Taken for corrupt, the database would be set aside for a blank one.
+func TestALaterFormatIsRefused(t *testing.T) {
+	cfg := config(vfs.NewMem(), "data")
+	cfg.Replaceable = true
+	s, _ := mustOpen(t, cfg)
+	fill(s, "a", core.Position{Term: 1, Index: 5})
+	snapshot := snapshotOf(t, s)
+	snapshot[0]++
+	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), 0); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
+		t.Errorf("a snapshot of format %d: %v", snapshot[0], err)
+	}
+	if err := errors.Join(s.db.Set(stampKey, []byte{formatVersion + 1, 0}, pebble.Sync), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	if _, state, err := Open(cfg); err == nil {
+		t.Errorf("the folder was opened as %+v", state)
+	}
+}

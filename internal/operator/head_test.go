@@ -1,0 +1,28 @@
+package operator
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
+
+func TestTheHeadFile(t *testing.T) {
+	path, tree := filepath.Join(t.TempDir(), headFile), tlog.Tree{N: 7, Hash: tlog.Hash{1}}
+	sound := formatHead(tree)
+	for text, want := range map[string]tlog.Tree{sound: tree, sound[:len(sound)-3]: {}, "": {}} {
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := readHead(path); got != want || err != nil {
+			t.Errorf("%q was read as %v, %v", text, got, err)
+		}
+	}
+	if err := os.WriteFile(path, []byte("v2 whatever that version keeps"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := readHead(path); err == nil {
+		t.Error("a later version was taken for no head at all")
+	}
+}
