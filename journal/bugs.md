@@ -18,3 +18,10 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: printing a `Ballot`, as a log line would, showed its vote and its randomness. Found by review. Test: `TestClient/logged_ballot`.
 - Five addresses could halt a network by stalling requests: they filled the ledger's budgets and its line for dealings, and the gateway's slots for relayed calls, so that no poll could even be requested. Every such limit is now shared among callers. Found by `quorumglass-lab flood`. Tests: `admission.TestStalledCallersLeaveRoom`, `TestTrials/flood`.
 - In the lab itself: it timed waits by the monotonic clock against closing times in ledger time. While the machine's wall clock was being slewed by 0.5%, a tally wait came out 5 ms too short for every second of the run, and some were negative. Found by the `orphan` trial. Test: `history.TestALogFollowsTheWallClock`.
+- job: one funded account, or one coin passed from account to account, could fill the table of remembered writes and so block every request, transfer and rotation. In a crowded table a signer must now keep money in step with the crowd. Emptied accounts also stayed in memory for good. Found by review. Tests: `job.TestAFloodOfWritesShutsOutItsAuthor`, `ledger.TestARefusalOfAnEmptiedAccountLasts`.
+- replica: the monotonic clock was read before the wall clock, so a goroutine held up between the two put ledger time ahead of every clock, and a deadline fired early. Found by `TestDeadlineFiresDespiteAWrongClock` on a loaded machine. Test: `TestASlowClockReadingDoesNotPutLedgerTimeAhead`.
+- ledgerclient: a watch that broke partway through its first list of open jobs began afresh, and never told how the jobs already shown had ended. Found by review. Test: `TestAWatchThatBreaksAsItBeginsLeavesNoJobOpen`.
+- ledgerclient: a replica cut off from its peers, but not from its clients, went on being the one asked for the status. Every idle gateway that had followed it as leader then reported that it was not ready, though the ledger had a quorum. Found by review. Test: `TestStatusMovesOnFromAReplicaWithNoQuorum`.
+- Data of a later version was destroyed, not refused: an operator cut such pieces off as a torn tail and took such an epoch key for damaged, and a replica set such a folder aside as corrupt. Snapshots, log entries and `log-head` had no version, and a signed write's unknown fields were dropped in silence. Found by review. Tests: `piecestore.TestARecordOfALaterVersionIsLeftAlone`, `keyring.TestAFileOfALaterVersionIsRefused`, `store.TestALaterFormatIsRefused`, `state.TestAnEntryOfLaterRulesIsNotApplied`, `operator.TestTheHeadFile`, `write.TestAFieldFromALaterVersionIsRefused`.
+- client: beside a stalled gateway a transfer took 30 s, having no proof. Its event now names its write, so one gateway can prove it. Found by `TestClient/writes`, whose case was dropped and is restored.
+- In the lab itself: one paused member stopped the clock for every repair, and so excused lost ballots; and a host's finished history hid its earlier one that was cut short. Found by review. Tests: `check.TestCatchesPlantedHistories`, `history.TestAFinishedPartDoesNotHideAnEarlierOneOfItsName`.

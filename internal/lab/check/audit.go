@@ -1,6 +1,10 @@
 package check
 
-import "github.com/quorumglass/quorumglass/internal/lab/history"
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+)
 
 // audit checks that the ballots were kept, unless more disks were lost than
 // they are promised to survive.
@@ -27,34 +31,49 @@ func survivable(threshold int) int {
 }
 
 // disksLostAtOnce is the most members whose pieces were missing together. A wiped
-// disk is missing until it has had time to be repaired, with the other members in
+// disk is missing until it has had time to be repaired, with enough members in
 // reach. One that the audit could not reach is missing from when it was last seen.
 func (j *judge) disksLostAtOnce(p *Poll) int {
 	if p.Record.Keyed == nil {
 		return 0
 	}
-	audit := Span{p.Audit.From, p.Audit.To}
-	missing := make([]spans, len(p.Record.Committee))
+	gone := make([]spans, len(p.Record.Committee))
 	helpers := []spans{j.quorum}
 	for i, member := range p.Record.Committee {
 		for _, down := range j.live[member].complement() {
-			if down.From <= audit.To && down.To >= audit.From {
-				missing[i] = append(missing[i], down)
+			if down.From <= p.Audit.To && down.To >= p.Audit.From {
+				gone[i] = append(gone[i], down)
 			}
 		}
-		helpers = append(helpers, union(j.live[member], missing[i]))
+		helpers = append(helpers, union(j.live[member], gone[i]))
 	}
-	repairing := intersection(helpers...)
+	// A repair is surely possible with every member in reach. It is also possible
+	// while so few are out of reach or unrepaired that their loss would be survived.
+	allInReach := intersection(helpers...)
+	useless := j.withWipes(p, gone, allInReach)
 	for i, member := range p.Record.Committee {
-		for _, fault := range j.faults[member] {
-			if fault.Do.LosesData() && fault.From > *p.Record.Keyed && fault.From < audit.To {
-				missing[i] = union(missing[i], spans{{fault.From, repairing.after(spanOf(fault).To, repairWithin)}})
-			}
-		}
+		useless[i] = union(useless[i], j.live[member].complement())
 	}
+	enough := intersection(j.quorum, atLeast(survivable(p.Group.Threshold)+1, useless...).complement())
+	missing := j.withWipes(p, gone, union(allInReach, enough))
 	most := 0
 	for len(atLeast(most+1, missing...)) > 0 {
 		most++
 	}
 	return most
+}
+
+// withWipes adds, to the times when each member is gone, those from each loss of
+// its disk until it has been up for long enough while repairs were possible.
+func (j *judge) withWipes(p *Poll, gone []spans, possible spans) []spans {
+	missing := slices.Clone(gone)
+	for i, member := range p.Record.Committee {
+		repairing := intersection(possible, j.live[member])
+		for _, fault := range j.faults[member] {
+			if fault.Do.LosesData() && fault.From > *p.Record.Keyed && fault.From < p.Audit.To {
+				missing[i] = union(missing[i], spans{{fault.From, repairing.after(spanOf(fault).To, repairWithin)}})
+			}
+		}
+	}
+	return missing
 }

@@ -163,6 +163,12 @@ var wrongHistories = []planted{
 		w.strike(workload.Pause, operators(4, 5), 22, 23)
 		w.audit = history.AuditUnavailable
 	}},
+	{name: "ballots lost for want of repair, with one member paused", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
+		w.strike(workload.Wipe, operators(1, 1), 10, 11)
+		w.strike(workload.Pause, operators(10, 10), 12, 55)
+		w.strike(workload.Wipe, operators(2, 4), 60, 61)
+		w.audit = history.AuditUnavailable
+	}},
 	{name: "ballots lost for want of repair", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)
 		w.strike(workload.Wipe, operators(4, 6), 60, 61)
@@ -179,6 +185,10 @@ var wrongHistories = []planted{
 	{name: "a fault that came late", rule: FairRun, words: "2.00 s late", world: func(w *world) { w.faults[0].From = 22 }},
 	{name: "a fault after the end", rule: FairRun, words: "every poll had ended", world: func(w *world) { w.faults[0].Due, w.faults[0].From = 45, 45 }},
 	{name: "a history cut short", rule: FairRun, words: "cut short", history: func(h *history.History) { h.Unfinished = []string{"run"} }},
+	{name: "two histories cut short by one power cut", rule: FairRun, words: "cut short", history: func(h *history.History) {
+		h.Unfinished = []string{"east", "east"}
+		h.Faults = append(h.Faults, history.Fault{Do: workload.Kill, Hosts: []string{"east"}, Nodes: operators(11, 11), From: 30})
+	}},
 }
 
 func TestCatchesPlantedHistories(t *testing.T) {

@@ -11,9 +11,16 @@ import (
 
 // traffic checks that the lab itself did its part. An idle run breaks no promise.
 func (j *judge) traffic() {
+	powerCuts := map[string]int{} // by host; each excuses one history
+	for _, fault := range j.history.Faults {
+		for _, host := range fault.Hosts {
+			if fault.Do.EndsProcess() {
+				powerCuts[host]++
+			}
+		}
+	}
 	for _, part := range j.history.Unfinished {
-		lostPower := func(f history.Fault) bool { return f.Do.EndsProcess() && slices.Contains(f.Hosts, part) }
-		if !slices.ContainsFunc(j.history.Faults, lostPower) {
+		if powerCuts[part]--; powerCuts[part] < 0 {
 			j.violate(FairRun, "the history of %s was cut short", part)
 		}
 	}

@@ -141,7 +141,10 @@ func (h *History) add(e Event) error {
 		return h.begin(*e.Run)
 	}
 	if e.End != nil {
-		h.Unfinished = slices.DeleteFunc(h.Unfinished, func(part string) bool { return part == e.End.Part })
+		// Only one: a host that came back has an earlier history under the same name.
+		if i := slices.Index(h.Unfinished, e.End.Part); i >= 0 {
+			h.Unfinished = slices.Delete(h.Unfinished, i, i+1)
+		}
 	}
 	collect(&h.Requests, e.Request)
 	collect(&h.Sightings, e.Sighting)

@@ -61,3 +61,10 @@ func TestRefusesWhatIsNotOneRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinishedPartDoesNotHideAnEarlierOneOfItsName(t *testing.T) {
+	h, err := Read(strings.NewReader(part(t, "east", start, false) + part(t, "east", start, true)))
+	if err != nil || !slices.Equal(h.Unfinished, []string{"east"}) {
+		t.Errorf("got %v, and %q unfinished", err, h.Unfinished)
+	}
+}

@@ -1,0 +1,24 @@
+# Fault tests that were changed after they failed
+
+When a fault test fails, the system is what gets fixed. If the test itself is wrong, its replacement must be as strict,
+and somebody who did not write the change checks that. These are the checks. Where a change was made before the test's first
+commit, there was only its author's account and the present test to judge by; those are marked \*.
+
+| Test, and the change | Was the test wrong? | As strict? |
+|---|---|---|
+| `ledger.TestReplacingAReplicaAtANewAddress`: the third replacement gets `--ledgers` | Yes. A blank replica at a new address, with every address in the genesis dead, has nothing to go by, and nobody knows where it is. | Yes. The first two still get no help. |
+| `core.TestFailover`\*: the hang-up comes after the messages in flight | Yes. In `peer.serveStream` both go through one queue, in that order. | Yes. The hang-up now comes as late as any message can, and the limits count from the kill. The random schedules still send hang-ups at any time. |
+| `core.TestSimulation`: 10 s of faults, not 8 | Not wrong, and no check of the replica had failed. Its floor of one snapshot a schedule guards the workload. With the gate's third poll, the same seeds gave 988 snapshots for 1,110, and 8% fewer commands: that poll costs some time. | Yes. The floors and seeds are the same, and each schedule is the old one with 2 s more: 1,213 snapshots. Run again at 8 s, no schedule has a violation or a stall. |
+| The simulation's judge\*: compares every index | Yes. It missed a command overwritten by an empty entry. | Stricter. |
+| The poll-once script (another member stores the entry), and the weakenings that spare absent members | Yes. These failed by not catching a weakened gate. The copying of blobs was doing the missing part's job. | Stricter. The real gate must now keep its blobs in these scripts too. Each weakened gate is caught by a forked history or by two leaders, not by an accident. |
+| The pause tests' fake connection\*: `Close` ends a blocked write | Yes. A real socket's does. | Yes. The bug that it found, a connection that was never closed, would still hang it. |
+| `replica.TestDiskFailureStopsTheReplica`: fails `WriteAt` too; lets a call stay parked\* | Yes. Blobs had moved to `WriteAt`, and a parked call confirms nothing. | Yes. `ledger.TestAFailedFsyncStopsTheNodeAndConfirmsNothing` covers commands. |
+| `client.TestClient/writes`: a stalled Transfer became a stalled Request | **No.** A transfer had come to take 30 s beside a stalled gateway. | **No: restored**, beside the new case. A transfer is now proved from the log. |
+| `ballot.TestChallenge`: no `ErrBadSignature` case | Yes. A challenge no longer has a signature. | Yes. A bad credential, a bad proof and a ballot that could be cast took its place. |
+| The vectors' transcripts | Yes. Only the ballot's digest and the two lines that follow from it changed, and a deleted function's lines went. | Yes. The recorded ballots and proofs are the same bytes. |
+| Lab: a paused member does not excuse lost ballots | Yes. It had counted as a lost disk. | **Not in one case: tightened.** Any one member out of reach stopped the clock for all repairs. Now the clock runs whenever enough are in reach. |
+| Lab: a combiner that published all the same was not struck | Yes. | Stricter: it only adds a way for a run to fail. |
+| Lab: targets are chosen 0.1 s ahead | Yes. A leader "killed at the close" had already committed it. | Stricter. The strike is due when it was, and may be no later. |
+| Lab: a kill is timed from its signal | Yes. The node answers nothing after that. | Yes. Of several nodes it takes the last signal, and the limit on lateness is the same. |
+| Lab: a killed host's history may be cut short | Yes. A power cut leaves no last line. | **No: tightened.** One cut excused any number of histories, and a finished history hid any other of its name. Now each cut excuses one. |
+| `replica.TestDeadlineFiresDespiteAWrongClock`, which failed once under load | **No.** Ledger time really could be ahead of every clock. | Unchanged. The replica is fixed; see bugs.md. |
