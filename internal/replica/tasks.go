@@ -83,7 +83,7 @@ func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 	}
 	r.cfg.Application.Unload()
 	r.store.InstallSnapshot(at)
-	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From, "index", at.Index)
+	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From+1, "index", at.Index)
 	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
 		return l.stopWith(fmt.Errorf("replica: loading a snapshot: %w", err))
 	}

@@ -70,14 +70,14 @@ func (s *Store) fetch(ctx context.Context, member int, hash Hash) ([]byte, error
 	}
 	defer body.Close()
 	if body.Size < 0 || body.Size > MaxSize {
-		return nil, fmt.Errorf("replica %d offered a blob of %d bytes", member, body.Size)
+		return nil, fmt.Errorf("replica %d offered a blob of %d bytes", member+1, body.Size)
 	}
 	data := make([]byte, body.Size)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return nil, err
 	}
 	if sha256.Sum256(data) != hash {
-		return nil, fmt.Errorf("%w: replica %d's copy of blob %x is damaged", peer.ErrNotFound, member, hash)
+		return nil, fmt.Errorf("%w: replica %d's copy of blob %x is damaged", peer.ErrNotFound, member+1, hash)
 	}
 	return data, nil
 }
@@ -138,7 +138,7 @@ func (s *Store) promptestFirst() []int {
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 	for _, member := range members {
 		if err := s.copyFrom(ctx, member); err != nil {
-			return fmt.Errorf("replica %d: %w", member, err)
+			return fmt.Errorf("replica %d: %w", member+1, err)
 		}
 	}
 	return nil

@@ -30,7 +30,7 @@ func (n *Node) startCopy() {
 func (n *Node) copyFrom(index uint64) {
 	n.enter(copyingLog)
 	n.gate.copyAfter = index
-	n.gate.waiting = fmt.Sprintf("copying the log from replica %d", n.gate.source)
+	n.gate.waiting = fmt.Sprintf("copying the log from replica %d", n.gate.source+1)
 	n.copyLog()
 }
 
@@ -59,7 +59,7 @@ func (n *Node) copyBlobs() {
 		return
 	}
 	n.enter(fetchingBlobs)
-	g.waiting = fmt.Sprintf("copying blobs from replicas %v", g.witnesses)
+	g.waiting = fmt.Sprintf("copying blobs from replicas %v", fromOne(g.witnesses))
 	n.out.BlobsFrom = slices.Clone(g.witnesses)
 }
 
@@ -142,7 +142,7 @@ func (n *Node) receiveLogChunk(chunk *peerpb.LogChunk) {
 	case held:
 		n.merge(previous, chunk.GetEntries())
 	case previous.Index == n.applied.Index:
-		n.restartGate(fmt.Sprintf("replica %d contradicts entry %d, which was applied here", g.source, previous.Index))
+		n.restartGate(fmt.Sprintf("replica %d contradicts entry %d, which was applied here", g.source+1, previous.Index))
 	case chunk.GetCompacted():
 		n.needSnapshot(previous.Index)
 	default:
@@ -193,7 +193,7 @@ func (n *Node) catchUp(leader int, index uint64) {
 func (n *Node) needSnapshot(index uint64) {
 	n.enter(needingSnapshot)
 	n.gate.snapshotAt = index
-	n.gate.waiting = fmt.Sprintf("copying a snapshot from replica %d", n.gate.source)
+	n.gate.waiting = fmt.Sprintf("copying a snapshot from replica %d", n.gate.source+1)
 	n.tickGate()
 }
 

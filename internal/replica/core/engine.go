@@ -183,7 +183,7 @@ func (n *Node) noteRole() {
 	if n.leader >= 0 && term != n.lastLed {
 		n.lastLed = term
 		n.elections++
-		n.cfg.Logger.Info("new leader", "leader", n.leader, "term", term)
+		n.cfg.Logger.Info("new leader", "leader", n.leader+1, "term", term)
 	}
 	switch {
 	case n.leader != n.cfg.Self:

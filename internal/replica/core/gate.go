@@ -112,7 +112,7 @@ func (n *Node) poll() {
 		n.askStatus(peer)
 	}
 	if n.now.Mono-g.since >= markerAfter {
-		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", n.silent())
+		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(n.silent()))
 		if n.openAnswers() >= n.majority() {
 			marker := &peerpb.MarkerRequest{Id: g.marker}
 			for peer := range n.peers {
@@ -135,6 +135,16 @@ func (n *Node) silent() (members []int) {
 		}
 	}
 	return members
+}
+
+// fromOne numbers members as people see them everywhere else: in the founding
+// folders, the status and the doctor's report.
+func fromOne(members []int) []int {
+	numbers := make([]int, len(members))
+	for i, member := range members {
+		numbers[i] = member + 1
+	}
+	return numbers
 }
 
 func (n *Node) openAnswers() (count int) {

@@ -39,7 +39,7 @@ func (b *book) learn(from int, addresses []string) {
 	}
 	b.hearsay[from] = addresses
 	if b.addresses[from] != addresses[from] {
-		b.cfg.Logger.Info("replica has moved", "replica", from, "address", addresses[from])
+		b.cfg.Logger.Info("replica has moved", "replica", from+1, "address", addresses[from])
 		b.addresses[from] = addresses[from]
 		b.cfg.Save(b.addresses)
 	}

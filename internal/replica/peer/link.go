@@ -63,7 +63,7 @@ func newLink(n *Network, member int) *link {
 }
 
 func (l *link) run(fail func(error)) {
-	log := l.n.cfg.Logger.With("replica", l.member)
+	log := l.n.cfg.Logger.With("replica", l.member+1)
 	failures, lastReport := 0, time.Time{}
 	for {
 		candidates := l.n.book.candidates(l.member)
