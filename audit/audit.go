@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,12 +41,18 @@ type Options struct {
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
 	// never overlap.
 	Progress func(done, total int)
+	// Timeout is how long the network has to produce any one part of the poll.
+	// The default is 45 seconds.
+	Timeout time.Duration
+	// MemberWait is how long to wait, for all batches together, when too many of
+	// the members who keep the ballots are down. The default is Timeout.
+	MemberWait time.Duration
 }
 
 // Live audits a poll that is complete or has failed. An error means that the
 // audit could not be made; what it finds wrong is in the report.
 func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*Report, error) {
-	source, err := openLive(ctx, c, id, options.Depth)
+	source, err := openLive(ctx, c, id, options)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +77,8 @@ func Archive(ctx context.Context, g *client.Genesis, archive fs.FS, options Opti
 // depth; options.Depth is not used. It returns the names of the parts that
 // could not be had, which the archive marks as unavailable.
 func Export(ctx context.Context, c *client.Client, id uint64, w io.Writer, options Options) (unavailable []string, err error) {
-	source, err := openLive(ctx, c, id, Full)
+	options.Depth = Full
+	source, err := openLive(ctx, c, id, options)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
@@ -223,6 +224,7 @@ func TestAudit(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
 }
 
@@ -252,6 +254,25 @@ func (f *fixture) testNoFieldMayBeLeftOut(t *testing.T) {
 		if report, err := audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{}); err == nil && report.Verdict != audit.Faulty {
 			t.Errorf("without %s: got %s", fields.Get(i).Name(), report.Verdict)
 		}
+	}
+}
+
+func (f *fixture) testMembersDown(t *testing.T) {
+	for _, node := range f.network.Operators {
+		node.Kill()
+	}
+	// Were the wait for members as long as the timeout, this would never end.
+	report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{Timeout: time.Hour, MemberWait: time.Millisecond}))
+	if report.Verdict != audit.Unavailable || len(report.Findings) > 0 || len(report.UnavailableSerials) != fixtureBallots {
+		t.Errorf("got %+v", report)
+	}
+	time.AfterFunc(time.Second, func() {
+		for _, node := range f.network.Operators {
+			must(0, node.Start())
+		}
+	})
+	if report := must(audit.Live(t.Context(), f.client, f.id, audit.Options{})); report.Verdict != audit.OK {
+		t.Errorf("with members that came back, got %+v", report)
 	}
 }
 

@@ -1,9 +1,11 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,10 +16,10 @@ import (
 )
 
 const (
-	// fetchTimeout is how long the network has to produce one part of a poll. It
-	// outlasts the client's wait for a gateway that has stalled.
-	fetchTimeout = 45 * time.Second
-	maxFetching  = 8
+	// defaultTimeout outlasts the client's wait for a gateway that has stalled.
+	defaultTimeout = 45 * time.Second
+	memberRetry    = 500 * time.Millisecond
+	maxFetching    = 8
 )
 
 // A liveSource fetches a poll's files through gateways. The client hands over
@@ -29,16 +31,21 @@ type liveSource struct {
 	depth   Depth
 	proven  client.Record
 	job     *api.Job
+
+	timeout, memberWait time.Duration
+	// downSince is when members were first found to be down, or nil.
+	downSince atomic.Pointer[time.Time]
 }
 
-func openLive(ctx context.Context, c *client.Client, id uint64, depth Depth) (*liveSource, error) {
+func openLive(ctx context.Context, c *client.Client, id uint64, options Options) (*liveSource, error) {
 	network, err := evidence.NewNetwork(c.Genesis())
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	s := &liveSource{client: c, network: network, depth: options.Depth, timeout: cmp.Or(options.Timeout, defaultTimeout)}
+	s.memberWait = cmp.Or(options.MemberWait, s.timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	s := &liveSource{client: c, network: network, depth: depth}
 	if s.proven, err = c.Record(ctx, id); err != nil {
 		return nil, err
 	}
@@ -58,8 +65,8 @@ func checkFinal(job *api.Job) error {
 
 // fetch returns the zero value for a part that cannot be had, and an error only
 // if the whole audit has been called off.
-func fetch[T any](ctx context.Context, get func(context.Context) (T, error)) (part T, err error) {
-	limited, cancel := context.WithTimeout(ctx, fetchTimeout)
+func fetch[T any](ctx context.Context, timeout time.Duration, get func(context.Context) (T, error)) (part T, err error) {
+	limited, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if got, err := get(limited); err == nil {
 		return got, nil
@@ -85,7 +92,7 @@ func (s *liveSource) record(ctx context.Context) (folder, error) {
 }
 
 func (s *liveSource) addCheckpoint(ctx context.Context, files folder) error {
-	latest, err := fetch(ctx, func(ctx context.Context) (*api.GetCheckpointResponse, error) {
+	latest, err := fetch(ctx, s.timeout, func(ctx context.Context) (*api.GetCheckpointResponse, error) {
 		return s.client.Checkpoint(ctx, s.proven.Proof.GetCheckpoint())
 	})
 	if latest == nil {
@@ -121,7 +128,7 @@ func (s *liveSource) addBlobs(ctx context.Context, files folder) error {
 	group.SetLimit(maxFetching)
 	for name, hash := range s.blobs() {
 		group.Go(func() error {
-			data, err := fetch(ctx, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, hash) })
+			data, err := fetch(ctx, s.timeout, func(ctx context.Context) ([]byte, error) { return s.client.Blob(ctx, hash) })
 			mu.Lock()
 			defer mu.Unlock()
 			files.put(name, data)
@@ -140,7 +147,7 @@ func (s *liveSource) addSlices(ctx context.Context, files folder) error {
 	if s.depth == Full || len(members) == 0 {
 		return nil
 	}
-	slices, err := fetch(ctx, func(ctx context.Context) ([][]byte, error) { return s.client.Slices(ctx, s.job.GetId(), members) })
+	slices, err := fetch(ctx, s.timeout, func(ctx context.Context) ([][]byte, error) { return s.client.Slices(ctx, s.job.GetId(), members) })
 	for i, slice := range slices {
 		files.put(sliceFile(members[i]), slice)
 	}
@@ -170,7 +177,7 @@ func (s *liveSource) batches(ctx context.Context, found func(string, func() (fol
 }
 
 func (s *liveSource) page(ctx context.Context, from uint32) (*api.LogProof, []evidence.Event, error) {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	proof, err := s.client.Batches(ctx, s.job.GetId(), from)
 	if err != nil || proof == nil {
@@ -181,7 +188,7 @@ func (s *liveSource) page(ctx context.Context, from uint32) (*api.LogProof, []ev
 }
 
 func (s *liveSource) batch(ctx context.Context, batch *api.Batch, proof *api.LogProof) (folder, error) {
-	ballots, err := fetch(ctx, func(ctx context.Context) ([][]byte, error) { return s.client.Ballots(ctx, s.job.GetId(), batch) })
+	ballots, err := fetch(ctx, s.timeout, func(ctx context.Context) ([][]byte, error) { return s.ballots(ctx, batch) })
 	if err != nil {
 		return nil, err
 	}
@@ -194,4 +201,27 @@ func (s *liveSource) batch(ctx context.Context, batch *api.Batch, proof *api.Log
 		files.put(ballotFile(entry.GetSerial()), ballots[i])
 	}
 	return files, files.putJSON(proofFile, proof)
+}
+
+// ballots waits for members that are down. The batches share one wait, or a dead
+// committee would cost it again for each of thousands.
+func (s *liveSource) ballots(ctx context.Context, batch *api.Batch) ([][]byte, error) {
+	for retried := false; ; retried = true {
+		ballots, err := s.client.Ballots(ctx, s.job.GetId(), batch)
+		if err == nil && retried {
+			s.downSince.Store(nil) // they are back
+		}
+		if !api.ReasonOf(err).Retryable() {
+			return ballots, err
+		}
+		s.downSince.CompareAndSwap(nil, new(time.Now()))
+		if since := s.downSince.Load(); since != nil && time.Since(*since) > s.memberWait {
+			return nil, err
+		}
+		select {
+		case <-time.After(memberRetry):
+		case <-ctx.Done():
+			return nil, err
+		}
+	}
 }

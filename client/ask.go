@@ -56,6 +56,8 @@ type question[T any] struct {
 	patience time.Duration
 	// urgent cuts patience short for a gateway that has fallen silent.
 	urgent bool
+	// noRetry takes a gateway's own Unavailable for a refusal like any other.
+	noRetry bool
 	// doubt, if set, picks out the answers that carry no proof and so need a
 	// second gateway as their witness.
 	doubt func(T) bool
@@ -182,7 +184,7 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	case in.unreachable[a.from]:
 		a.from.shun()
 		return false, in.retry(a.from)
-	case reason.Retryable():
+	case reason.Retryable() && !(in.noRetry && reason == api.Reason_REASON_UNAVAILABLE):
 		return false, in.retry(a.from)
 	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):
 		for _, g := range overtaken {
@@ -229,7 +231,9 @@ func (in *inquiry[T]) withoutWitness() answer[T] {
 		return answer[T]{err: api.Refuse(api.Reason_REASON_UNAVAILABLE,
 			"gateways %s and %s disagree, and neither has proof", in.unwitnessed[0].from.url, in.unwitnessed[1].from.url)}
 	}
-	return in.unwitnessed[0]
+	// One gateway's final no must not outweigh another's "try again".
+	retryable := slices.IndexFunc(in.unwitnessed, func(a answer[T]) bool { return api.ReasonOf(a.err).Retryable() })
+	return in.unwitnessed[max(retryable, 0)]
 }
 
 // interrupted is the answer when ctx ends: Unavailable, whatever was last heard,

@@ -160,10 +160,13 @@ func (c *Client) checkBatches(id uint64, from uint32, proof *api.LogProof) error
 }
 
 // Ballots fetches the ballots that a batch names, in the order of its entries.
+// Unlike other calls, it does not wait out members that are down, since they may
+// never return: it fails as Unavailable once the gateways say so.
 func (c *Client) Ballots(ctx context.Context, id uint64, batch *api.Batch) ([][]byte, error) {
 	return ask(ctx, c, question[[][]byte]{
 		first:    rand.Uint64(),
 		patience: bulkPatience,
+		noRetry:  true,
 		put: func(ctx context.Context, g *gateway) ([][]byte, error) {
 			response, err := g.ballots.GetBallots(ctx, &api.GetBallotsRequest{Job: id, Batch: batch.GetNumber()})
 			if err != nil {
