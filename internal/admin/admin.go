@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -33,6 +35,28 @@ func New() *Endpoints {
 
 // SetReady sets the check behind /readyz. Its error says why the node cannot work.
 func (e *Endpoints) SetReady(check func() error) { e.ready.Store(&check) }
+
+// Complain logs why the node is not ready, until ctx ends. Nodes retry for ever,
+// so one with a wrong address or genesis would otherwise look merely idle.
+func (e *Endpoints) Complain(ctx context.Context, log *slog.Logger) {
+	const checkEvery, repeatEvery = 10 * time.Second, time.Minute
+	var complained time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(checkEvery):
+		}
+		switch err := (*e.ready.Load())(); {
+		case err != nil && time.Since(complained) >= repeatEvery:
+			log.Warn("not ready; run quorumglass doctor with this node's settings", "why", err)
+			complained = time.Now()
+		case err == nil && !complained.IsZero():
+			log.Info("ready")
+			complained = time.Time{}
+		}
+	}
+}
 
 // Serve serves the endpoints until ctx ends.
 func (e *Endpoints) Serve(ctx context.Context, address string) error {

@@ -5,6 +5,7 @@ package doctor
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
@@ -36,6 +37,8 @@ type Config struct {
 	Gateways []string
 	// KeysDir and DataDir are a replica's or an operator's folders.
 	KeysDir, DataDir string
+	// CertFile and KeyFile are a gateway's.
+	CertFile, KeyFile string
 	// Now is this machine's clock.
 	Now func() time.Time
 }
@@ -74,6 +77,9 @@ func Examine(ctx context.Context, config Config) []Finding {
 	if reachable {
 		findings = append(findings, e.clock())
 	}
+	if config.CertFile != "" || config.KeyFile != "" {
+		findings = append(findings, e.certificate())
+	}
 	for _, url := range config.Gateways {
 		findings = append(findings, e.gateway(ctx, url))
 	}
@@ -110,8 +116,10 @@ func status(ctx context.Context, check string, server *ledgerclient.Client) Find
 	switch {
 	case errors.Is(err, transport.ErrWrongIdentity) || api.ReasonOf(err) == api.Reason_REASON_WRONG_NETWORK:
 		return ill(check, "your genesis file is not that of this server's network: get a copy from its founders", "wrong genesis: %v", err)
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return ill(check, "it needs a current certificate for this name, with the whole chain; name a private authority in SSL_CERT_FILE", "bad certificate: %v", err)
 	case err != nil:
-		return ill(check, "check that it is running, and that no firewall is in the way", "unreachable: %v", err)
+		return ill(check, "check the address, that it is running, and that no firewall is in the way", "unreachable: %v", err)
 	case !status.Open:
 		return ill(check, "it opens once it has heard from the other replicas: start them all", "still recovering")
 	case status.Leader == 0:
@@ -126,6 +134,18 @@ func (e examination) clock() Finding {
 		return ill("clock", "turn on time synchronisation: timedatectl set-ntp true", "wrong clock: %v from ledger time", skew)
 	}
 	return well("clock", "%v from ledger time", skew)
+}
+
+func (e examination) certificate() Finding {
+	pair, err := tls.LoadX509KeyPair(e.CertFile, e.KeyFile)
+	if err != nil {
+		return ill("certificate", "tls-cert and tls-key must name a matching pair that the gateway's user can read", "unusable: %v", err)
+	}
+	expiry := pair.Leaf.NotAfter
+	if e.Now().After(expiry) {
+		return ill("certificate", "renew it; the gateway needs no restart", "expired on %s", expiry.Format(time.DateOnly))
+	}
+	return well("certificate", "valid until %s", expiry.Format(time.DateOnly))
 }
 
 // identity checks that the ledger knows the node whose keys these are.
@@ -143,8 +163,10 @@ func (e examination) identity(ctx context.Context) []Finding {
 	defer cancel()
 	response, err := e.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: public})
 	switch operator := response.GetOperator(); {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
+		return []Finding{ill("identity", "fund this account with the stake, then start the operator", "%x is not a registered operator", public)}
 	case err != nil:
-		return []Finding{ill("identity", "fund this account with the stake, then start the operator", "%x is not a registered operator: %v", public, err)}
+		return []Finding{ill("identity", "try again when the replicas are well", "cannot look it up: %v", err)}
 	case operator.Left:
 		return []Finding{ill("identity", "its stake is back in its account", "operator %x has left", public)}
 	case operator.Away:

@@ -24,6 +24,7 @@ func TestExamine(t *testing.T) {
 		{"replica 1: wrong genesis", func(c *doctor.Config) { c.Ledgers = []string{operator.Address} }},
 		{"replica 1: wrong genesis", func(c *doctor.Config) { c.Genesis.Name = "another" }},
 		{"disk /proc: full disk", func(c *doctor.Config) { c.DataDir = "/proc" }}, // which has no free blocks
+		{"certificate: unusable", func(c *doctor.Config) { c.CertFile = network.GenesisPath }},
 		{"address: unreachable", func(*doctor.Config) { operator.Kill() }},
 	} {
 		config := doctor.Config{Genesis: new(*network.Genesis), Gateways: network.GatewayURLs(), KeysDir: operator.KeysDir, Now: time.Now}

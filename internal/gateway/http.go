@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -75,7 +76,7 @@ const reloadCertificateEvery = time.Minute
 func publicTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 	first, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("loading tls-cert %q and tls-key %q: %w", certFile, keyFile, err)
 	}
 	var mu sync.Mutex
 	current, loaded := &first, time.Now()

@@ -3,6 +3,8 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 type metrics struct {
@@ -19,7 +21,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	return &metrics{
+	m := &metrics{
 		casts: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "casts_total", Help: "Ballots answered: with a Receipt, or the reason for refusal.",
 		}, []string{"answer"}),
@@ -35,4 +37,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hedges:  counter("slow_members_total", "Times that a member was passed over for being slow."),
 		limited: counter("rate_limited_total", "Requests refused by the per-client limit."),
 	}
+	// An alert on a counter's rate misses its first burst unless it has seen a zero.
+	for _, reason := range []api.Reason{api.Reason_REASON_UNAVAILABLE, api.Reason_REASON_OVERLOADED} {
+		m.casts.WithLabelValues(reason.Name())
+	}
+	return m
 }

@@ -24,7 +24,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, labels)
 	}
 	counter := func(name, help string) prometheus.Counter { return counters(name, help).WithLabelValues() }
-	return &metrics{
+	m := &metrics{
 		openJobs:      gauge("open_jobs", "Jobs that this operator sits on and that are not final."),
 		epochKeys:     gauge("epoch_keys", "Epoch keys in the keys folder."),
 		tasks:         gauge("tasks", "Computations that are running or waiting for a processor."),
@@ -41,6 +41,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}
+	// An alert on a counter's increase misses the first failure unless it has seen a zero.
+	for _, part := range []string{"KeyGen", "Voting", "Decrypting", "Publishing", "Keys", "Disk", "Repair"} {
+		m.failures.WithLabelValues(part)
+	}
+	return m
 }
 
 // timed wraps work so that it is counted as being of some kind.

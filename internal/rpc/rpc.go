@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -52,7 +53,8 @@ func Refusal(err error) error {
 	case code == connect.CodeInvalidArgument && connect.IsWireError(err):
 		reason = api.Reason_REASON_MALFORMED
 	}
-	return unnamed{api.Refuse(reason, "%v", err), err}
+	// The reason would otherwise be followed by Connect's word for the same thing.
+	return unnamed{api.Refuse(reason, "%s", strings.TrimPrefix(err.Error(), "unavailable: ")), err}
 }
 
 // Named returns the refusal that a server sent with an error, if it sent one.
