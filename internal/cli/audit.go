@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,7 +36,7 @@ could not get all that it needs.`,
 	cmd.Flags().BoolVar(&quick, "quick", false, "trust the ledger's sums, and fetch no dealings or ballots")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		report, clear := s.progress("Verifying ballots")
-		options := audit.Options{Progress: report}
+		options := s.auditOptions(report)
 		if quick {
 			options.Depth = audit.Quick
 		}
@@ -46,6 +47,12 @@ could not get all that it needs.`,
 		}
 		return s.printAudit(outcome, quick)
 	})
+}
+
+// auditOptions wait for members only as long as a restart takes: a person can
+// run the command again.
+func (s *session) auditOptions(progress func(done, total int)) audit.Options {
+	return audit.Options{Progress: progress, Timeout: s.timeout, MemberWait: min(s.timeout, 5*time.Second)}
 }
 
 func runAudit(ctx context.Context, s *session, target string, options audit.Options) (*audit.Report, error) {
@@ -169,7 +176,7 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 		v := exportView{Poll: id, File: cmp.Or(path, fmt.Sprintf("poll-%d.zip", id))}
 		report, clear := s.progress("Fetching ballots")
 		err = streamToNewFile(v.File, func(w io.Writer) (err error) {
-			v.Unavailable, err = audit.Export(ctx, c, id, w, audit.Options{Progress: report})
+			v.Unavailable, err = audit.Export(ctx, c, id, w, s.auditOptions(report))
 			return err
 		})
 		clear()

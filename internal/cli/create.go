@@ -62,9 +62,10 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	if err != nil {
 		return err
 	}
+	s.warnIfToy(c.Genesis())
 	requestCtx, cancel := s.limit(ctx)
-	defer cancel()
 	id, err := c.Request(requestCtx, key, spec)
+	cancel()
 	if err != nil {
 		return hintIfUnanswered(err, `the poll may exist all the same; look with "quorumglass poll list --mine" before you ask again`)
 	}

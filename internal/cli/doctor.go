@@ -55,7 +55,10 @@ user, and with its --config file or its --genesis, --keys and --data.`,
 	flags.StringVar(&config.KeysDir, "keys", "", "a replica's or an operator's keys `folder`")
 	flags.StringVar(&config.DataDir, "data", "", "its data `folder`")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.StringVar(&config.CertFile, "tls-cert", "", "a gateway's certificate `file`")
+	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.StringVar(&proxy, "proxy", "", proxyHelp)
 	flags.MarkHidden("key")
+	flags.MarkHidden("timeout") // each check makes one short attempt
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,6 +32,9 @@ that would look just like the loss of everything.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
+			if err := checkReplicas(replicas); err != nil {
+				return err
+			}
 			if g.Accounts, err = parseFunds(funds); err != nil {
 				return err
 			}
@@ -41,6 +45,9 @@ that would look just like the loss of everything.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(args[0], "genesis.json"))
+			for i, address := range replicas {
+				fmt.Fprintf(cmd.OutOrStdout(), "Move %s, which is secret, to %s\n", filepath.Join(args[0], fmt.Sprint("replica-", i+1)), address)
+			}
 			return nil
 		},
 	}
@@ -55,7 +62,21 @@ that would look just like the loss of everything.`,
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
 	flags.StringSliceVar(&relays, "drand", nil, "draw committees with the drand chain served at this `URL`; give several relays")
 	cmd.MarkFlagRequired("replica")
+	cmd.MarkFlagRequired("fund") // no money can be made later, and nothing runs without it
 	return cmd
+}
+
+// checkReplicas catches now what could not be put right once it is in the genesis.
+func checkReplicas(addresses []string) error {
+	for i, address := range addresses {
+		if err := checkAddress("replica", address); err != nil {
+			return err
+		}
+		if slices.Contains(addresses[:i], address) {
+			return usagef("two replicas have the address %s", address)
+		}
+	}
+	return nil
 }
 
 func parseFunds(funds []string) ([]genesis.Account, error) {

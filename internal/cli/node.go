@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
@@ -70,6 +71,7 @@ func (f *nodeFlags) serve(signalled context.Context, run func(context.Context, n
 	group, ctx := errgroup.WithContext(ctx)
 	endpoints := admin.New()
 	n.metrics, n.ready = endpoints.Metrics, endpoints.SetReady
+	go endpoints.Complain(ctx, n.log)
 	if f.admin != "" {
 		group.Go(func() error { return endpoints.Serve(ctx, f.admin) })
 	}
@@ -97,6 +99,16 @@ func (f *nodeFlags) logger() (*slog.Logger, error) {
 		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is %q, not text or json", f.logFormat)
+}
+
+// checkAddress checks an address that will be published for others to dial.
+func checkAddress(flag, address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || number == 0 || host == "" || net.ParseIP(host).IsUnspecified() {
+		return usagef("--%s is %q; want a host and port that others can reach, such as node.example.org:7400", flag, address)
+	}
+	return nil
 }
 
 const proxyHelp = "make all outgoing connections through this socks5:// `URL`"

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -121,8 +123,24 @@ func (p *plan) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
 	questions := make([]*api.Question, len(plans))
 	for i, plan := range plans {
 		questions[i] = plan.question()
+		if err := checkChoice(questions[i]); err != nil {
+			return nil, usagef("question %d %v", i+1, err)
+		}
 	}
 	return questions, nil
+}
+
+// checkChoice refuses what the network would run, but nobody means to ask.
+func checkChoice(q *api.Question) error {
+	if len(q.Options) == 1 && q.Min == 1 {
+		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
+	}
+	for i, option := range q.Options {
+		if slices.Contains(q.Options[:i], option) {
+			return fmt.Errorf("has the option %q twice", option)
+		}
+	}
+	return nil
 }
 
 func (p questionPlan) question() *api.Question {
@@ -147,6 +165,9 @@ func (p *plan) spec(questions []*api.Question, voters []voter, registrar []byte)
 	}
 	if len(voters) == 0 && p.Spare == 0 {
 		return nil, usagef("the poll has no voters: give --voters or --roll")
+	}
+	if most := uint32(len(voters)) + p.Spare; most < p.MinBallots {
+		return nil, usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", p.MinBallots, count(int(most), "voter"))
 	}
 	weight := uint64(p.Spare)
 	for _, v := range voters {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
@@ -71,17 +72,29 @@ func (d *demo) invite(id uint64) error {
 	fmt.Fprintf(d.out, "\n\x1b[97;40m%s\x1b[0m\n", code.ToSmallString(false))
 	fmt.Fprintf(d.out, "Poll %d is open for %.0f minutes. Vote in a browser:\n\n  %s\n\n", id, playVoting.Minutes(), link)
 	if d.host == "127.0.0.1" {
-		fmt.Fprintln(d.out, `For a phone, start again with "quorumglass demo --host" and this machine's address.`)
+		fmt.Fprintln(d.out, "Only this machine can open that link. For a phone on your network, start again with:")
+		fmt.Fprintf(d.out, "\n  %s demo --host %s\n\n", binary, localAddress())
 	}
-	fmt.Fprintf(d.out, "More links are in %s, and the explorer is at %s.\n\n", issuer.path, d.gateways[0])
+	fmt.Fprintf(d.out, "More links are in %s\nThe explorer is at %s\n\n", issuer.path, d.gateways[0])
 	describeDevnet(d.out, d.network)
 	fmt.Fprintf(d.out, `  export PATH=%[1]s:$PATH
   quorumglass vote %[2]s Yes
   quorumglass poll show %[3]d
   quorumglass results %[3]d --wait
-  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 5 --closes 2m
+  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 5 --min-ballots 1 --closes 2m
 
 Ctrl-C stops the network.
 `, filepath.Dir(binary), pass(1).Text(), id)
 	return nil
+}
+
+// localAddress guesses the address at which a phone would reach this machine.
+func localAddress() string {
+	addresses, _ := net.InterfaceAddrs()
+	for _, address := range addresses {
+		if network, ok := address.(*net.IPNet); ok && network.IP.IsPrivate() && network.IP.To4() != nil {
+			return network.IP.String()
+		}
+	}
+	return "THIS_MACHINES_ADDRESS"
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -19,6 +20,7 @@ func Main() int {
 	root := newRoot()
 	var ran bool
 	noteRun(root, &ran)
+	explainArgs(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
@@ -62,6 +64,29 @@ func noteRun(cmd *cobra.Command, ran *bool) {
 	}
 }
 
+// explainArgs replaces the likes of "accepts 1 arg(s)" with what the arguments are.
+func explainArgs(cmd *cobra.Command) {
+	if check := cmd.Args; check != nil && !cmd.HasSubCommands() {
+		cmd.Args = func(cmd *cobra.Command, args []string) error {
+			if check(cmd, args) != nil {
+				return usagef("got %s; the usage is: %s", count(len(args), "argument"), cmd.UseLine())
+			}
+			return nil
+		}
+	}
+	for _, child := range cmd.Commands() {
+		explainArgs(child)
+	}
+}
+
+// version is what the go command stamped on the binary: a tag, or a commit.
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
+}
+
 func newRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
@@ -69,6 +94,7 @@ func newRoot() *cobra.Command {
 		Short: "Polls over encrypted ballots, tallied by a committee of strangers",
 		Long: "Polls over encrypted ballots, tallied by a committee of strangers.\n\n" +
 			settingsHelp + "\n\n" + exitHelp,
+		Version:           version(),
 		SilenceUsage:      true,
 		SilenceErrors:     true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return applySettings(cmd) },

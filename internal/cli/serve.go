@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,11 @@ be old or empty. Restart replicas one at a time.`,
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
+		if config.Advertise != "" {
+			if err := checkAddress("advertise", config.Advertise); err != nil {
+				return err
+			}
+		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
 		go heappace.Run(ctx, ledger.HeapCeiling)
@@ -57,6 +63,9 @@ identity.key in its keys folder, and then serves on the committees it is drawn f
 	return serveNode(cmd, ":7401", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		if err := checkAddress("advertise", cmp.Or(config.Advertise, n.listener.Addr().String())); err != nil {
+			return err
+		}
 		return operator.Run(ctx, config)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -74,8 +75,18 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// limit applies the timeout. A mistyped gateway looks just like one that is
+// restarting, so the person is told early what the wait is for.
 func (s *session) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, s.timeout)
+	const quietFor = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	notice := time.AfterFunc(quietFor, func() {
+		s.warn("still waiting for %s, for up to %v (--timeout)", strings.Join(s.gateways, ", "), s.timeout)
+	})
+	return ctx, func() {
+		notice.Stop()
+		cancel()
+	}
 }
 
 func (s *session) genesis() (*client.Genesis, error) {
@@ -128,6 +139,19 @@ func writeJSON(w io.Writer, value any) error {
 }
 
 func (s *session) note(format string, args ...any) { fmt.Fprintf(s.notes, format+"\n", args...) }
+
+// warn is silent under --json, where a program expects only an error on that stream.
+func (s *session) warn(format string, args ...any) {
+	if !s.json {
+		s.note("quorumglass: warning: "+format, args...)
+	}
+}
+
+func (s *session) warnIfToy(g *client.Genesis) {
+	if g.Profile == "toy" {
+		s.warn("this network has the toy profile, which is for tests: anyone can read its ballots")
+	}
+}
 
 func parsePoll(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 10, 64)

@@ -58,6 +58,7 @@ command again: it sends that same ballot, and gets the same receipt.`,
 		if b.client, err = s.connect(); err != nil {
 			return err
 		}
+		s.warnIfToy(b.client.Genesis())
 		if err := durable.MkdirAll(b.dir); err != nil {
 			return err
 		}
@@ -77,6 +78,7 @@ func (b *booth) readPass(text string) (err error) {
 	}
 	text = strings.TrimSpace(text)
 	if gateway, credential, isLink := strings.Cut(text, votePath); isLink {
+		gateway = gateway[strings.LastIndex(gateway, ",")+1:] // of a whole line of the credentials file
 		if text = credential; len(b.gateways) == 0 {
 			b.gateways = []string{gateway}
 		}
