@@ -16,6 +16,12 @@ import (
 
 const webPackage = "github.com/quorumglass/quorumglass/web"
 
+// notInlined are large packages in which a ballot spends little time. Without
+// inlining they compress better, and every voter downloads them.
+var notInlined = []string{
+	"google.golang.org/...", "encoding/json", "reflect", "fmt", "math/big", "time", "os", "syscall", "compress/...",
+}
+
 func main() {
 	if err := build(); err != nil {
 		fmt.Fprintln(os.Stderr, "building the WebAssembly:", err)
@@ -39,7 +45,11 @@ func build() error {
 	defer os.RemoveAll(scratch)
 
 	compiled := filepath.Join(scratch, "compiled")
-	if _, err := goCommand("build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", compiled, webPackage+"/wasm"); err != nil {
+	args := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", compiled}
+	for _, pattern := range notInlined {
+		args = append(args, "-gcflags="+pattern+"=-l")
+	}
+	if _, err := goCommand(append(args, webPackage+"/wasm")...); err != nil {
 		return err
 	}
 	wasm, err := os.ReadFile(compiled)
