@@ -46,7 +46,7 @@ for dealings, and the gateway's slots. In `flood` no poll could even be requeste
 callers, so that rule (nobody may hold more than is left) moved to `internal/fairshare` and now covers all of these. The totals
 were doubled so that one address keeps what it had, since a devnet is one address. The price is memory: the replica peaked at
 1.8 GB under the flood. The line could not use the rule, which refuses and does not queue, so each address has a sixteenth of
-it. Some sixteen addresses can still fill it. Only a firewall, or admitting only registered identities, would end that.
+it. Enough addresses (sixteen, for the line) can still do it. Only a firewall, or admitting only registered identities, would end that.
 
 **The lab's own waits were too short.** It timed by the monotonic clock, against closing times on the ledger's wall clock. After
 a suspension the wall clock ran 0.5% fast, and `orphan` saw shares 10 ms before the close. My first guess was the ledger's clock.
@@ -59,8 +59,8 @@ Left as they are:
 
 ## The soak
 
-The first design struck every node throughout, and would have passed with any leak: no process lived five minutes. Servers are
-now restarted only in the first fifth and the last tenth. The test compares floors and not slopes, because load makes the peaks
+A soak that restarts every node throughout passes with any leak, since no process lives long enough to show it. So servers are
+restarted only in the first fifth and the last tenth. The test compares floors and not slopes, because load makes the peaks
 and compaction makes a saw of the disk. Its limits were set before the first run, from the least that one poll could leak.
 
 Two things had to change in the ledger before there was anything to measure. Pebble's cache is in the Go heap and fills for a
