@@ -54,13 +54,9 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	}
 
 	// Checking here is what keeps a bad ballot from spoiling other voters' batch.
-	if err := g.verifying.wait(ctx); err != nil {
-		return nil, err
-	}
-	verified, err := l.poll.Verify(data)
-	g.verifying.release()
+	verified, err := l.verify(data)
 	if err != nil {
-		return nil, poll.Refusal(err)
+		return nil, err
 	}
 	return l.cast(ctx, verified, data)
 }

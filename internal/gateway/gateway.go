@@ -166,14 +166,7 @@ func (s slots) try() bool {
 	}
 }
 
-func (s slots) wait(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+func (s slots) wait() { s <- struct{}{} }
 
 func (s slots) release() { <-s }
 

@@ -123,6 +123,30 @@ func TestRefusalsAndResending(t *testing.T) {
 	f.wantRefusal("a late ballot", 0, late, api.Reason_REASON_TOO_LATE)
 }
 
+// Ballots that come together are verified together, in full groups and a rest.
+func TestForgeriesCostNobodyElse(t *testing.T) {
+	f := open(t, time.Hour)
+	var ballots [][]byte
+	for serial := range uint32(21) {
+		forged := f.ballot(serial, 0)
+		forged[len(forged)-40] ^= 1
+		ballots = append(ballots, forged, f.ballot(serial+50, 1))
+	}
+	_, err := f.cast(0, f.ballot(99, 1)) // a quiet lane would not wait
+	f.must(err)
+	var voters sync.WaitGroup
+	for pair := range slices.Chunk(ballots, 2) {
+		voters.Go(func() { f.wantRefusal("a forgery", 0, pair[0], api.Reason_REASON_BAD_SIGNATURE) })
+		voters.Go(func() {
+			receipt, err := f.cast(0, pair[1])
+			if digest := client.BallotDigest(pair[1]); !slices.Equal(receipt.GetBallotDigest(), digest[:]) {
+				t.Errorf("a valid ballot did not get its receipt (%v)", err)
+			}
+		})
+	}
+	voters.Wait()
+}
+
 // Every other voter casts a different ballot at each gateway at once, so batch
 // after batch is refused, and two members are out of action.
 func TestClashesCostNobodyElse(t *testing.T) {

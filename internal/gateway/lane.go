@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A batch costs the network about as much as a ballot does, so a busy lane
-	// spaces its batches out. A ballot that finds the lane quiet does not wait.
-	maxSpacing = 250 * time.Millisecond
+	// A batch costs the network about as much as three ballots do, so a busy
+	// lane spaces its batches out. A ballot that finds it quiet does not wait.
+	maxSpacing = 500 * time.Millisecond
 	minSpacing = 10 * time.Millisecond
 
 	maxBatchesInFlight = 24
@@ -38,6 +38,7 @@ type lane struct {
 	voted  big.Int // a bit for each serial
 	closed bool
 
+	group    *group            // not yet verified
 	pending  map[uint32]*entry // by serial: queued or in flight
 	queue    []*entry
 	inFlight int
@@ -145,8 +146,7 @@ func (l *lane) enqueue(verified *ballot.Ballot, data []byte) (*entry, error) {
 // needs l.mu held.
 func (l *lane) dispatch() {
 	for len(l.queue) > 0 && l.inFlight < maxBatchesInFlight {
-		spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
-		if wait := spacing - time.Since(l.lastSent); wait > 0 && len(l.queue) < ballot.MaxBatch {
+		if wait := l.untilDue(); wait > 0 && len(l.queue) < ballot.MaxBatch {
 			if l.timer == nil {
 				l.timer = time.AfterFunc(wait, func() { l.dispatchAfter(func() { l.timer = nil }) })
 			}
@@ -162,6 +162,11 @@ func (l *lane) dispatch() {
 			l.dispatchAfter(func() { l.inFlight-- })
 		}()
 	}
+}
+
+// untilDue returns how long a batch that is not full must wait. It needs l.mu held.
+func (l *lane) untilDue() time.Duration {
+	return min(max(l.remaining()/5, minSpacing), maxSpacing) - time.Since(l.lastSent)
 }
 
 func (l *lane) dispatchAfter(change func()) {
