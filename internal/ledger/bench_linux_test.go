@@ -128,22 +128,27 @@ func procField(node *devnet.Node, file, label string) (value float64) {
 	return value
 }
 
-// cpuSeconds is what the replicas have used, counted in hundredths by the kernel.
-func (s *bench) cpuSeconds() (seconds float64) {
+// usage is what the replicas have used: processor time, which the kernel counts
+// in hundredths, and memory touched for the first time, which is dear on a VM.
+func (s *bench) usage() (seconds, freshMB float64) {
 	for _, node := range s.nodes {
 		fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", node.Pid())))))
-		var user, system float64
-		fmt.Sscan(fields[13]+" "+fields[14], &user, &system)
+		var faults, user, system float64
+		fmt.Sscan(fields[9]+" "+fields[13]+" "+fields[14], &faults, &user, &system)
 		seconds += (user + system) / 100
+		freshMB += faults * float64(os.Getpagesize()) / 1e6
 	}
-	return seconds
+	return seconds, freshMB
 }
 
 // measure reports what the replicas used during f, and how often they held an election.
 func (s *bench) measure(f func()) {
-	term, cpu, written := s.status(s.settle()).Term, s.cpuSeconds(), procField(s.nodes[0], "io", "\nwrite_bytes:")
+	term, written := s.status(s.settle()).Term, procField(s.nodes[0], "io", "\nwrite_bytes:")
+	cpuBefore, freshBefore := s.usage()
 	f()
-	s.b.ReportMetric(s.cpuSeconds()-cpu, "cpu-s/all-replicas")
+	cpu, fresh := s.usage()
+	s.b.ReportMetric(cpu-cpuBefore, "cpu-s/all-replicas")
+	s.b.ReportMetric(fresh-freshBefore, "fresh-MB/all-replicas")
 	s.b.ReportMetric((procField(s.nodes[0], "io", "\nwrite_bytes:")-written)/1e6, "MB-written/replica")
 	s.b.ReportMetric(float64(s.status(s.settle()).Term-term), "elections")
 	var peak float64

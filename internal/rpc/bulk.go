@@ -65,7 +65,32 @@ func (a Attaching) Do(request *http.Request) (*http.Response, error) {
 	return a.Client.Do(whole)
 }
 
-type loanKey struct{}
+type bodyKey struct{}
+
+// A body is a request's encoding, which its decoded form may point into.
+type body struct {
+	data []byte
+	lent bool
+}
+
+// IsPlain reports whether a unary request is binary, uncompressed, and of a
+// declared length within the limit.
+func IsPlain(r *http.Request) bool {
+	plain := r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
+	return plain && r.ContentLength > 0 && r.ContentLength <= MaxMessageSize
+}
+
+// Give returns a plain request whose body has been read into data, such that its
+// own bytes fields will point into that. The method may keep them. It must have
+// been set up with [HandlerOptions].
+func Give(r *http.Request, data []byte) *http.Request { return withBody(r, body{data: data}) }
+
+// withBody has Connect decode an empty message, which fillFromBody completes.
+func withBody(r *http.Request, b body) *http.Request {
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, b))
+	r.Body = http.NoBody
+	return r
+}
 
 var loans = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -77,8 +102,7 @@ var loans = sync.Pool{New: func() any { return new([]byte) }}
 // The buffer is up to twice as large as the caller announces, so admit the caller first.
 func Lend(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		plain := r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
-		if !plain || r.ContentLength <= 0 || r.ContentLength > MaxMessageSize {
+		if !IsPlain(r) {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -93,17 +117,14 @@ func Lend(next http.Handler) http.Handler {
 			Refuse(w, r, err)
 			return
 		}
-		// Connect decodes an empty message, which fillFromLoan completes.
-		r = r.WithContext(context.WithValue(r.Context(), loanKey{}, *buffer))
-		r.Body = http.NoBody
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, withBody(r, body{data: *buffer, lent: true}))
 	})
 }
 
-func fillFromLoan(next connect.UnaryFunc) connect.UnaryFunc {
+func fillFromBody(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if data, ok := ctx.Value(loanKey{}).([]byte); ok {
-			if err := unmarshalInPlace(data, request.Any().(proto.Message)); err != nil {
+		if b, ok := ctx.Value(bodyKey{}).(body); ok {
+			if err := unmarshalInPlace(b, request.Any().(proto.Message)); err != nil {
 				return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the request does not decode: %v", err)
 			}
 		}
@@ -116,9 +137,9 @@ func fillFromLoan(next connect.UnaryFunc) connect.UnaryFunc {
 const maxFields = 1024
 
 // unmarshalInPlace is [proto.Unmarshal], except that the values of m's own
-// repeated bytes fields alias data.
-func unmarshalInPlace(data []byte, m proto.Message) error {
-	message := m.ProtoReflect()
+// bytes fields alias the body: only the repeated ones, if that is lent.
+func unmarshalInPlace(b body, m proto.Message) error {
+	data, message := b.data, m.ProtoReflect()
 	var others []byte
 	for count := 0; len(data) > 0; count++ {
 		if count == maxFields {
@@ -129,14 +150,23 @@ func unmarshalInPlace(data []byte, m proto.Message) error {
 			return protowire.ParseError(size)
 		}
 		field := message.Descriptor().Fields().ByNumber(number)
-		if field != nil && field.IsList() && field.Kind() == protoreflect.BytesKind && wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(data)
-			value, _ := protowire.ConsumeBytes(data[tagSize:])
-			message.Mutable(field).List().Append(protoreflect.ValueOfBytes(slices.Clip(value)))
-		} else {
+		isBytes := field != nil && field.Kind() == protoreflect.BytesKind && wireType == protowire.BytesType
+		switch {
+		case isBytes && field.IsList():
+			message.Mutable(field).List().Append(bytesValue(data))
+		case isBytes && !b.lent && field.ContainingOneof() == nil:
+			message.Set(field, bytesValue(data))
+		default:
 			others = append(others, data[:size]...)
 		}
 		data = data[size:]
 	}
 	return proto.UnmarshalOptions{Merge: true}.Unmarshal(others, m)
+}
+
+// bytesValue returns the contents of the well-formed bytes field that data begins with.
+func bytesValue(data []byte) protoreflect.Value {
+	_, _, tagSize := protowire.ConsumeTag(data)
+	value, _ := protowire.ConsumeBytes(data[tagSize:])
+	return protoreflect.ValueOfBytes(slices.Clip(value))
 }

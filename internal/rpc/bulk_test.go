@@ -66,10 +66,14 @@ func FuzzUnmarshalInPlace(f *testing.F) {
 	f.Add(slices.Concat(valid, []byte{2 << 3, 5, 9<<3 | 2, 1, 0}, valid))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		data = data[:min(len(data), maxFields)]
-		var got, want api.CertifyRequest
-		err, wantErr := unmarshalInPlace(data, &got), proto.Unmarshal(data, &want)
-		if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(&got, &want) {
-			t.Errorf("got %v (%v), and protobuf gives %v (%v)", &got, err, &want, wantErr)
+		for _, want := range []proto.Message{new(api.CertifyRequest), new(api.SubmitRequest)} {
+			wantErr := proto.Unmarshal(data, want)
+			for _, lent := range []bool{true, false} {
+				got := want.ProtoReflect().New().Interface()
+				if err := unmarshalInPlace(body{data, lent}, got); (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+					t.Errorf("got %v (%v), and protobuf gives %v (%v)", got, err, want, wantErr)
+				}
+			}
 		}
 	})
 }

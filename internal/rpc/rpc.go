@@ -32,7 +32,7 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxMessageSize),
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromLoan)),
+		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromBody)),
 	)
 }
 

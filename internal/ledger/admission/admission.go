@@ -69,6 +69,24 @@ func (g *Gate) Wrap(next http.Handler) http.Handler {
 	})
 }
 
+// ReadWhole goes inside Wrap, for a method whose requests are mostly one large
+// field. It pays for a plain body in advance and reads it into a buffer of just
+// its size, where Connect would grow one by doubling and then copy the field.
+func ReadWhole(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !rpc.IsPlain(r) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		data, err := r.Body.(*meteredBody).readWhole(int(r.ContentLength))
+		if err != nil {
+			rpc.Refuse(w, r, err)
+			return
+		}
+		next.ServeHTTP(w, rpc.Give(r, data))
+	})
+}
+
 // Reserve charges ctx's request for part of its response. It must be called on
 // the handler's own goroutine.
 func Reserve(ctx context.Context, bytes int) error {
@@ -125,4 +143,14 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 		return 0, rpc.Error(refusal) // Connect sends its own errors on unchanged
 	}
 	return n, err
+}
+
+func (b *meteredBody) readWhole(size int) ([]byte, error) {
+	b.ticket.controller.SetReadDeadline(time.Now().Add(transferTime))
+	if err := b.ticket.grow(size); err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err := io.ReadFull(b.ReadCloser, data)
+	return data, err
 }

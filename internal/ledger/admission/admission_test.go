@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 
@@ -27,11 +28,16 @@ func (s *stalling) GetBlobs(ctx context.Context, _ *api.GetBlobsRequest) (*api.G
 }
 
 func TestOverloadIsNamedAndPasses(t *testing.T) {
+	t.Run("charged as read", func(t *testing.T) { testOverload(t, func(h http.Handler) http.Handler { return h }) })
+	t.Run("charged in advance", func(t *testing.T) { testOverload(t, ReadWhole) })
+}
+
+func testOverload(t *testing.T, reading func(http.Handler) http.Handler) {
 	const dealing, share = 500 << 10, 100 << 10
 	service := &stalling{entered: make(chan struct{}), release: make(chan struct{})}
 	_, handler := apiconnect.NewLedgerServiceHandler(service, rpc.HandlerOptions())
 	gate := NewGate(256<<10, 1200<<10)
-	server := httptest.NewUnstartedServer(gate.Wrap(handler))
+	server := httptest.NewUnstartedServer(gate.Wrap(reading(handler)))
 	server.EnableHTTP2 = true
 	server.StartTLS()
 	client := apiconnect.NewLedgerServiceClient(server.Client(), server.URL, rpc.ClientOptions())
