@@ -33,6 +33,7 @@ func TestOverloadIsNamedAndPasses(t *testing.T) {
 }
 
 func testOverload(t *testing.T, reading func(http.Handler) http.Handler) {
+	t.Parallel()
 	const dealing, share = 500 << 10, 100 << 10
 	service := &stalling{entered: make(chan struct{}), release: make(chan struct{})}
 	_, handler := apiconnect.NewLedgerServiceHandler(service, rpc.HandlerOptions())
