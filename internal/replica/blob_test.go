@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -143,6 +144,51 @@ func TestABurstEndsUpOnEveryReplica(t *testing.T) {
 	for i, hash := range hashes {
 		for replica := range 3 {
 			c.eventually("the last copy", func() error { return c.holds(replica, hash, blobs[i]) })
+		}
+	}
+}
+
+// One replica after another loses its disk in the middle of a burst, whose blobs
+// no entry names, so that repair cannot help.
+func TestABurstOutlivesEveryDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	var confirmed sync.Map
+	for victim := range 3 {
+		writer := c.processes[(victim+1)%3]
+		blobs := make(chan []byte, 60)
+		for range cap(blobs) {
+			blobs <- randomBytes(300_000)
+		}
+		close(blobs)
+		var puts sync.WaitGroup
+		var count atomic.Int32
+		for range 16 {
+			puts.Go(func() {
+				for data := range blobs {
+					if hash, err := writer.PutBlob(t.Context(), data); err == nil {
+						confirmed.Store(hash, data)
+						count.Add(1)
+					}
+				}
+			})
+		}
+		c.eventually("half of the burst", func() error { return unless(count.Load() >= 30, "is not confirmed") })
+		c.stop(victim)
+		c.wipe(victim)
+		c.start(victim)
+		puts.Wait()
+		c.check()
+	}
+	for hash, data := range confirmed.Range {
+		holders := 0
+		for i := range 3 {
+			if c.holds(i, hash.(Hash), data.([]byte)) == nil {
+				holders++
+			}
+		}
+		if holders < 2 {
+			t.Errorf("blob %x is down to %d copies", hash, holders)
 		}
 	}
 }

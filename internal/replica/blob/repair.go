@@ -13,8 +13,10 @@ const (
 	// A blob is fetched one to two repairIntervals after it is kept. Until then
 	// it may be on its way, in a push that was not waited for.
 	repairInterval = time.Second
-	// maxYield bounds how long a round of repair gives way to a burst.
-	maxYield        = 10 * time.Second
+	// maxYield bounds how long a round of repair gives way to bursts.
+	maxYield = 10 * time.Second
+	// repairRate, in bytes a second, leaves most of a disk to the log's fsyncs.
+	repairRate      = 48 << 20
 	repairsInFlight = 8
 	// maxSuspects bounds the lists below. Beyond it the whole state is scanned.
 	maxSuspects = 1 << 16
@@ -89,9 +91,10 @@ func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Has
 	var mu sync.Mutex
 	var fetches errgroup.Group
 	fetches.SetLimit(repairsInFlight)
-	began := time.Now()
+	var yielded time.Duration
 	for hash := range missing {
-		for s.burst.bursting(time.Now()) && time.Since(began) < maxYield && sleep(ctx, burstLead) == nil {
+		for s.burst.bursting(time.Now()) && yielded < maxYield && sleep(ctx, burstLead) == nil {
+			yielded += burstLead
 		}
 		fetches.Go(func() error {
 			if s.obtain(ctx, hash) == nil {
@@ -108,6 +111,7 @@ func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Has
 	return failed
 }
 
+// obtain makes a local copy, and then rests for as long as keeps to repairRate.
 func (s *Store) obtain(ctx context.Context, hash Hash) error {
 	if s.files.has(hash) {
 		return nil // a reader has fetched it meanwhile
@@ -116,5 +120,9 @@ func (s *Store) obtain(ctx context.Context, hash Hash) error {
 	if err != nil {
 		return err
 	}
-	return s.files.save(ctx, hash, data)
+	if err := s.files.save(ctx, hash, data); err != nil {
+		return err
+	}
+	sleep(ctx, time.Duration(len(data))*repairsInFlight*time.Second/repairRate)
+	return nil
 }
