@@ -184,6 +184,9 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	case in.unreachable[a.from]:
 		a.from.shun()
 		return false, in.retry(a.from)
+	case reason == api.Reason_REASON_OVERLOADED && len(overtaken) > 0:
+		// An earlier gateway is still at work, and asking ever more of them is the overload.
+		return false, max(in.retry(a.from), in.patience)
 	case reason.Retryable() && !(in.noRetry && reason == api.Reason_REASON_UNAVAILABLE):
 		return false, in.retry(a.from)
 	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):

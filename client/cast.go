@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -28,11 +29,13 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	digest := ballot.Digest(data)
 	ours := func(receipt *api.Receipt) bool { return bytes.Equal(receipt.GetBallotDigest(), digest[:]) }
 
+	var asked atomic.Int32
 	receipt, err := ask(ctx, c, question[*api.Receipt]{
 		first:    credential.Job + uint64(credential.Serial/serialsPerGateway),
 		patience: castPatience,
 		put: func(ctx context.Context, g *gateway) (*api.Receipt, error) {
-			response, err := g.ballots.Cast(ctx, &api.CastRequest{Ballot: data})
+			defer asked.Add(-1)
+			response, err := g.ballots.Cast(ctx, &api.CastRequest{Ballot: data, Hedged: asked.Add(1) > 1})
 			if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 				return c.earlierReceipt(ctx, g, credential)
 			}

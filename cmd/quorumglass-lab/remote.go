@@ -100,6 +100,7 @@ before --start. It keeps the nodes up until it is stopped: do that once every pa
 	s.addBinary(cmd)
 	s.addNodes(cmd)
 	cmd.Flags().StringVar(&data, "data", "", "keep the nodes' data in this `folder` for good, and carry on from it if it has been used, as after a power cut")
+	cmd.Flags().BoolVar(&s.ClockJumps, "clock-jumps", false, "this machine's clock will be set during the run, so do not take that for a suspension")
 	cmd.Flags().StringVar(&s.KeepLogs, "keep", "", "keep the nodes' logs in this `folder`")
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {
 		return lab.Host(cmd.Context(), args[0], lab.Machine{Host: args[1], Data: data}, start, options)

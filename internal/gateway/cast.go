@@ -11,15 +11,20 @@ import (
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
-// castTimeout is how long a voter is kept waiting before being told to send again.
-const castTimeout = 15 * time.Second
+const (
+	// castTimeout is how long a voter is kept waiting before being told to send again.
+	castTimeout = 15 * time.Second
+	// A hedged ballot stands by for at most maxStandby, and looks up every standbyStep.
+	maxStandby  = 10 * time.Second
+	standbyStep = 100 * time.Millisecond
+)
 
 // Cast implements GatewayService.
 func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.CastResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, castTimeout)
 	defer cancel()
 	start := time.Now()
-	receipt, err := g.cast(ctx, request.Ballot)
+	receipt, err := g.cast(ctx, request.Ballot, request.Hedged)
 	if err != nil {
 		if api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
 			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot has no receipt yet; send it again (%v)", err)
@@ -32,7 +37,7 @@ func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.Cast
 	return &api.CastResponse{Receipt: receipt}, nil
 }
 
-func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
+func (g *gateway) cast(ctx context.Context, data []byte, hedged bool) (*api.Receipt, error) {
 	credential, err := ballot.Peek(data)
 	if err != nil {
 		return nil, poll.Refusal(err)
@@ -44,6 +49,11 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	l, err := g.lanes.get(ctx, credential.Job)
 	if err != nil {
 		return nil, err
+	}
+	if hedged {
+		if err := l.standBy(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if l.decided(credential.Serial) {
 		// No proof is worth checking: the answer is on the ledger, or soon will be.
@@ -61,6 +71,25 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	return l.cast(ctx, verified, data)
 }
 
+// standBy holds back a ballot that another gateway has too, while this one is
+// congested. The other is then most likely slow for the same reason, and not dead.
+// If both went on they would spoil each other's batches, and double the work when
+// there is already too much. The voter hangs up once either has answered.
+func (l *lane) standBy(ctx context.Context) error {
+	g := l.gateway
+	if !g.standing.try() {
+		return api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway holds too many ballots that others have too")
+	}
+	defer g.standing.release()
+	until := time.Now().Add(min(l.remaining()/3, maxStandby))
+	for (g.congestion.present() || l.congestion.present()) && time.Now().Before(until) {
+		if err := sleep(ctx, standbyStep); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // cast sees a verified ballot through to its answer.
 func (l *lane) cast(ctx context.Context, verified *ballot.Ballot, data []byte) (*api.Receipt, error) {
 	for !l.decided(verified.Serial) {
@@ -71,6 +100,7 @@ func (l *lane) cast(ctx context.Context, verified *ballot.Ballot, data []byte) (
 		select {
 		case <-e.done:
 		case <-ctx.Done():
+			l.abandon(e)
 			return nil, ctx.Err()
 		}
 		switch {

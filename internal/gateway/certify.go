@@ -66,6 +66,7 @@ func (c *committee) certify(ctx context.Context, ballots [][]byte, batch bfv.Dig
 		replies:   make(chan reply, len(c.seats)),
 		lastErr:   errors.New("no answer"),
 	}
+	deadline, _ := ctx.Deadline()
 	review := time.NewTicker(reviewEvery)
 	defer review.Stop()
 	for start := time.Now(); len(x.signatures) < c.threshold; {
@@ -81,7 +82,7 @@ func (c *committee) certify(ctx context.Context, ballots [][]byte, batch bfv.Dig
 		case r := <-x.replies:
 			x.receive(ctx, r)
 		case <-review.C:
-			x.passOverSlow()
+			x.passOverSlow(time.Until(deadline))
 		case <-ctx.Done():
 		}
 	}
@@ -133,8 +134,8 @@ func (x *certification) receive(ctx context.Context, r reply) {
 	}
 }
 
-func (x *certification) passOverSlow() {
-	patience := x.patience()
+func (x *certification) passOverSlow(left time.Duration) {
+	patience := x.patience(left)
 	for s, asked := range x.awaited {
 		if time.Since(asked) > patience {
 			x.gateway.metrics.hedges.Inc()

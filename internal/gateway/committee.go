@@ -25,8 +25,10 @@ const (
 	maxPenalty = 30 * time.Second
 
 	// The bounds of how long to wait for a member before asking another as well.
-	minPatience = 150 * time.Millisecond
-	maxPatience = 1500 * time.Millisecond
+	// The upper one falls to lastPatience as a batch's time runs out.
+	minPatience  = 150 * time.Millisecond
+	maxPatience  = 6 * time.Second
+	lastPatience = 1500 * time.Millisecond
 )
 
 // A committee is what this gateway has learned of a job's members.
@@ -106,10 +108,10 @@ func (c *committee) choose(wanted, least, size int, skip map[*seat]bool) []*seat
 
 // patience follows the members' usual pace, so that neither a far committee nor
 // a busy one is sent every batch n times.
-func (c *committee) patience() time.Duration {
+func (c *committee) patience(left time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return min(minPatience+2*c.typical, maxPatience)
+	return min(minPatience+2*c.typical, max(left/4, lastPatience), maxPatience)
 }
 
 func (c *committee) unload(s *seat, size int) {

@@ -62,10 +62,11 @@ type gateway struct {
 	relayTurn                atomic.Uint64
 	ledgerSeen               atomic.Pointer[time.Time]
 
-	lanes     *lanes
-	operators *operators
+	lanes      *lanes
+	congestion congestion
+	operators  *operators
 
-	verifying, held, queued, gathering slots
+	verifying, held, standing, queued, gathering slots
 }
 
 // Limits on work under way. Beyond them, requests are refused as Overloaded.
@@ -112,6 +113,7 @@ func Run(ctx context.Context, config Config) error {
 		operators: newOperators(dialer),
 		verifying: make(slots, runtime.GOMAXPROCS(0)),
 		held:      make(slots, maxHeld),
+		standing:  make(slots, maxHeld/2),
 		queued:    make(slots, maxHeld),
 		gathering: make(slots, maxGathering),
 	}

@@ -20,6 +20,8 @@ const (
 	minSpacing = 10 * time.Millisecond
 
 	maxBatchesInFlight = 24
+	// With so many in flight, a congested lane sends only full batches.
+	maxWhenCongested = 4
 	// maxPending keeps a job whose committee is down from filling the gateway.
 	maxPending = maxHeld / 3
 )
@@ -32,6 +34,7 @@ type lane struct {
 	committee  *committee
 	closes     time.Time // in ledger time
 	refreshing singleflight.Group
+	congestion congestion
 
 	mu sync.Mutex
 	// What is known of the ledger. Both only ever grow, and lag behind it.
@@ -54,6 +57,8 @@ type entry struct {
 	done  chan struct{}
 	proof *api.LogProof
 	err   error
+
+	voters int // how many wait for it; lane.mu guards this
 }
 
 func newLane(g *gateway, response *api.GetJobResponse, poll *ballot.Poll) *lane {
@@ -129,17 +134,31 @@ func (l *lane) enqueue(verified *ballot.Ballot, data []byte) (*entry, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if e, ok := l.pending[verified.Serial]; ok {
+		e.voters++
 		return e, nil
 	}
-	// The entry takes a slot of its own, because it stays if its voter hangs up.
+	// The entry takes a slot of its own, because once sent it stays if its voter hangs up.
 	if len(l.pending) >= maxPending || !l.gateway.queued.try() {
 		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "too many ballots are waiting for poll %d's committee", l.job.Id)
 	}
-	e := &entry{Ballot: verified, data: data, done: make(chan struct{})}
+	e := &entry{Ballot: verified, data: data, done: make(chan struct{}), voters: 1}
 	l.pending[e.Serial] = e
 	l.queue = append(l.queue, e)
 	l.dispatch()
 	return e, nil
+}
+
+// abandon drops an entry that nobody waits for any more, unless it has been sent.
+// Its voter has a receipt from elsewhere, or will send it again.
+func (l *lane) abandon(e *entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e.voters--
+	if place := slices.Index(l.queue, e); place >= 0 && e.voters == 0 {
+		l.queue = slices.Delete(l.queue, place, place+1)
+		delete(l.pending, e.Serial)
+		l.gateway.queued.release()
+	}
 }
 
 // dispatch sends the batches that are due, and sets the timer for the next. It
@@ -166,7 +185,11 @@ func (l *lane) dispatch() {
 
 // untilDue returns how long a batch that is not full must wait. It needs l.mu held.
 func (l *lane) untilDue() time.Duration {
-	return min(max(l.remaining()/5, minSpacing), maxSpacing) - time.Since(l.lastSent)
+	spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
+	if l.inFlight >= maxWhenCongested && spacing == maxSpacing && l.congestion.present() {
+		return spacing
+	}
+	return spacing - time.Since(l.lastSent)
 }
 
 func (l *lane) dispatchAfter(change func()) {

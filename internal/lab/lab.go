@@ -35,6 +35,9 @@ type Options struct {
 	Flags func(*devnet.Node) []string
 	// RealLatency leaves the workload's round trip to the real network.
 	RealLatency bool
+	// ClockJumps says that setting this machine's clock is one of the run's faults,
+	// and so no sign that the machine was suspended.
+	ClockJumps bool
 
 	// Script, if set, acts beside the workload.
 	Script *Script

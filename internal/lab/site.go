@@ -116,7 +116,7 @@ func (s *site) noticeSuspension() {
 	last, now := s.lastLook, time.Now()
 	s.lastLook = now
 	jump := now.Round(0).Sub(last.Round(0)) - now.Sub(last)
-	if last.IsZero() || jump < sampleEvery {
+	if last.IsZero() || jump < sampleEvery || s.ClockJumps {
 		return
 	}
 	s.log.Troublef("the machine was suspended, or its clock set forward, by %.1f s", jump.Seconds())
