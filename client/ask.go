@@ -190,8 +190,9 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	case reason.Retryable() && !(in.noRetry && reason == api.Reason_REASON_UNAVAILABLE):
 		return false, in.retry(a.from)
 	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):
+		a.from.believedAt.Store(new(time.Now()))
 		for _, g := range overtaken {
-			g.shun()
+			g.overtake(in.patience)
 		}
 		for _, other := range in.unwitnessed {
 			if !in.agree(a, other) {

@@ -135,6 +135,18 @@ func TestAGatewayThatLetUsDownIsAskedLast(t *testing.T) {
 	}
 }
 
+func TestABusyGatewayIsNotShunned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := new(Client)
+		inquire(c, []conduct{honest, honest})
+		time.AfterFunc(defaultPatience/2, func() { inquire(c, []conduct{honest, honest}) })
+		inquire(c, []conduct{stalls, honest})
+		if c.gateways[0].shunned() {
+			t.Error("one slow answer among quick ones cost a gateway all its questions")
+		}
+	})
+}
+
 func TestRetriesBackOff(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		overloaded := refuses(api.Reason_REASON_OVERLOADED)

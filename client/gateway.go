@@ -19,7 +19,7 @@ type gateway struct {
 	ledger  apiconnect.LedgerServiceClient
 	ballots apiconnect.GatewayServiceClient
 
-	shunnedUntil, heardAt atomic.Pointer[time.Time]
+	shunnedUntil, heardAt, believedAt atomic.Pointer[time.Time]
 }
 
 func newGateway(address string, httpClient *http.Client) (*gateway, error) {
@@ -40,6 +40,15 @@ func (g *gateway) silent() bool {
 }
 
 func (g *gateway) shun() { g.shunnedUntil.Store(new(time.Now().Add(shunPeriod))) }
+
+// overtake shuns a gateway that another has beaten to an answer, unless it is
+// answering other questions. It is then only busy, and moving all of this client's
+// load to its neighbour would swamp that one in turn.
+func (g *gateway) overtake(patience time.Duration) {
+	if last := g.believedAt.Load(); last == nil || time.Since(*last) > patience {
+		g.shun()
+	}
+}
 
 func (g *gateway) shunned() bool {
 	until := g.shunnedUntil.Load()

@@ -25,3 +25,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - Data of a later version was destroyed, not refused: an operator cut such pieces off as a torn tail and took such an epoch key for damaged, and a replica set such a folder aside as corrupt. Snapshots, log entries and `log-head` had no version, and a signed write's unknown fields were dropped in silence. Found by review. Tests: `piecestore.TestARecordOfALaterVersionIsLeftAlone`, `keyring.TestAFileOfALaterVersionIsRefused`, `store.TestALaterFormatIsRefused`, `state.TestAnEntryOfLaterRulesIsNotApplied`, `operator.TestTheHeadFile`, `write.TestAFieldFromALaterVersionIsRefused`.
 - client: beside a stalled gateway a transfer took 30 s, having no proof. Its event now names its write, so one gateway can prove it. Found by `TestClient/writes`, whose case was dropped and is restored.
 - In the lab itself: one paused member stopped the clock for every repair, and so excused lost ballots; and a host's finished history hid its earlier one that was cut short. Found by review. Tests: `check.TestCatchesPlantedHistories`, `history.TestAFinishedPartDoesNotHideAnEarlierOneOfItsName`.
+- After five seconds without a ledger or a committee, or just past capacity, a network of 80 ms round trips took 30 s to recover or never did: voters took each waiting ballot to three gateways, all three certified it, and they spoiled each other's batches. Found by `outages` and a ramp of load. Test: `gateway.TestHedgedBallotStandsByThroughAnOutage`.
+- client: one slow answer from a busy gateway moved all of a client's ballots to the next gateway for 5 s, and swamped that one. Found by the same ramp. Test: `client.TestABusyGatewayIsNotShunned`.

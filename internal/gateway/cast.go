@@ -82,7 +82,7 @@ func (l *lane) standBy(ctx context.Context) error {
 	}
 	defer g.standing.release()
 	until := time.Now().Add(min(l.remaining()/3, maxStandby))
-	for (g.congestion.present() || l.congestion.present()) && time.Now().Before(until) {
+	for (g.congestion.present() || l.committee.congestion.present()) && time.Now().Before(until) {
 		if err := sleep(ctx, standbyStep); err != nil {
 			return err
 		}

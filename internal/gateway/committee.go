@@ -37,6 +37,8 @@ type committee struct {
 	job       uint64
 	threshold int
 	gatherer  *pieces.Gatherer
+	// congestion is that of this job's batches.
+	congestion congestion
 
 	mu    sync.Mutex
 	seats []*seat
@@ -107,11 +109,16 @@ func (c *committee) choose(wanted, least, size int, skip map[*seat]bool) []*seat
 }
 
 // patience follows the members' usual pace, so that neither a far committee nor
-// a busy one is sent every batch n times.
+// a busy one is sent every batch n times. That pace is learned too slowly for a
+// surge that fills the members' links, where more copies only make things worse.
 func (c *committee) patience(left time.Duration) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return min(minPatience+2*c.typical, max(left/4, lastPatience), maxPatience)
+	patience := minPatience + 2*c.typical
+	if c.congestion.present() {
+		patience *= 3
+	}
+	return min(patience, max(left/4, lastPatience), maxPatience)
 }
 
 func (c *committee) unload(s *seat, size int) {

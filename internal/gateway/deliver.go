@@ -28,7 +28,7 @@ const (
 func (l *lane) deliver(entries []*entry) {
 	ctx, cancel := context.WithTimeout(l.gateway.ctx, deliverTimeout)
 	defer cancel()
-	defer l.congestion.track()()
+	defer l.committee.congestion.track()()
 	defer l.gateway.congestion.track()()
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.Serial, b.Serial) })
 	if entries = l.attempt(ctx, entries); len(entries) == 0 {

@@ -218,6 +218,40 @@ func TestBallotWaitsForAThreshold(t *testing.T) {
 	f.must(err)
 }
 
+// Through an outage voters take their ballots to a second gateway. If that one
+// queued them too, every ballot would be certified twice afterward.
+func TestHedgedBallotStandsByThroughAnOutage(t *testing.T) {
+	f := open(t, time.Hour)
+	first, hedged := f.ballot(0, 0), f.ballot(1, 0)
+	_, err := f.cast(0, f.ballot(2, 0))
+	f.must(err)
+	signalAll := func(signal syscall.Signal) {
+		for _, node := range f.network.Operators {
+			node.Signal(signal)
+		}
+	}
+	signalAll(syscall.SIGSTOP)
+	var casting sync.WaitGroup
+	casting.Go(func() { f.cast(0, first) })
+	time.Sleep(3 * time.Second)
+
+	ctx, hangUp := context.WithTimeout(t.Context(), time.Second)
+	defer hangUp()
+	if _, err := f.gateways[0].Cast(ctx, &api.CastRequest{Ballot: hedged, Hedged: true}); err == nil {
+		t.Fatal("a paused committee acknowledged a ballot")
+	}
+	signalAll(syscall.SIGCONT)
+	casting.Wait()
+	_, err = f.cast(0, f.ballot(3, 0))
+	f.must(err)
+	if _, err := f.client.Receipt(t.Context(), f.poll.Job.Id, 1); api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
+		t.Errorf("the hedged ballot was sent on: its receipt gives %v", err)
+	}
+	// A voter who stays gets an answer all the same.
+	_, err = f.gateways[0].Cast(t.Context(), &api.CastRequest{Ballot: hedged, Hedged: true})
+	f.must(err)
+}
+
 func TestJSON(t *testing.T) {
 	f := open(t, time.Hour)
 	getJob := func(id uint64) (status int, body struct {

@@ -34,7 +34,6 @@ type lane struct {
 	committee  *committee
 	closes     time.Time // in ledger time
 	refreshing singleflight.Group
-	congestion congestion
 
 	mu sync.Mutex
 	// What is known of the ledger. Both only ever grow, and lag behind it.
@@ -186,7 +185,7 @@ func (l *lane) dispatch() {
 // untilDue returns how long a batch that is not full must wait. It needs l.mu held.
 func (l *lane) untilDue() time.Duration {
 	spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
-	if l.inFlight >= maxWhenCongested && spacing == maxSpacing && l.congestion.present() {
+	if l.inFlight >= maxWhenCongested && spacing == maxSpacing && l.committee.congestion.present() {
 		return spacing
 	}
 	return spacing - time.Since(l.lastSent)
