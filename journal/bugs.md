@@ -27,3 +27,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - In the lab itself: one paused member stopped the clock for every repair, and so excused lost ballots; and a host's finished history hid its earlier one that was cut short. Found by review. Tests: `check.TestCatchesPlantedHistories`, `history.TestAFinishedPartDoesNotHideAnEarlierOneOfItsName`.
 - After five seconds without a ledger or a committee, or just past capacity, a network of 80 ms round trips took 30 s to recover or never did: voters took each waiting ballot to three gateways, all three certified it, and they spoiled each other's batches. Found by `outages` and a ramp of load. Test: `gateway.TestHedgedBallotStandsByThroughAnOutage`.
 - client: one slow answer from a busy gateway moved all of a client's ballots to the next gateway for 5 s, and swamped that one. Found by the same ramp. Test: `client.TestABusyGatewayIsNotShunned`.
+- Following the runbook through a total outage: a replica's log numbered replicas from 0, while `found` and `doctor` count from 1, so it named the wrong machine to bring back. Test: `deploy.TestRunbook`.
+- `failures_total` and `casts_total` did not exist until their first event, so `OperatorFailing` could miss an operator's only failure. Test: `deploy.TestAlertsUseMetricsThatAreServed`.

@@ -1,0 +1,36 @@
+package deploy
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// The nodes are fresh, since a rule misses the first event of a counter that
+// appears only with it.
+func TestAlertsUseMetricsThatAreServed(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1, 1, 1)
+	var served string
+	for _, m := range s.machines() {
+		served += m.admin("/metrics")
+	}
+	names := regexp.MustCompile(`quorumglass_\w+`).FindAllString(read("alerts.yml"), -1)
+	if len(names) == 0 {
+		t.Fatal("the rules name no metric")
+	}
+	for _, name := range names {
+		if !regexp.MustCompile(`(?m)^` + name + `[ {]`).MatchString(served) {
+			t.Errorf("no node serves %s", name)
+		}
+	}
+}
+
+func TestRunbookExplainsEveryAlert(t *testing.T) {
+	runbook := read("../docs/runbook.md")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read("alerts.yml"), -1) {
+		if !strings.Contains(runbook, "`"+alert[1]+"`") {
+			t.Errorf("the runbook lacks %s", alert[1])
+		}
+	}
+}

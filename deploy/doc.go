@@ -1,0 +1,3 @@
+// Package deploy holds the systemd units and alert rules, and tests that follow
+// docs/runbook.md with them.
+package deploy

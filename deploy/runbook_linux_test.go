@@ -1,0 +1,269 @@
+package deploy
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/keyfile"
+)
+
+const (
+	// A poll starts, and so later closes, at least once for each node that restarts.
+	pace      = 600 * time.Millisecond
+	pollOpen  = 12 * time.Second
+	voters    = 6
+	voteEvery = 500 * time.Millisecond
+)
+
+// TestRunbook founds a network and, while polls are requested, voted on and
+// closed, restarts every node and replaces a replica. Then it recovers from a
+// total outage. No poll may fail, and every ballot must be counted and kept.
+func TestRunbook(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 5, 2, 6)
+	s.doctor()
+	p := s.newPublic()
+
+	stopLoad := p.load()
+	select {
+	case <-p.closing:
+	case <-p.ctx.Done():
+		t.Fatal("no poll closed")
+	}
+	for _, m := range s.machines() {
+		m.stop()
+		m.start()
+		m.awaitReady()
+		time.Sleep(pace)
+	}
+	s.replaceReplica(0)
+
+	// This poll outlasts the load, and takes half its ballots after the outage.
+	straddling, err := p.open(pollOpen + 10*time.Second)
+	check(t, err)
+	check(t, p.vote(straddling, 0, voters/2))
+	stopLoad()
+	s.totalOutage()
+	check(t, p.vote(straddling, voters/2, voters))
+	check(t, p.tally(straddling))
+
+	for _, id := range p.tallied {
+		if report, err := audit.Live(p.ctx, p.client, id, audit.Options{}); err != nil || report.Verdict != audit.OK {
+			t.Errorf("auditing poll %d: %+v, %v", id, report, err)
+		}
+	}
+	t.Logf("%d polls of %d ballots", len(p.tallied), voters)
+	s.doctor()
+	s.checkLogs()
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// machines are in the order of an upgrade.
+func (s *site) machines() []*machine { return slices.Concat(s.gateways, s.operators, s.ledgers) }
+
+func (s *site) doctor() {
+	for _, m := range s.machines() {
+		args := []string{"doctor", "--config", m.path(m.kind + ".conf")}
+		if m.kind == "gateway" {
+			args = append(args, "--gateway", m.url())
+		}
+		s.run(args...)
+	}
+}
+
+func (s *site) replaceReplica(i int) {
+	s.ledgers[i].kill()
+	m := s.prepare("ledger", find("`(advertise = l6.*?)`", read("../docs/runbook.md")))
+	must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
+	s.ledgers[i] = m
+	m.start()
+	m.awaitReady()
+}
+
+// totalOutage also loses two disks. The last replica to return must be missed
+// under the number that its founding folder had.
+func (s *site) totalOutage() {
+	for _, m := range s.ledgers {
+		m.kill()
+	}
+	for _, m := range s.ledgers[1:3] {
+		must(0, os.RemoveAll(m.path("data")))
+	}
+	for _, m := range s.ledgers[:4] {
+		m.start()
+	}
+	s.ledgers[3].awaitReadiness(`waiting for replicas \[5\]`)
+	s.ledgers[4].start()
+	for _, m := range s.machines() {
+		m.awaitReady()
+	}
+}
+
+// checkLogs wants JSON, and none of the node's signing keys in it.
+func (s *site) checkLogs() {
+	for _, m := range s.machines() {
+		log := read(m.path("log"))
+		for _, name := range []string{"identity.key", "log.key", "beacon.key"} {
+			key, err := keyfile.Read(m.path("keys/" + name))
+			if err != nil {
+				continue // not every kind of node has it
+			}
+			seed := key.Seed()[:30] // whole groups of base 64
+			if strings.Contains(log, hex.EncodeToString(seed)) || strings.Contains(log, base64.StdEncoding.EncodeToString(seed)) {
+				s.t.Errorf("the %s logged its %s", m, name)
+			}
+		}
+		for line := range strings.Lines(log) {
+			if !json.Valid([]byte(line)) {
+				s.t.Errorf("the %s logged %q", m, line)
+			}
+		}
+	}
+}
+
+// The public runs polls through the gateways.
+type public struct {
+	t        *testing.T
+	ctx      context.Context
+	client   *client.Client
+	observer *client.Observer
+	key      ed25519.PrivateKey
+
+	mu      sync.Mutex
+	tallied []uint64
+	closing chan struct{} // closed with the first tally
+}
+
+func (s *site) newPublic() *public {
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(read(filepath.Join(s.dir, "fullchain.pem"))))
+	config := client.Config{
+		Genesis:    must(client.LoadGenesis(filepath.Join(s.dir, "founding/genesis.json"))),
+		HTTPClient: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}},
+	}
+	for _, m := range s.gateways {
+		config.Gateways = append(config.Gateways, m.url())
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Minute)
+	s.t.Cleanup(cancel)
+	p := &public{t: s.t, ctx: ctx, client: must(client.New(config)), closing: make(chan struct{})}
+	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
+	s.t.Cleanup(p.observer.Close)
+	return p
+}
+
+// load starts polls until it is stopped, which waits for their results.
+func (p *public) load() (stop func()) {
+	stopped := make(chan struct{})
+	var polls sync.WaitGroup
+	polls.Go(func() {
+		for {
+			polls.Go(func() {
+				if err := p.run(); err != nil {
+					p.t.Error(err)
+				}
+			})
+			select {
+			case <-time.After(pace):
+			case <-stopped:
+				return
+			}
+		}
+	})
+	stop = sync.OnceFunc(func() {
+		close(stopped)
+		polls.Wait()
+	})
+	p.t.Cleanup(stop)
+	return stop
+}
+
+func (p *public) run() error {
+	poll, err := p.open(pollOpen)
+	if err != nil {
+		return err
+	}
+	if err := p.vote(poll, 0, voters); err != nil {
+		return err
+	}
+	return p.tally(poll)
+}
+
+func (p *public) open(lasts time.Duration) (*client.Poll, error) {
+	id, err := p.client.Request(p.ctx, p.key, &api.JobSpec{
+		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
+		Committee:       5,
+		Threshold:       3,
+		Registrar:       keyfile.Public(p.key),
+		MaxVoters:       voters,
+		MaxWeight:       1<<voters - 1,
+		MinBallots:      voters,
+		ClosesMs:        time.Now().Add(lasts).UnixMilli(),
+		KeygenWindowMs:  60_000,
+		DecryptWindowMs: 60_000,
+		Fee:             100,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("requesting a poll: %w", err)
+	}
+	return p.client.Open(p.ctx, id)
+}
+
+// vote gives each serial a power of two as its weight, so that the tally shows each ballot.
+func (p *public) vote(poll *client.Poll, from, to uint32) error {
+	id := poll.Job.GetId()
+	var casting errgroup.Group
+	for serial := from; serial < to; serial++ {
+		casting.Go(func() error {
+			ballot := must(poll.Make(p.client.Issue(p.key, id, serial, 1<<serial), []client.Answer{{int(serial % 2)}}))
+			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
+				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
+			}
+			return nil
+		})
+		time.Sleep(voteEvery)
+	}
+	return casting.Wait()
+}
+
+func (p *public) tally(poll *client.Poll) error {
+	id := poll.Job.GetId()
+	result, err := p.observer.Await(p.ctx, id)
+	if err != nil {
+		return fmt.Errorf("poll %d: %w", id, err)
+	}
+	if want := []uint64{0b010101, 0b101010}; !slices.Equal(result.Counts, want) {
+		return fmt.Errorf("poll %d: the tally is %b, not %b", id, result.Counts, want)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.tallied = append(p.tallied, id); len(p.tallied) == 1 {
+		close(p.closing)
+	}
+	return nil
+}
