@@ -7,7 +7,8 @@
 // and panic.
 //
 // The hot loops are a small set of kernels. Each exists in plain Go, and in
-// assembly for processors with AVX-512 IFMA; the choice is made at start-up.
+// assembly for processors with AVX-512 IFMA or with AVX2 and FMA; the choice is
+// made at start-up.
 package field
 
 import "math/bits"

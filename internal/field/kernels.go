@@ -3,6 +3,8 @@ package field
 // A kernelSet holds the hot loops. The exported function of the same name says
 // what each does, and checks the lengths first. All sets give the same results.
 type kernelSet struct {
+	name string
+
 	addVec, subVec, mulVec, mulAddVec func(dst, a, b []Element)
 	scaleVec, scaleAddVec             func(dst, a []Element, c Element)
 	tritDefects                       func(dst, a []Element)
@@ -23,13 +25,15 @@ type kernelSet struct {
 // kernels is the set in use. It does not change once the package is initialized.
 var kernels kernelSet
 
-func init() {
-	kernels = portableKernels()
-	accelerate(&kernels)
-}
+func init() { kernels = kernelSets()[0] }
+
+// kernelSets lists the sets that can run here, the fastest first.
+func kernelSets() []kernelSet { return append(vectorKernels(), portableKernels()) }
 
 func portableKernels() kernelSet {
 	return kernelSet{
+		name: "portable",
+
 		addVec: addVec, subVec: subVec, mulVec: mulVec, mulAddVec: mulAddVec,
 		scaleVec: scaleVec, scaleAddVec: scaleAddVec, tritDefects: tritDefects, fromTrits: fromTrits,
 		dot: dot, dots: dots, combine: combine, sumProducts: sumProducts,

@@ -2,4 +2,4 @@
 
 package field
 
-func accelerate(*kernelSet) {}
+func vectorKernels() []kernelSet { return nil }

@@ -67,7 +67,20 @@ func Sample(dst []Element, random []byte) int {
 	return kernels.sample(dst, random)
 }
 
+// A group of elements packs into exactly 51 bytes. Within one, every shift is a constant.
+const group = 8
+
 func pack(dst []byte, v []Element) {
+	for ; len(v) >= group; dst, v = dst[Bits:], v[group:] {
+		out, x := (*[Bits]byte)(dst), (*[group]Element)(v)
+		binary.LittleEndian.PutUint64(out[0:], x[0]|x[1]<<51)
+		binary.LittleEndian.PutUint64(out[8:], x[1]>>13|x[2]<<38)
+		binary.LittleEndian.PutUint64(out[16:], x[2]>>26|x[3]<<25)
+		binary.LittleEndian.PutUint64(out[24:], x[3]>>39|x[4]<<12|x[5]<<63)
+		binary.LittleEndian.PutUint64(out[32:], x[5]>>1|x[6]<<50)
+		binary.LittleEndian.PutUint64(out[40:], x[6]>>14|x[7]<<37)
+		binary.LittleEndian.PutUint32(out[47:], uint32(x[7]>>19))
+	}
 	var pending uint64 // bits not yet written
 	var count uint     // how many: fewer than 64
 	for _, x := range v {
@@ -88,6 +101,23 @@ func pack(dst []byte, v []Element) {
 // unpack reports whether all the elements are below Q.
 func unpack(dst []Element, src []byte) bool {
 	var excess uint64 // its top bit is set by any element that is too large
+	for ; len(dst) >= group; dst, src = dst[group:], src[Bits:] {
+		out, in := (*[group]Element)(dst), (*[Bits]byte)(src)
+		take := func(i int) {
+			at := min(i*Bits/8, Bits-8)
+			x := binary.LittleEndian.Uint64(in[at:]) >> (i*Bits - 8*at) & elementMask
+			excess |= Q - 1 - x
+			out[i] = x
+		}
+		take(0)
+		take(1)
+		take(2)
+		take(3)
+		take(4)
+		take(5)
+		take(6)
+		take(7)
+	}
 	var bit uint
 	for i := range dst {
 		var word uint64

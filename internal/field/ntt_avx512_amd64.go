@@ -18,7 +18,7 @@ func newShoupTable(values []Element) shoupTable {
 	return shoupTable{values, factors}
 }
 
-func newVectorForward(d *Domain) transform {
+func newForwardAVX512(d *Domain) transform {
 	if d.size <= tile {
 		return newForward(d) // The tiles need the bias that an earlier layer adds.
 	}
@@ -32,11 +32,11 @@ func newVectorForward(d *Domain) transform {
 	}
 }
 
-// newVectorInverse does not run the forward butterflies backward, since those
+// newInverseAVX512 does not run the forward butterflies backward, since those
 // sums would double at each layer and need reducing. A domain's points are x·ω^i
 // in bit-reversed order, for a root of unity ω. So a cyclic transform by 1/ω,
 // with the same butterflies as the forward one, gives coefficient k times size·x^k.
-func newVectorInverse(d *Domain) transform {
+func newInverseAVX512(d *Domain) transform {
 	twiddles := newShoupTable(cyclicTwiddles(d.size))
 	scales := make([]Element, d.size)
 	Powers(scales, Inv(constant(d.node*d.size)))
