@@ -48,7 +48,9 @@ type ring struct {
 	degree int
 }
 
-func newRing(profile Profile) ring { return ring{field.NewScratch(), profile.Degree()} }
+var rings field.Pool
+
+func newRing(profile Profile) ring { return ring{rings.Get(), profile.Degree()} }
 
 // ntt transforms the concatenation of parts, padded with zeros. The padding
 // is the transpose of truncation.

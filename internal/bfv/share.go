@@ -88,10 +88,8 @@ func (j *Job) PrepareShare(keyDigest Digest, member int, secret *OperatorSecret,
 // until the prover is spent. It decrypts nothing. Call it at most once, and not
 // at the same time as another method.
 func (p *ShareProver) Warm() error {
-	var first bool
-	if p.letGo, first = field.KeepScratch(); !first {
-		return nil
-	}
+	freeRings, _ := rings.Keep()
+	p.letGo = freeRings
 	params := p.verifier.job.params
 	zero, err := NewCiphertext(params.Profile, params.Counters)
 	if err != nil {
@@ -103,7 +101,12 @@ func (p *ShareProver) Warm() error {
 	if err != nil {
 		return err
 	}
-	return proof.Rehearse(params.Profile.proofs(), statement)
+	freeProver, err := proof.Rehearse(params.Profile.proofs(), statement)
+	if err != nil {
+		return err
+	}
+	p.letGo = func() { freeProver(); freeRings() }
+	return nil
 }
 
 // Finish makes the share and erases the prover's secrets. A second call fails

@@ -64,8 +64,9 @@ func TestExtensionIsTheFieldWithACubeRootOfTwo(t *testing.T) {
 }
 
 func TestScratchHandsOutDisjointZeros(t *testing.T) {
+	var pool Pool
 	for round := range 4 { // The arena grows, is reused, and is outgrown.
-		s := NewScratch()
+		s := pool.Get()
 		var vectors [][]Element
 		for _, n := range []int{1, 0, 13, 1000 * (round/2 + 1), 8} {
 			v := s.Vector(n)

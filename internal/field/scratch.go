@@ -4,24 +4,12 @@ import "sync"
 
 // Scratch hands out zeroed vectors that live until Release. It spares the
 // garbage collector the megabytes that a proof goes through, and wipes them.
-// Unused memory goes back to the collector within two of its cycles. A Scratch
-// is for one goroutine at a time.
+// A Scratch is for one goroutine at a time.
 type Scratch struct {
+	pool  *Pool
 	arena []Element
 	used  int         // elements handed out, in the arena or beyond it
 	extra [][]Element // vectors for which the arena had no room
-}
-
-var scratchPool = sync.Pool{New: func() any { return new(Scratch) }}
-
-// NewScratch returns a Scratch, which the caller must Release.
-func NewScratch() *Scratch {
-	s := kept.pop()
-	if s == nil {
-		s = scratchPool.Get().(*Scratch)
-	}
-	s.fit()
-	return s
 }
 
 // fit empties s. If its last user outgrew the arena, the next probably would too.
@@ -33,53 +21,67 @@ func (s *Scratch) fit() {
 	s.used = 0
 }
 
-// keptDepth is more Scratches than any proof has in use at a time.
-const keptDepth = 8
+// A Pool holds the Scratches of one kind of work, so that each user finds an arena
+// of about its size. Unused memory goes back to the collector within two of its
+// cycles, unless it is kept. The zero value is ready, and safe for concurrent use.
+type Pool struct {
+	free sync.Pool
 
-// kept is a stack, so that nested users each get back the arena that they had.
-var kept keptScratches
-
-type keptScratches struct {
 	mu      sync.Mutex
-	holders int
-	stack   []*Scratch
+	keepers int
+	kept    []*Scratch // a stack, so that nested users each get back the arena that they had
 }
 
-// KeepScratch keeps one proof's worth of released memory from the collector
-// until done is called, and reports whether nobody was keeping it before. It is
-// for a process that is idle now and will be in a hurry later: page faults can
-// cost a proof more than its arithmetic.
-func KeepScratch() (done func(), first bool) {
-	kept.mu.Lock()
-	defer kept.mu.Unlock()
-	kept.holders++
+// maxKept is more Scratches than a proof takes from one pool at a time.
+const maxKept = 4
+
+// Get returns a Scratch, which the caller must Release.
+func (p *Pool) Get() *Scratch {
+	s := p.pop()
+	if s == nil {
+		s, _ = p.free.Get().(*Scratch)
+	}
+	if s == nil {
+		s = &Scratch{pool: p}
+	}
+	s.fit()
+	return s
+}
+
+// Keep keeps released memory from the collector until done is called, and reports
+// whether nobody was keeping it before. It is for a process that is idle now and
+// will be in a hurry later: page faults can cost a proof more than its arithmetic.
+func (p *Pool) Keep() (done func(), first bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.keepers++
 	return func() {
-		kept.mu.Lock()
-		defer kept.mu.Unlock()
-		if kept.holders--; kept.holders == 0 {
-			kept.stack = nil
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.keepers--; p.keepers == 0 {
+			p.kept = nil
 		}
-	}, kept.holders == 1
+	}, p.keepers == 1
 }
 
-func (k *keptScratches) pop() (s *Scratch) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if last := len(k.stack) - 1; last >= 0 {
-		s, k.stack[last], k.stack = k.stack[last], nil, k.stack[:last]
+func (p *Pool) pop() (s *Scratch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.kept) - 1; last >= 0 {
+		s, p.kept[last], p.kept = p.kept[last], nil, p.kept[:last]
 	}
 	return s
 }
 
-func (k *keptScratches) push(s *Scratch) bool {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.holders == 0 || len(k.stack) == keptDepth {
-		return false
+func (p *Pool) put(s *Scratch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.keepers == 0 || len(p.kept) == maxKept {
+		p.free.Put(s)
+		return
 	}
 	s.fit()
-	k.stack = append(k.stack, s)
-	return true
+	p.kept = append(p.kept, s)
 }
 
 // cacheLine is the number of elements in a cache line. Vectors start on one.
@@ -113,7 +115,5 @@ func (s *Scratch) Release() {
 		clear(v)
 	}
 	s.extra = nil
-	if !kept.push(s) {
-		scratchPool.Put(s)
-	}
+	s.pool.put(s)
 }

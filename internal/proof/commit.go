@@ -8,6 +8,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/field"
 )
 
+// Provers need several times the memory that verifiers do.
+var proving, verifying field.Pool
+
 // A Commitment is the part of a proof that needs no statement, and most of its
 // cost, so it can be made ahead of time. It holds the witness, and must stay
 // in memory. It gives one proof only: its randomness hides exactly one set of
@@ -52,7 +55,7 @@ func (c *Commitment) Prove(statement Statement) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d trits committed, and the statement has %d",
 			ErrWitnessSize, secrets.witnessLen, statement.WitnessLen)
 	}
-	scratch := field.NewScratch()
+	scratch := proving.Get()
 	defer scratch.Release()
 	return newProver(secrets, statement, scratch).prove(), nil
 }
@@ -66,16 +69,20 @@ func (c *Commitment) Discard() {
 
 // Rehearse takes the prover through a statement with rows of zeros, and throws
 // the outcome away. It uses no secret. A first proof builds tables and touches
-// fresh memory; after this, a real one of the same size does not have to.
-func Rehearse(profile Profile, statement Statement) error {
+// fresh memory; from now until done is called, a real one of the same size does
+// not have to.
+func Rehearse(profile Profile, statement Statement) (done func(), err error) {
 	s, err := newShape(profile, statement.WitnessLen)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	scratch := field.NewScratch()
-	defer scratch.Release()
-	newProver(newCommitted(s), statement, scratch).prove()
-	return nil
+	done, first := proving.Keep()
+	if first {
+		scratch := proving.Get()
+		defer scratch.Release()
+		newProver(newCommitted(s), statement, scratch).prove()
+	}
+	return done, nil
 }
 
 func newCommitted(s shape) *committed {
@@ -121,7 +128,7 @@ func (p parameters) encodeRow(row []field.Element, trits []int8) {
 
 // hashRows builds the Merkle tree, L columns at a time so that they stay in cache.
 func (c *committed) hashRows() {
-	scratch := field.NewScratch()
+	scratch := proving.Get()
 	defer scratch.Release()
 	values := scratch.Matrix(c.allRows(), c.rowLen)
 	for from := 0; from < c.codeLen; from += c.rowLen {

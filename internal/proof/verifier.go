@@ -23,7 +23,7 @@ func Verify(profile Profile, statement Statement, proof []byte) error {
 	if err != nil {
 		return err
 	}
-	scratch := field.NewScratch()
+	scratch := verifying.Get()
 	defer scratch.Release()
 	v := &verifier{transcript: newTranscript(s, statement, scratch)}
 	if err := v.parse(proof); err != nil {
