@@ -1,6 +1,8 @@
 // Package batchhash computes SHA-256 of sixteen messages of one length at once.
-// With AVX-512, each message takes one lane of the vector registers. Elsewhere,
-// or when built with -tags purego, they go through crypto/sha256 in turn.
+// With AVX-512, each message takes one lane of the vector registers. Without it,
+// they go two at a time through the SHA instructions, or else eight at a time
+// through AVX2. GODEBUG=cpu.avx512f=off, cpu.sha=off and cpu.avx2=off each take one
+// of those away. With none left, or -tags purego, they go through crypto/sha256.
 package batchhash
 
 import (

@@ -8,12 +8,16 @@ import (
 	"testing"
 )
 
-func TestSumAgreesWithTheStandardLibrary(t *testing.T) {
+func testSizes() []int {
 	sizes := []int{843, 3692}
 	for size := range 200 {
 		sizes = append(sizes, size)
 	}
-	for _, size := range sizes {
+	return sizes
+}
+
+func TestSumAgreesWithTheStandardLibrary(t *testing.T) {
+	for _, size := range testSizes() {
 		b := New(size)
 		for count := range Lanes + 1 {
 			want := make([]Digest, Lanes+1)

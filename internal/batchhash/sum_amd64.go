@@ -4,29 +4,89 @@ package batchhash
 
 import (
 	"crypto/sha256"
+	"os"
+	"slices"
+	"strings"
 
+	"github.com/klauspost/cpuid/v2"
 	"golang.org/x/sys/cpu"
 )
 
-// fewestLanes is where one pass over all the lanes starts to beat the SHA
-// instructions, which crypto/sha256 uses.
-const fewestLanes = 5
+// A kernel is named by the number of messages that it hashes at once.
+type kernel int
+
+const (
+	shaNI  kernel = 2
+	avx2   kernel = 8
+	avx512 kernel = Lanes
+)
+
+// kernels lists those that this processor can run, the fastest first.
+var kernels = availableKernels()
+
+func availableKernels() (list []kernel) {
+	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW {
+		list = append(list, avx512)
+	}
+	if cpu.X86.HasAVX && hasSHA() {
+		list = append(list, shaNI)
+	}
+	if cpu.X86.HasAVX2 {
+		list = append(list, avx2)
+	}
+	return list
+}
+
+// hasSHA obeys GODEBUG as crypto/sha256 does. x/sys/cpu does not know this feature.
+func hasSHA() bool {
+	settings := strings.Split(os.Getenv("GODEBUG"), ",")
+	return cpuid.CPU.Has(cpuid.SHA) && !slices.Contains(settings, "cpu.sha=off")
+}
+
+// fewestLanes is where one pass over all sixteen lanes starts to beat the SHA instructions.
+const fewestLanes = 9
 
 // sumTogether does the work of Sum, or reports that it cannot or should not.
 func (b *Batch) sumTogether(dst []Digest) bool {
-	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW || len(dst) < fewestLanes {
+	if len(kernels) == 0 || len(dst) < 2 {
 		return false
 	}
-	var all [Lanes]Digest
-	sumAVX512(&all, &b.buffer[0], b.stride/sha256.BlockSize, &sha256Tables)
-	copy(dst, all[:len(dst)])
+	k := kernels[0]
+	if len(dst) < fewestLanes && slices.Contains(kernels, shaNI) {
+		k = shaNI
+	}
+	b.sumWith(k, dst)
 	return true
 }
 
-// sumAVX512 hashes Lanes padded messages that lie end to end.
-//
+func (b *Batch) sumWith(k kernel, dst []Digest) {
+	var all [Lanes]Digest
+	blocks := b.stride / sha256.BlockSize
+	for lane := 0; lane < len(dst); lane += int(k) {
+		digests, messages := &all[lane], &b.buffer[lane*b.stride]
+		// Through a function value, all would escape to the heap.
+		switch k {
+		case shaNI:
+			sumSHANI(digests, messages, blocks, &sha256Tables)
+		case avx2:
+			sumAVX2(digests, messages, blocks, &sha256Tables)
+		case avx512:
+			sumAVX512(digests, messages, blocks, &sha256Tables)
+		}
+	}
+	copy(dst, all[:len(dst)])
+}
+
+// Each of these hashes its number of padded messages, which lie end to end.
+
 //go:noescape
-func sumAVX512(digests *[Lanes]Digest, messages *byte, blocks int, t *tables)
+func sumSHANI(digests *Digest, messages *byte, blocks int, t *tables)
+
+//go:noescape
+func sumAVX2(digests *Digest, messages *byte, blocks int, t *tables)
+
+//go:noescape
+func sumAVX512(digests *Digest, messages *byte, blocks int, t *tables)
 
 type tables struct {
 	// From FIPS 180-4, sections 5.3.3 and 4.2.2.

@@ -74,7 +74,7 @@
 #define ADD_SAVED(z, i)  VPADDD (64*i)(DI), z, z
 #define SWAP_BYTES(z, i) VPSHUFB BYTE_SWAP, z, z
 
-// func sumAVX512(digests *[16][32]byte, messages *byte, blocks int, t *tables)
+// func sumAVX512(digests *[32]byte, messages *byte, blocks int, t *tables)
 TEXT ·sumAVX512(SB), NOSPLIT, $0-32
 	MOVQ            digests+0(FP), DI
 	MOVQ            messages+8(FP), SI

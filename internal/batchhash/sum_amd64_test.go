@@ -1,0 +1,93 @@
+//go:build unix && !purego
+
+package batchhash
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// fence moves b's messages up against an unmapped page, before them or after,
+// so that a kernel which strays that way crashes the test.
+func fence(t *testing.T, b *Batch, after bool) {
+	page := os.Getpagesize()
+	usable := (len(b.buffer)/page + 1) * page
+	memory, err := unix.Mmap(-1, 0, page+usable+page, unix.PROT_NONE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { unix.Munmap(memory) })
+	room := memory[page:][:usable]
+	if err := unix.Mprotect(room, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		t.Fatal(err)
+	}
+	if after {
+		room = room[usable-len(b.buffer):]
+	}
+	b.buffer = room[:copy(room, b.buffer)]
+}
+
+func checkEachKernel(t *testing.T, b *Batch, count int) {
+	for _, k := range kernels {
+		got := make([]Digest, count)
+		b.sumWith(k, got)
+		for lane := range got {
+			if want := sha256.Sum256(b.Message(lane)); got[lane] != want {
+				t.Fatalf("%d at once, message %d of %d, %x: got %x, want %x", k, lane, count, b.Message(lane), got[lane], want)
+			}
+		}
+	}
+}
+
+func TestEachKernelAgreesWithTheStandardLibrary(t *testing.T) {
+	for _, size := range testSizes() {
+		for _, after := range []bool{false, true} {
+			b := New(size)
+			fence(t, &b, after)
+			for count := range Lanes + 1 {
+				for lane := range count {
+					rand.Read(b.Message(lane))
+				}
+				checkEachKernel(t, &b, count)
+			}
+		}
+	}
+}
+
+func TestGODEBUGTurnsOffTheSHAInstructions(t *testing.T) {
+	t.Setenv("GODEBUG", "cpu.avx512f=off,cpu.sha=off")
+	if hasSHA() {
+		t.Error("they are still on")
+	}
+}
+
+func FuzzKernels(f *testing.F) {
+	f.Add([]byte("a message"), uint8(9))
+	f.Add(make([]byte, 56*Lanes), uint8(Lanes-1))
+	f.Fuzz(func(t *testing.T, data []byte, last uint8) {
+		count := 1 + int(last%Lanes)
+		b := New(len(data) / count)
+		for lane := range count {
+			data = data[copy(b.Message(lane), data):]
+		}
+		checkEachKernel(t, &b, count)
+	})
+}
+
+func BenchmarkKernels(b *testing.B) {
+	for _, k := range kernels {
+		for _, size := range []int{37, 843} {
+			b.Run(fmt.Sprintf("%d at once/%d", k, size), func(b *testing.B) {
+				batch, digests := New(size), make([]Digest, Lanes)
+				for b.Loop() {
+					batch.sumWith(k, digests)
+				}
+			})
+		}
+	}
+}
