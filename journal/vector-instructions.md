@@ -1,6 +1,7 @@
 # Vector instructions for the field and the hash
 
-All figures are mine, on one core of a 32-core Xeon (Emerald Rapids) that other work was sharing, at a load of 10 to 30.
+All figures are mine, on one core of a 32-core machine that other work was sharing, at a load of 10 to 30. It was a Xeon
+(Emerald Rapids), except in [the section on AVX2](#without-ifma-avx2-and-fma), which came later.
 
 ## The problem
 
@@ -23,7 +24,8 @@ Standard profile, 6 of 10. The two builds ran alternately, five times each. Medi
 | make a ballot | 5.43 (5.05–7.34) | 1.79 (1.71–2.11) | 3.0 |
 
 No proof byte changed: the pinned proofs pass with either set of kernels, and in WebAssembly. To repeat, run
-`go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot` with and without `GODEBUG=cpu.avx512f=off`. Do not compare
+`go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot` with and without `GODEBUG=cpu.avx512f=off,cpu.avx2=off`.
+(Plain Go has since gained a faster packer, and hashes in pairs.) Do not compare
 against `-tags purego`. It also turns off the standard library's own assembly, which makes SHA-256 up to seven times slower.
 
 | Kernel | Plain Go | AVX-512 |
@@ -66,4 +68,67 @@ against `-tags purego`. It also turns off the standard library's own assembly, w
   3.4 ms and not 2.5. An operator's first share after a quiet spell is like that.
 - Finishing a share is now half NTTs. Committing is half SHA-256.
 - AES-CTR for the challenges is 5 to 10% of verifying. VAES might halve that; I did not try it.
-- Processors without IFMA, and ARM, run plain Go for the field. Size those machines by the left column.
+- ARM, and x86 without AVX2, run plain Go for the field. Size those machines by the left column.
+
+## Without IFMA: AVX2 and FMA
+
+Zen 2 and 3, Skylake and Cascade Lake have no IFMA, and ran plain Go. Half of that time was NTTs, and a seventh SHA-256.
+So there is a third set of kernels, which multiplies in floating point. The aim was 2.2 times on shares and dealings.
+
+These figures are from an EPYC (Zen 5) with features turned off. **None is from one of the processors named above.** Intel's
+have two ports for floating point where AMD's have four, so expect less there. The builds ran alternately, five times each.
+Median, and range in brackets, in ms:
+
+| `GODEBUG=cpu.avx512f=off` | Before | AVX2 | Gain | With `cpu.sha=off` too: before, after | AVX-512 |
+|---|---|---|---|---|---|
+| finish a share | 11.1 (9.8–14.5) | 3.04 (2.87–3.26) | 3.7 | 11.0, 3.38 | 1.92 |
+| verify a share | 1.74 (1.47–2.06) | 0.67 (0.58–0.69) | 2.6 | 1.82, 0.78 | 0.39 |
+| verify a ballot | 0.53 (0.46–0.58) | 0.31 (0.25–0.32) | 1.7 | 0.69, 0.43 | 0.22 |
+| make a dealing | 43.2 (40.4–54.0) | 17.2 (14.8–18.1) | 2.5 | 59.8, 22.5 | 11.2 |
+| verify a dealing | 5.62 (5.38–6.76) | 2.28 (1.94–2.80) | 2.5 | 6.58, 2.96 | 1.56 |
+| make a whole share | 27.7 (24.3–31.0) | 9.76 (8.62–10.9) | 2.8 | 41.3, 13.9 | 6.15 |
+| make a ballot | 4.72 (3.94–5.58) | 1.95 (1.61–2.03) | 2.4 | 7.07, 2.84 | 1.20 |
+
+Verifying a ballot went from 36 Lattigo NTTs to 19, or from 47 to 29 without the SHA instructions. Its target is 32.
+
+| Kernel, µs | Before | After |
+|---|---|---|
+| NTT of 2,048, forward; inverse | 17.5; 17.4 | 4.6; 4.0 |
+| 2,048 products, reduced | 3.8 | 0.69 |
+| 2,048 products, summed down columns | 2.2 | 0.47 |
+| unpack 2,048 elements | 2.0 | 0.37, or 1.3 in plain Go |
+| pack them, in plain Go | 2.4 | 0.74 |
+| 16 hashes of a share's column; of a nonce | 10.1; 1.44 | 5.1; 0.34 |
+| the same, without the SHA instructions | 27.6; 2.7 | 11.7; 0.84 |
+
+### Choices
+
+- **No table of quotients.** Shoup's method keeps w/Q beside each twiddle factor. But Q is so near 2^51 that the float nearest
+  to 1/Q is right to 68 bits, and the quotient taken from the product itself is as good. One macro serves every product.
+- **Two layers to a pass.** A float holds only 4Q, and a product's operand only 2Q, so values cannot grow freely as they do with
+  IFMA. Reducing two values of four in each pass is enough forward, and three backward.
+- **Sums of products are split, not reduced.** Adding 2^103 cuts a product into two integers, which are summed as integers.
+- **Two messages at a time through the SHA instructions** doubles their speed, since one alone waits on its own result. The
+  sixteen-lane kernel never needed IFMA, so Cascade Lake had it already. It now takes over from nine messages, not five.
+- `x/sys/cpu` does not report the SHA instructions. We ask `klauspost/cpuid`, which the erasure code links anyway, and read
+  `cpu.sha=off` ourselves. `x/sys/cpu` prints a harmless warning about that setting.
+
+### What lost
+
+Each was a few lines, timed on a forward NTT of 512 (second best of 25 runs, against 869 ns), and not kept. Interleaving two
+butterflies by hand: 875. Eight registers to a pass: 885. Whole-register stores at the leaves: 883. A separate last pass to
+make elements: 824, which is about 2% of finishing a share. I had expected the long chains of dependent instructions to matter more.
+
+### How it was checked
+
+- The tests hold every set that the machine can run to the portable one, against unmapped pages at both ends, on products at
+  the points where rounding turns, and under fuzzing. The pinned proofs pass with each.
+- I planted eight bugs, and the tests caught all. Two were missing reductions that **no whole transform showed**. They are caught
+  by a test that gives one pass values at the proven bounds.
+- This machine would forgive a stray AVX-512 instruction, so the kernels' tests also ran under QEMU as a Haswell and as a Nehalem.
+- The lab's `smoke` and `disks` passed with each node drawing one of four settings of `GODEBUG` whenever it started.
+
+### Not tried
+
+Inner products are a fifth of finishing or verifying a share, and a third of their instructions turn integers into floats.
+Converting the reused rows once might save 5% overall. Cascade Lake could run these kernels eight lanes wide.
