@@ -98,3 +98,49 @@ func BenchmarkVerifyShare(b *testing.B) {
 	}
 	bfvtest.ReportNTTs(b)
 }
+
+func BenchmarkMakeAnchor(b *testing.B) {
+	c := benchCommittee()
+	var anchor []byte
+	for b.Loop() {
+		_, anchor = c.anchoredProver(1)
+	}
+	bfvtest.ReportNTTs(b)
+	b.ReportMetric(float64(len(anchor)), "bytes")
+}
+
+func BenchmarkVerifyAnchor(b *testing.B) {
+	c := benchCommittee()
+	_, anchor := c.anchoredProver(1)
+	for b.Loop() {
+		must(c.verifier(1).VerifyAnchor(anchor))
+	}
+	bfvtest.ReportNTTs(b)
+}
+
+func BenchmarkFinishAnchoredShare(b *testing.B) {
+	c := benchCommittee()
+	total := c.vote(randomVote(c.params))
+	var share Share
+	for b.Loop() {
+		b.StopTimer()
+		prover, _ := c.anchoredProver(1)
+		b.StartTimer()
+		share = must(prover.Finish(total))
+	}
+	bfvtest.ReportNTTs(b)
+	b.ReportMetric(float64(len(share.Value)+len(share.Proof)), "bytes")
+}
+
+func BenchmarkVerifyAnchoredShare(b *testing.B) {
+	c := benchCommittee()
+	total := c.vote(randomVote(c.params))
+	prover, anchor := c.anchoredProver(1)
+	share, verifier := must(prover.Finish(total)), must(c.verifier(1).VerifyAnchor(anchor))
+	for b.Loop() {
+		if err := verifier.Verify(total, share); err != nil {
+			b.Fatal(err)
+		}
+	}
+	bfvtest.ReportNTTs(b)
+}

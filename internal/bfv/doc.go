@@ -9,6 +9,7 @@
 //	job key       SumKey, Params.SumSlices
 //	vote          Job.EncryptVote          Job.VerifyVote
 //	share         Job.PrepareShare         Job.NewShareVerifier
+//	anchor        Job.PrepareAnchoredShare ShareVerifier.VerifyAnchor
 //	result        Params.Tally
 //
 // Names follow docs/cryptography.md, so that the two can be read together.

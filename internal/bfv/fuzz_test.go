@@ -97,6 +97,16 @@ func FuzzShare(f *testing.F) {
 	}, ErrMalformed, ErrBadProof)
 }
 
+func FuzzAnchor(f *testing.F) {
+	c := fuzzCommittee()
+	_, anchor := c.anchoredProver(1)
+	verifier := c.verifier(1)
+	bfvtest.Fuzz(f, anchor, func(data []byte) ([]byte, error) {
+		_, err := verifier.VerifyAnchor(data)
+		return anchor, err
+	}, ErrMalformed, ErrBadProof)
+}
+
 func FuzzTally(f *testing.F) {
 	c := fuzzCommittee()
 	bfvtest.Fuzz(f, c.vote(testVote).C0(), func(data []byte) ([]byte, error) {

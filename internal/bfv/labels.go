@@ -18,6 +18,10 @@ const (
 	labelDealingProof   = "quorumglass/v1/dealing-proof"
 	labelVoteProof      = "quorumglass/v1/ballot-proof"
 	labelShareProof     = "quorumglass/v1/share-proof"
+
+	labelH                  = "quorumglass/v1/polynomial-h"
+	labelAnchorProof        = "quorumglass/v1/anchor-proof"
+	labelAnchoredShareProof = "quorumglass/v1/anchored-share-proof"
 )
 
 // chainOf returns a chain that has absorbed a label and some fields.

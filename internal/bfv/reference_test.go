@@ -201,11 +201,14 @@ func degreeEquations(x []ref, t int) (equations []equation) {
 	return equations
 }
 
-func (c *committee) shareSystem(member int, slice []byte, total *Ciphertext, value []byte) system {
+// A source reads a key share off the front of w, and gives the equations that fix it.
+type source func(w *ref) (x ref, equations []equation)
+
+func (c *committee) bySlice(member int, slice []byte) source {
 	p := c.params
 	n, k := p.Profile.Degree(), p.Counters
 	bound := int64(p.Threshold * (2*n + 1))
-	return func(w ref) (equations []equation) {
+	return func(w *ref) (x ref, equations []equation) {
 		z, f, v2, v3 := w.next(3*n), w.next(3*n), w.nextWithin(n+k, bound), w.nextWithin(n+k, bound)
 		key, public := refOfBytes(c.keys[member-1].Bytes()), refOfBytes(slice)
 		for i := range 3 {
@@ -214,10 +217,40 @@ func (c *committee) shareSystem(member int, slice []byte, total *Ciphertext, val
 		}
 		lo, hi := loHi(z, public.next(n), k)
 		y2, y3 := public.next(n+k).plus(lo), public.next(n+k).plus(hi)
-		x, c1 := y2.minus(v2), refOfBytes(total.Bytes())[:n]
-		return append(equations,
-			equation{"noise", x.scaled(1 << 25).minus(y3.minus(v3))},
-			equation{"d_j", c1.times(x[:n])[:k].plus(x[n:]).minus(refOfBytes(value))})
+		x = y2.minus(v2)
+		return x, append(equations, equation{"noise", x.scaled(1 << 25).minus(y3.minus(v3))})
+	}
+}
+
+func (c *committee) byAnchor(body []byte) source {
+	n, k := c.params.Profile.Degree(), c.params.Counters
+	h := func(i int) ref { return coefficientsOf(anchorPolys(c.params.Profile)[i-1]) }
+	return func(w *ref) (ref, []equation) {
+		r, e1, e2, e3 := w.next(n), w.next(n), w.next(n+k), w.next(k)
+		public, tails := refOfBytes(body), h(4).times(r)
+		a1, a2, a3 := public.next(n), public.next(n+k), public.next(k)
+		x := a2.minus(slices.Concat(h(3).times(r), tails[:k])).minus(e2)
+		return x, []equation{
+			{"A1", h(1).times(r).plus(h(2).times(e2[:n])).plus(e1).minus(a1)},
+			{"A3", tails[k : 2*k].plus(e3).plus(x[n:].scaled(1 << 25)).minus(a3)},
+		}
+	}
+}
+
+func (c *committee) shareSystem(keyShare source, total *Ciphertext, value []byte) system {
+	n, k := c.params.Profile.Degree(), c.params.Counters
+	return func(w ref) []equation {
+		x, equations := keyShare(&w)
+		c1 := refOfBytes(total.Bytes())[:n]
+		return append(equations, equation{"d_j", c1.times(x[:n])[:k].plus(x[n:]).minus(refOfBytes(value))})
+	}
+}
+
+func (c *committee) anchorSystem(member int, slice, body []byte) system {
+	return func(w ref) []equation {
+		x, ofSlice := c.bySlice(member, slice)(&w)
+		anchored, ofAnchor := c.byAnchor(body)(&w)
+		return slices.Concat(ofSlice, ofAnchor, []equation{{"same x", x.minus(anchored)}})
 	}
 }
 
@@ -272,7 +305,12 @@ func TestTransposesMatchTheSpecification(t *testing.T) {
 			c.voteSystem(total.Bytes()).checkTranspose(t, "vote", c.voteStatement(c.key, testCredential, total, total.Bytes()))
 
 			value := c.keyShare(2).decrypt(total)
-			c.shareSystem(2, c.slices[1], total, value).checkTranspose(t, "share", must(c.verifier(2).statement(r, total, value)))
+			verifier := c.verifier(2)
+			c.shareSystem(c.bySlice(2, c.slices[1]), total, value).checkTranspose(t, "share", must(verifier.statement(r, total, value)))
+
+			body = field.AppendPacked(nil, randomRef(c.params.anchorBodyLen()))
+			c.anchorSystem(2, c.slices[1], body).checkTranspose(t, "anchor", must(verifier.anchorStatement(r, body)))
+			c.shareSystem(c.byAnchor(body), total, value).checkTranspose(t, "anchored share", must(verifier.anchoredTo(body).statement(r, total, value)))
 		}
 	})
 }

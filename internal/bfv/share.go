@@ -14,13 +14,14 @@ type Share struct {
 	Proof []byte
 }
 
-// A ShareVerifier checks one member's shares. It holds references to the
-// member's key and slice, and a hundred bytes of its own.
+// A ShareVerifier checks one member's shares. It holds either references to the
+// member's key and slice, or the body of its anchor.
 type ShareVerifier struct {
-	job   *Job
-	key   *OperatorKey
-	slice []byte
-	state chain.Chain // has absorbed all that comes before the total
+	job    *Job
+	key    *OperatorKey
+	slice  []byte
+	anchor []byte
+	state  chain.Chain // has absorbed all that comes before the total
 }
 
 // NewShareVerifier does the part of checking a share that does not need the total.
@@ -54,8 +55,8 @@ func (v *ShareVerifier) Verify(total *Ciphertext, share Share) error {
 }
 
 // A ShareProver holds the work on a share that can be done before the close,
-// which is most of it: the witness does not depend on the total. It takes
-// over a megabyte, holds secrets, and makes one share.
+// which is most of it: the witness does not depend on the total. It holds
+// secrets, and makes one share.
 type ShareProver struct {
 	verifier   *ShareVerifier
 	keyShare   *keyShare
@@ -77,7 +78,11 @@ func (j *Job) PrepareShare(keyDigest Digest, member int, secret *OperatorSecret,
 	if err != nil {
 		return nil, err
 	}
-	commitment, err := proof.Commit(j.params.Profile.proofs(), witness)
+	return newShareProver(verifier, keyShare, witness)
+}
+
+func newShareProver(verifier *ShareVerifier, keyShare *keyShare, witness []int8) (*ShareProver, error) {
+	commitment, err := proof.Commit(keyShare.profile.proofs(), witness)
 	if err != nil {
 		return nil, err
 	}

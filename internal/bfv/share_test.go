@@ -43,7 +43,7 @@ func TestBadSharesAreRefused(t *testing.T) {
 
 				verifier := must(c.NewShareVerifier(c.key.Digest(), 1, c.keys[0], slice))
 				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), trits))
-				checkCheat(t, c.shareSystem(1, slice, total, value), trits, verifier.Verify(total, Share{value, proved}), test.flaws...)
+				checkCheat(t, c.shareSystem(c.bySlice(1, slice), total, value), trits, verifier.Verify(total, Share{value, proved}), test.flaws...)
 			})
 		}
 	})

@@ -28,7 +28,15 @@ func (p *Params) MaxDealingSize() int {
 // MaxVoteProofSize bounds the proof that [Job.EncryptVote] makes.
 func (p *Params) MaxVoteProofSize() int { return proof.MaxSize(p.Profile.proofs(), p.voteWitnessLen()) }
 
-// MaxShareProofSize bounds a share's proof.
+// AnchorBodySize is the exact size of an anchor without its proof.
+func (p *Params) AnchorBodySize() int { return field.PackedLen(p.anchorBodyLen()) }
+
+// MaxAnchorSize bounds an anchor with its proof.
+func (p *Params) MaxAnchorSize() int {
+	return p.AnchorBodySize() + proof.MaxSize(p.Profile.proofs(), p.anchorWitnessLen())
+}
+
+// MaxShareProofSize bounds a share's proof. An anchored share's is less than half of it.
 func (p *Params) MaxShareProofSize() int {
 	return proof.MaxSize(p.Profile.proofs(), p.shareWitnessLen())
 }

@@ -1,0 +1,125 @@
+package bfv
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/chain"
+	"github.com/quorumglass/quorumglass/internal/field"
+	"github.com/quorumglass/quorumglass/internal/proof"
+)
+
+func (c *committee) anchoredProver(member int) (*ShareProver, []byte) {
+	prover, anchor, err := c.PrepareAnchoredShare(c.key.Digest(), member, c.secrets[member-1], c.slices[member-1])
+	return must(prover, err), anchor
+}
+
+// anchorWitness returns member 1's key share, and a witness with a fresh opening.
+func (c *committee) anchorWitness() (s *keyShare, witness, opening []int8) {
+	witness = make([]int8, c.params.anchorWitnessLen())
+	opening = witness[c.params.shareWitnessLen():]
+	chain.Secret().Trits(opening)
+	return must(c.params.openSlice(c.secrets[0], c.slices[0], witness)), witness, opening
+}
+
+func TestAnAnchoredShareHasTheValueOfAPlainOne(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		c := newCommittee(testSpec(profile, 3, 2))
+		total := c.vote(testVote)
+		prover, anchor := c.anchoredProver(2)
+		anchored, plain := must(prover.Finish(total)), must(c.prover(2).Finish(total))
+		if !bytes.Equal(anchored.Value, plain.Value) {
+			t.Error("the two values differ")
+		}
+		if len(anchor) > c.params.MaxAnchorSize() || len(anchored.Proof) >= len(plain.Proof) {
+			t.Errorf("an anchor of %d bytes, and proofs of %d with it and %d without", len(anchor), len(anchored.Proof), len(plain.Proof))
+		}
+		verifier := must(c.verifier(2).VerifyAnchor(anchor))
+		wantError(t, "verified anchor", verifier.Verify(total, anchored), nil)
+		wantError(t, "trusted anchor", must(c.verifier(2).TrustAnchor(anchor)).Verify(total, anchored), nil)
+		wantError(t, "no anchor", c.verifier(2).Verify(total, anchored), ErrBadProof)
+		wantError(t, "a plain share", verifier.Verify(total, plain), ErrBadProof)
+		wantError(t, "another total", verifier.Verify(c.vote(testVote), anchored), ErrBadProof)
+
+		_, other := c.anchoredProver(2)
+		wantError(t, "another anchor", must(c.verifier(2).VerifyAnchor(other)).Verify(total, anchored), ErrBadProof)
+		_, err := c.verifier(1).VerifyAnchor(anchor)
+		wantError(t, "another member", err, ErrBadProof)
+		_, err = verifier.VerifyAnchor(anchor)
+		wantError(t, "a second anchor", err, ErrMalformed)
+	})
+}
+
+func TestBadAnchorsAreRefused(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		c := newCommittee(testSpec(profile, 3, 2))
+		p, last := c.params, c.params.width()-1
+		bump := func(v vector, i int) { v[i] = field.Add(v[i], 1) }
+		for _, test := range []struct {
+			name   string
+			wrongX int // the entry of the key share that is committed wrongly, or -1
+			cheat  func(anchorBody)
+			flaws  []string
+		}{
+			{"honest", -1, func(anchorBody) {}, nil},
+			{"another x_s", 0, func(anchorBody) {}, []string{"same x"}},
+			{"another x_E", last, func(anchorBody) {}, []string{"same x"}},
+			{"a wrong A1", -1, func(a anchorBody) { bump(a.a1, 0) }, []string{"A1"}},
+			{"a wrong A3", -1, func(a anchorBody) { bump(a.a3, 0) }, []string{"A3"}},
+		} {
+			t.Run(test.name, func(t *testing.T) {
+				r := testRing(t, profile)
+				keyShare, witness, opening := c.anchorWitness()
+				if test.wrongX >= 0 {
+					bump(keyShare.x, test.wrongX)
+				}
+				elements := must(r.unpack("", p.anchorBodyLen(), p.commitTo(keyShare, opening)))
+				test.cheat(p.cutAnchor(elements))
+				body := field.AppendPacked(nil, elements)
+
+				proved := must(proof.Prove(profile.proofs(), must(c.verifier(1).anchorStatement(r, body)), witness))
+				_, err := c.verifier(1).VerifyAnchor(slices.Concat(body, proved))
+				checkCheat(t, c.anchorSystem(1, c.slices[0], body), witness, err, test.flaws...)
+			})
+		}
+	})
+}
+
+func TestBadAnchoredSharesAreRefused(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		c := newCommittee(testSpec(profile, 3, 2))
+		p, total := c.params, c.vote(testVote)
+		// reopen changes an entry of e2 by one, and the key share so that A2 still holds.
+		reopen := func(i int) func([]int8, *keyShare) {
+			return func(opening []int8, s *keyShare) {
+				e2, step := opening[2*profile.Degree():], int8(1)
+				if e2[i] == 1 {
+					step = -1
+				}
+				e2[i] += step
+				s.x[i] = field.Sub(s.x[i], field.FromInt(int64(step)))
+			}
+		}
+		for _, test := range []struct {
+			name  string
+			cheat func(opening []int8, s *keyShare)
+			flaws []string
+		}{
+			{"honest", func([]int8, *keyShare) {}, nil},
+			{"a wrong d_j", func(_ []int8, s *keyShare) { s.x[0] = field.Add(s.x[0], 1) }, []string{"d_j"}},
+			{"opened to another x_s", reopen(0), []string{"A1"}},
+			{"opened to another x_E", reopen(p.width() - 1), []string{"A3"}},
+		} {
+			t.Run(test.name, func(t *testing.T) {
+				keyShare, _, opening := c.anchorWitness()
+				body := p.commitTo(keyShare, opening)
+				test.cheat(opening, keyShare)
+				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(total)
+
+				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), opening))
+				checkCheat(t, c.shareSystem(c.byAnchor(body), total, value), opening, verifier.Verify(total, Share{value, proved}), test.flaws...)
+			})
+		}
+	})
+}
