@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -10,7 +11,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ledger"
 	"github.com/quorumglass/quorumglass/internal/ledger/heappace"
 	"github.com/quorumglass/quorumglass/internal/operator"
+	"github.com/quorumglass/quorumglass/internal/timerslack"
 )
+
+// timerSlack is for replicas and gateways. It is half an operator's, since everybody waits for them.
+const timerSlack = time.Millisecond
 
 const ledgersHelp = "the replicas' `addresses` in genesis order, if they have moved"
 
@@ -37,6 +42,7 @@ be old or empty. Restart replicas one at a time.`,
 		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		timerslack.Allow(timerSlack)
 		go heappace.Run(ctx, ledger.HeapCeiling)
 		return ledger.Run(ctx, config)
 	})
@@ -86,6 +92,7 @@ func gatewayCommand() *cobra.Command {
 	return serveNode(cmd, ":8080", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
+		timerslack.Allow(timerSlack)
 		return gateway.Run(ctx, config)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/timerslack"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
 	restAfter = 15 * time.Second
+
+	// timerSlack saves whole cores across thousands of operators.
+	timerSlack = 2 * time.Millisecond
 )
 
 // Slots returns how many tasks a scheduler should run at once on this machine.
@@ -52,7 +57,7 @@ func NewGovernor(ownsProcess bool) *Governor {
 		ignore := func(int) int { return 0 }
 		return newGovernor(settings{ignore, ignore, func() {}})
 	}
-	loosenTimers()
+	timerslack.Allow(timerSlack)
 	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory})
 }
 
