@@ -49,7 +49,7 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 	return &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyURL(d.Proxy),
-			DialContext:         (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext,
+			DialContext:         dial,
 			TLSClientConfig:     clientTLS(server, d.Identity),
 			TLSHandshakeTimeout: dialTimeout,
 			Protocols:           &protocols,
@@ -63,6 +63,14 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 		// No node redirects, and a hostile one must not send us elsewhere.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+}
+
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return &gatheringConn{Conn: conn}, nil
 }
 
 // NewServer returns a server with this project's limits. With an identity it
