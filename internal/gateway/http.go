@@ -35,6 +35,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux := http.NewServeMux()
 	path, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
 	mux.Handle(path, crossOrigin(service))
+	mux.Handle(apiconnect.GatewayServiceCastProcedure, crossOrigin(readOnce(service)))
 	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
