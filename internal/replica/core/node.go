@@ -16,7 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
 )
 
-// tickInterval is the longest that a driver should go without calling Advance.
+// tickInterval is how often a Node that is waiting for something looks at its timers.
 const tickInterval = 10 * time.Millisecond
 
 // Config is what stays fixed over a Node's life.
@@ -100,10 +100,25 @@ func (n *Node) Advance(now Instant) {
 
 // Sleep says how soon the Node wants its next Advance if nothing else happens.
 func (n *Node) Sleep() time.Duration {
-	if wait, ok := n.untilDeadline(); ok && wait > 0 {
-		return min(wait, tickInterval)
+	sleep := tickInterval
+	switch {
+	case !n.calm():
+	case n.leading == nil:
+		sleep = maxStep
+	case n.election.nextHeartbeat > n.now.Mono:
+		sleep = min(n.election.nextHeartbeat-n.now.Mono, maxStep)
 	}
-	return tickInterval
+	if wait, ok := n.untilDeadline(); ok && wait > 0 {
+		return min(wait, sleep)
+	}
+	return sleep
+}
+
+// calm reports whether the leader is being heard and nobody waits for this Node.
+// That is most of the time, and waking up is then most of what a replica does.
+func (n *Node) calm() bool {
+	heard := n.gate == nil && n.leader >= 0 && n.election.silence < 2*heartbeatInterval
+	return heard && len(n.proposals.window) == 0 && len(n.reads.waiting) == 0
 }
 
 // Receive takes a message from another member.
