@@ -29,3 +29,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: one slow answer from a busy gateway moved all of a client's ballots to the next gateway for 5 s, and swamped that one. Found by the same ramp. Test: `client.TestABusyGatewayIsNotShunned`.
 - Following the runbook through a total outage: a replica's log numbered replicas from 0, while `found` and `doctor` count from 1, so it named the wrong machine to bring back. Test: `deploy.TestRunbook`.
 - `failures_total` and `casts_total` did not exist until their first event, so `OperatorFailing` could miss an operator's only failure. Test: `deploy.TestAlertsUseMetricsThatAreServed`.
+- web: if the WebAssembly failed to download before the page had asked anything of it, the worker threw an unhandled rejection. Found by `TestPages/SlowStart` on two cores. Test: `TestPages/EngineLostEarly`.

@@ -49,6 +49,7 @@ func TestPages(t *testing.T) {
 		{"TwoTabs", w.twoTabs},
 		{"Challenge", w.challenge},
 		{"SlowStart", w.slowStart},
+		{"EngineLostEarly", w.engineLostEarly},
 		{"BadLinks", w.badLinks},
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},

@@ -67,6 +67,18 @@ func (w *world) slowStart(t *testing.T) {
 	page.awaitScreen("questions")
 }
 
+// engineLostEarly has the download fail before the page has asked the engine anything.
+func (w *world) engineLostEarly(t *testing.T) {
+	line := newWire(t, w.gateway)
+	line.set("engine.wasm", loseRequest)
+	line.set("GetGenesis", func(forward func() []byte) []byte {
+		eventually(func() bool { return len(line.sent("engine.wasm")) > 0 })
+		time.Sleep(time.Second) // for the worker to hear of it
+		return forward()
+	})
+	w.browser.booth(t, line, w.pass(w.openPoll, 11)).awaitRefusal("The encryption did not load")
+}
+
 func (w *world) lyingGateway(t *testing.T) {
 	pass := w.pass(w.openPoll, 8)
 	for name, change := range map[string]func(*api.GetJobResponse){

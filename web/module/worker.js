@@ -16,6 +16,7 @@ async function start() {
 }
 
 const started = start();
+started.catch(() => {}); // the first message, which may be yet to come, is told of a failure
 
 port.addEventListener("message", async ({ data: [method, argument] }) => {
   try {

@@ -37,7 +37,7 @@ export function operatorsPage(main) {
     card("Registered",
       h("div.actions",
         h("select", { "aria-label": "Order", onchange }, Object.keys(orders).map((order) => h("option", order))),
-        searchBox("Find by key or address", view, draw),
+        searchBox("Key or address", view, draw),
       ),
       list,
     ),
