@@ -38,6 +38,9 @@ const (
 // closed, restarts every node and replaces a replica. Then it recovers from a
 // total outage. No poll may fail, and every ballot must be counted and kept.
 func TestRunbook(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this follows the runbook on real processes, in real time")
+	}
 	t.Parallel()
 	s := newSite(t, 5, 2, 6)
 	s.doctor()
@@ -93,6 +96,9 @@ func (s *site) doctor() {
 			args = append(args, "--gateway", m.url())
 		}
 		s.run(args...)
+	}
+	for _, m := range s.operators {
+		s.run("operator", "status", "--config", m.path("operator.conf"), "--gateway", s.gateways[0].url())
 	}
 }
 
