@@ -2,8 +2,9 @@
 # pinned in tools/go.mod.
 TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
+LAB := cmd/quorumglass-lab
 
-.PHONY: wasm build demo test lint generate clean
+.PHONY: wasm build demo test test-drand lint generate clean
 
 # The gateway embeds the voting page's WebAssembly.
 wasm:
@@ -15,9 +16,11 @@ build: wasm
 demo: build
 	bin/quorumglass demo
 
+# The lab's tests play faults against the clock, so no other package runs beside them.
 # go test hides the skips of a package that passes, so the last line repeats them.
 test: wasm $(AXE)
-	go test -timeout 30m ./...
+	go test -timeout 30m $$(go list ./... | grep -v /$(LAB))
+	go test -timeout 30m ./$(LAB)
 	@go test -v -count=1 -run '^TestTools$$' ./web/browsertest | grep -o 'SKIPPED.*' || true
 
 # The browser tests' accessibility scanner. Without npm, that scan is skipped.
