@@ -18,7 +18,8 @@ const (
 	// defaultPatience is how long a gateway has before the next is asked as well.
 	defaultPatience = time.Second
 	// urgentSilence is how long a gateway may answer nobody before an urgent
-	// question goes to the next as well. One that is only busy keeps answering.
+	// question goes to the next as well, and any other has it probed. One that is
+	// only busy keeps answering.
 	urgentSilence = 200 * time.Millisecond
 	// attemptTimeout is how long a gateway has before its attempt is given up.
 	attemptTimeout = 30 * time.Second
@@ -107,10 +108,8 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 	defer next.Stop()
 	var witnessDue <-chan time.Time
 	var overdue bool
-	var checkSilence <-chan time.Time
-	if in.urgent {
-		checkSilence = time.Tick(urgentSilence)
-	}
+	checkSilence := time.Tick(urgentSilence)
+	var vanished <-chan struct{}
 	in.askNext(ctx)
 	for len(in.queue)+len(in.pending) > 0 && !(overdue && in.restUnreachable()) {
 		select {
@@ -118,9 +117,16 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 			in.askNext(ctx)
 			next.Reset(in.patience)
 		case <-checkSilence:
-			if len(in.pending) > 0 && in.pending[len(in.pending)-1].silent() {
+			if len(in.pending) == 0 {
+				continue
+			}
+			latest := in.pending[len(in.pending)-1]
+			if vanished = latest.vanished(); latest.silent() && (in.urgent || vanished == nil) {
 				in.askNext(ctx)
 			}
+		case <-vanished:
+			vanished = nil
+			in.askNext(ctx)
 		case a := <-in.answers:
 			if ctx.Err() != nil && a.err != nil {
 				return in.interrupted(ctx) // the error may be of our own making
@@ -143,7 +149,7 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 }
 
 func (in *inquiry[T]) restUnreachable() bool {
-	return !slices.ContainsFunc(slices.Concat(in.queue, in.pending), func(g *gateway) bool { return !in.unreachable[g] })
+	return !slices.ContainsFunc(slices.Concat(in.queue, in.pending), func(g *gateway) bool { return !in.unreachable[g] && !g.gone() })
 }
 
 func (in *inquiry[T]) askNext(ctx context.Context) {

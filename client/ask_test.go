@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -59,10 +61,29 @@ var (
 	ineligible = refuses(api.Reason_REASON_INELIGIBLE)
 )
 
+// probed holds how each gateway answers probes.
+type probed []conduct
+
+func (p probed) RoundTrip(r *http.Request) (*http.Response, error) {
+	i, _ := strconv.Atoi(r.URL.Host)
+	if _, err := p[i](r.Context()); err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
+}
+
+func connectTo(c *Client, probes ...conduct) *Client {
+	for i := range probes {
+		c.gateways = append(c.gateways, &gateway{url: "http://" + strconv.Itoa(i)})
+	}
+	takePulses(c.gateways, &http.Client{Transport: probed(probes)})
+	return c
+}
+
 // inquire asks gateways of the given conducts, and sums up the outcome in a word.
 func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
-	for len(c.gateways) < len(conducts) {
-		c.gateways = append(c.gateways, &gateway{url: strconv.Itoa(len(c.gateways))})
+	if c.gateways == nil {
+		connectTo(c, slices.Repeat([]conduct{honest}, len(conducts))...)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
@@ -70,8 +91,7 @@ func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
 	outcome, err := ask(ctx, c, question[string]{
 		put: func(ctx context.Context, g *gateway) (string, error) {
 			count.Add(1)
-			i, _ := strconv.Atoi(g.url)
-			return conducts[i](ctx)
+			return conducts[g.number](ctx)
 		},
 		doubt: func(text string) bool { return text != "proven" },
 		same:  func(a, b string) bool { return a == b },
@@ -159,19 +179,42 @@ func TestRetriesBackOff(t *testing.T) {
 func TestUrgencyPassesOverThePausedAndNotTheBusy(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			c := &Client{gateways: []*gateway{{url: "slow"}, {url: "quick"}}}
+			c := connectTo(new(Client), honest, honest)
 			if busy {
 				c.gateways[0].heardAt.Store(new(time.Now().Add(time.Hour))) // it keeps answering others
 			}
 			got, _ := ask(t.Context(), c, question[string]{urgent: true, put: func(ctx context.Context, g *gateway) (string, error) {
-				if g.url == "slow" {
-					return after(defaultPatience*9/10, answers(g.url))(ctx)
+				if g.number == 0 {
+					return after(defaultPatience*9/10, answers("slow"))(ctx)
 				}
-				return g.url, nil
+				return "quick", nil
 			}})
 			if (got == "slow") != busy {
 				t.Errorf("busy is %v, and the %s gateway answered", busy, got)
 			}
 		})
 	}
+}
+
+func TestAVanishedGatewayIsLeftUntilItIsBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const absence = 3 * shunPeriod
+		c := connectTo(new(Client), until(absence, stalls, honest), honest)
+		inquire(c, []conduct{honest, honest})
+
+		slow := []conduct{after(defaultPatience*9/10, honest), honest}
+		if _, attempts := inquire(c, slow); attempts != 2 {
+			t.Errorf("a gateway that answered no probe was waited for: %d attempts", attempts)
+		}
+		time.Sleep(2 * shunPeriod)
+		if c.order(0)[0].number == 0 {
+			t.Error("it is first in line again, and has answered no probe")
+		}
+		time.Sleep(absence)
+		c.order(0) // starts the probe that finds it
+		synctest.Wait()
+		if _, attempts := inquire(c, slow); attempts != 1 || c.order(0)[0].number != 0 {
+			t.Errorf("a gateway that answers probes was passed over: %d attempts", attempts)
+		}
+	})
 }

@@ -96,6 +96,7 @@ func New(config Config) (*Client, error) {
 			c.gateways, urls = append(c.gateways, g), append(urls, g.url)
 		}
 	}
+	takePulses(c.gateways, c.http)
 	c.streams = ledgerclient.ViaGateways(config.Genesis, urls, c.http)
 	return c, nil
 }

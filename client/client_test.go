@@ -117,6 +117,7 @@ func TestClient(t *testing.T) {
 		"result":   w.testResult,
 		"observer": w.testObserver,
 		"silence":  w.testSilentWatch,
+		"streams":  w.testObserverKeepsItsStreamsApart,
 
 		"challenge":      w.testChallengeCannotBeCast,
 		"logged ballot":  w.testBallotKeepsItsVoteOutOfLogs,
@@ -341,6 +342,18 @@ func (w *world) testObserver(t *testing.T) {
 }
 
 // A watch that withholds a poll's end, or makes one up, only delays the truth.
+func (w *world) testObserverKeepsItsStreamsApart(t *testing.T) {
+	broken, tries := w.liar(t, refuses("WatchJobs", api.Reason_REASON_UNAVAILABLE))
+	sound, watches := w.liar(t, streams(&api.WatchJobsResponse{Synced: true}))
+	observer := w.via(broken, sound).NewObserver()
+	defer observer.Close()
+	for tries.Load() < 3 {
+		if time.Sleep(10 * time.Millisecond); watches.Load() > 1 {
+			t.Fatal("both streams went to one gateway, whose failure would then blind the observer")
+		}
+	}
+}
+
 func (w *world) testSilentWatch(t *testing.T) {
 	ctx := t.Context()
 	id := w.closing(ctx)

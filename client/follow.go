@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 )
 
 const (
@@ -21,10 +22,10 @@ const (
 
 // watch calls handle with every response of a watch until ctx ends. Not even a
 // refusal stops it: that is one gateway's word, and a recheck finds a true one.
-func (c *Client) watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse)) {
+func watch(ctx context.Context, via *ledgerclient.Client, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse)) {
 	request.KeepaliveMs = uint32(keepalive.Milliseconds())
 	for {
-		c.streams.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+		via.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
 			handle(response)
 			return nil
 		})
@@ -45,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, ids ...uint64) iter.Seq2[*api.Job, 
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		updates := make(chan *api.Job)
-		go c.watch(ctx, &api.WatchJobsRequest{Ids: ids, Detail: true}, func(response *api.WatchJobsResponse) {
+		go watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true}, func(response *api.WatchJobsResponse) {
 			for _, update := range response.GetUpdates() {
 				select {
 				case updates <- update.GetJob():

@@ -1,15 +1,16 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/failover"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
@@ -20,6 +21,9 @@ type gateway struct {
 	ballots apiconnect.GatewayServiceClient
 
 	shunnedUntil, heardAt, believedAt atomic.Pointer[time.Time]
+	// pulse knows whether the gateway, which is its server of this number, is there at all.
+	pulse  *failover.Pool
+	number int
 }
 
 func newGateway(address string, httpClient *http.Client) (*gateway, error) {
@@ -33,6 +37,43 @@ func newGateway(address string, httpClient *http.Client) (*gateway, error) {
 		ballots: apiconnect.NewGatewayServiceClient(httpClient, address, rpc.ClientOptions()),
 	}, nil
 }
+
+// takePulses gives gateways the means to tell one that is paused or cut off from
+// one that is waiting for a committee. The probe is a browser's preflight request,
+// which a gateway answers without the ledger.
+func takePulses(gateways []*gateway, httpClient *http.Client) {
+	var pulse *failover.Pool
+	config := failover.Config{Probe: func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, failover.BaseURL+apiconnect.GatewayServiceCastProcedure, nil)
+		if err != nil {
+			return err
+		}
+		response, err := pulse.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}}
+	for _, g := range gateways {
+		config.Servers = append(config.Servers, failover.Server{URL: g.url, Client: httpClient})
+	}
+	pulse = failover.New(config)
+	for i, g := range gateways {
+		g.pulse, g.number = pulse, i
+	}
+}
+
+// vanished probes a gateway that has fallen silent, and returns a channel that is
+// closed when it is found to be gone, or nil if it has been. One that has never
+// answered is not probed: it may only be far away.
+func (g *gateway) vanished() <-chan struct{} {
+	if g.heardAt.Load() != nil && g.silent() {
+		g.pulse.Check(g.number)
+	}
+	return g.pulse.Down(g.number)
+}
+
+func (g *gateway) gone() bool { return g.pulse.Down(g.number) == nil }
 
 func (g *gateway) silent() bool {
 	heard := g.heardAt.Load()
@@ -55,12 +96,11 @@ func (g *gateway) shunned() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
-// order lists the gateways from the first, with the shunned ones last.
+// order lists the gateways from the first, with the shunned and the vanished ones last.
 func (c *Client) order(first uint64) []*gateway {
-	start := first % uint64(len(c.gateways))
 	var trusted, shunned []*gateway
-	for _, g := range slices.Concat(c.gateways[start:], c.gateways[:start]) {
-		if g.shunned() {
+	for _, i := range c.gateways[0].pulse.Order(failover.Prefer(context.Background(), first)) {
+		if g := c.gateways[i]; g.shunned() || g.gone() {
 			shunned = append(shunned, g)
 		} else {
 			trusted = append(trusted, g)

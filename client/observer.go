@@ -2,11 +2,10 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/failover"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 )
 
 const (
@@ -48,9 +47,13 @@ func (c *Client) NewObserver() *Observer {
 		preparing: make(chan struct{}, maxPreparing),
 		waiters:   map[uint64]map[*waiter]bool{},
 	}
-	first := rand.Uint64N(uint64(len(c.gateways)))
-	for i := range uint64(min(observerStreams, len(c.gateways))) {
-		go c.watch(failover.Prefer(ctx, first+i), &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
+	// Each stream has gateways of its own, or one failure would bring them together for good.
+	shares := make([][]string, min(observerStreams, len(c.gateways)))
+	for i, g := range c.gateways {
+		shares[i%len(shares)] = append(shares[i%len(shares)], g.url)
+	}
+	for _, urls := range shares {
+		go watch(ctx, ledgerclient.ViaGateways(c.genesis, urls, c.http), &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
 	}
 	return o
 }

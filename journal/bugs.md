@@ -30,3 +30,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - Following the runbook through a total outage: a replica's log numbered replicas from 0, while `found` and `doctor` count from 1, so it named the wrong machine to bring back. Test: `deploy.TestRunbook`.
 - `failures_total` and `casts_total` did not exist until their first event, so `OperatorFailing` could miss an operator's only failure. Test: `deploy.TestAlertsUseMetricsThatAreServed`.
 - web: if the WebAssembly failed to download before the page had asked anything of it, the worker threw an unhandled rejection. Found by `TestPages/SlowStart` on two cores. Test: `TestPages/EngineLostEarly`.
+- client: after any gateway had failed once, both of an observer's streams stayed on one gateway, so that the next fault blinded it for 1.5 s. Found by `workloads/gateway-at-close.json`. Test: `TestClient/streams`.
+- client: a ballot waited 2 s for a paused gateway, and again every 5 s, so ballots sent 2 s before a close were lost. A silent gateway is now probed. Found by the same workload. Test: `TestAVanishedGatewayIsLeftUntilItIsBack`.
+- operator, gateway: one paused follower held up a tally for up to 1.9 s. A member checked its replica late, and checked its home replica even if its watch was on another; a gateway found out only with the observer's call. Found by `workloads/replica-at-close.json`. Test: `ledgerclient.TestCheckMovesAWatchOffAPausedReplica`.

@@ -100,7 +100,7 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 			}
 		case <-check.C:
 			if c.pending[latest] {
-				c.pool.probeIfSilent(latest)
+				c.pool.Check(latest)
 			}
 		case <-down:
 			down = nil

@@ -167,8 +167,9 @@ func (p *Pool) judge(i int, fit bool) {
 	}
 }
 
-// probeIfSilent starts a probe of a server that has sent nothing lately.
-func (p *Pool) probeIfSilent(i int) {
+// Check probes server i in the background, unless it has answered lately. Calls
+// do this when they are kept waiting; ask for it when waiting would cost too much.
+func (p *Pool) Check(i int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if time.Since(p.servers[i].heard) >= patience {

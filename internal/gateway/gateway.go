@@ -85,6 +85,7 @@ const ballastSize = 64 << 20
 
 const (
 	statusEvery  = 500 * time.Millisecond
+	checkEvery   = 130 * time.Millisecond
 	unreadyAfter = 5 * time.Second
 )
 
@@ -129,13 +130,14 @@ func Run(ctx context.Context, config Config) error {
 		defer client.Close()
 		go g.trackLedger(client)
 	}
+	go g.checkReplicas()
 	config.Ready(g.ready)
 	g.log.Info("gateway serving", "address", config.Listener.Addr().String(), "https", server.TLSConfig != nil)
 	return transport.Serve(ctx, server, config.Listener)
 }
 
 // trackLedger keeps a client's idea of the leader, the time and the replicas'
-// addresses fresh, and finds a paused replica before a request has to.
+// addresses fresh.
 func (g *gateway) trackLedger(client *ledgerclient.Client) {
 	for {
 		if status, err := client.Status(g.ctx); err == nil && ledgerclient.Serving(status) {
@@ -146,6 +148,18 @@ func (g *gateway) trackLedger(client *ledgerclient.Client) {
 		if sleep(g.ctx, statusEvery) != nil {
 			return
 		}
+	}
+}
+
+// checkReplicas finds a paused replica before a request has to. Relayed calls go
+// to every replica in turn, so there all are checked.
+func (g *gateway) checkReplicas() {
+	for sleep(g.ctx, checkEvery) == nil {
+		for i := range g.relayed.Pool.Len() {
+			g.relayed.Pool.Check(i)
+		}
+		g.ledger.Check()
+		g.watched.Check()
 	}
 }
 

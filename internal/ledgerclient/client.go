@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -39,6 +40,7 @@ type Client struct {
 	network      [32]byte
 	direct       bool
 	followLeader bool
+	watches      []atomic.Int32 // under way, by server
 
 	mu sync.Mutex
 	// Ledger time was ledgerTime at readAt. Counting on from there by the
@@ -89,7 +91,7 @@ func ViaGateways(g *genesis.Genesis, urls []string, httpClient *http.Client) *Cl
 }
 
 func (c *Client) connect(g *genesis.Genesis, servers []failover.Server, hedgeAfter time.Duration) *Client {
-	c.network = g.ID()
+	c.network, c.watches = g.ID(), make([]atomic.Int32, len(servers))
 	c.Pool = failover.New(failover.Config{
 		Servers:    servers,
 		Home:       rand.IntN(len(servers)),
@@ -102,6 +104,17 @@ func (c *Client) connect(g *genesis.Genesis, servers []failover.Server, hedgeAft
 
 // Close drops idle connections.
 func (c *Client) Close() { c.Pool.Close() }
+
+// Check probes, in the background, the server that the next call would go to and
+// those that watches are on. Calls and watches then leave one that is paused or
+// cut off, without each having to find that out.
+func (c *Client) Check() {
+	for place, server := range c.Pool.Order(context.Background()) {
+		if place == 0 || c.watches[server].Load() > 0 {
+			c.Pool.Check(server)
+		}
+	}
+}
 
 func (c *Client) probe(ctx context.Context) error {
 	status, err := c.status(ctx)

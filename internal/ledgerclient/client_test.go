@@ -45,7 +45,7 @@ func (f *fake) WatchJobs(_ context.Context, request *api.WatchJobsRequest, strea
 	return stream.Send(&api.WatchJobsResponse{Updates: job(api.Stage_STAGE_COMPLETE), Revision: 9, Synced: true})
 }
 
-func clientOf(t *testing.T, replicas ...*fake) *Client {
+func clientOf(t *testing.T, replicas ...apiconnect.LedgerServiceHandler) *Client {
 	var servers []failover.Server
 	for _, replica := range replicas {
 		_, handler := apiconnect.NewLedgerServiceHandler(replica)
@@ -84,4 +84,40 @@ func TestStatusMovesOnFromAReplicaWithNoQuorum(t *testing.T) {
 		}
 	}
 	t.Error("the client hears only from the replica that has no quorum")
+}
+
+// A frozen replica is paused as soon as it has begun a watch.
+type frozen struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+}
+
+func (frozen) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (frozen) WatchJobs(ctx context.Context, _ *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	stream.Send(&api.WatchJobsResponse{Revision: 1, Synced: true})
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// The watch is not on the home replica, as after an earlier failure of that one.
+func TestCheckMovesAWatchOffAPausedReplica(t *testing.T) {
+	c := clientOf(t, &fake{replica: 1, leader: 1}, frozen{})
+	c.Pool.SetHome(0)
+	ctx, cancel := context.WithTimeout(failover.Prefer(t.Context(), 1), time.Minute)
+	defer cancel()
+	errMoved := errors.New("moved")
+	request := &api.WatchJobsRequest{KeepaliveMs: uint32(time.Hour.Milliseconds())}
+	err := c.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+		if response.Revision != 1 {
+			return errMoved
+		}
+		time.AfterFunc(time.Second, c.Check) // a replica that has just answered is not probed
+		return nil
+	})
+	if err != errMoved {
+		t.Errorf("the watch stayed where it was: %v", err)
+	}
 }

@@ -72,6 +72,8 @@ type watch struct {
 func (w *watch) follow(parent context.Context, server int) error {
 	ctx, cancel := context.WithCancel(failover.Pin(parent, server))
 	defer cancel()
+	w.client.watches[server].Add(1)
+	defer w.client.watches[server].Add(-1)
 	go func(down <-chan struct{}) {
 		select {
 		case <-down:

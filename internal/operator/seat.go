@@ -17,8 +17,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
-// overdueAfter is how long after a deadline a silent watch becomes suspect.
-const overdueAfter = 400 * time.Millisecond
+const (
+	// The replica being watched is checked between these two before a deadline,
+	// which leaves time to move to another, and again if the news is overdue.
+	checkFrom, checkUntil = 900 * time.Millisecond, 700 * time.Millisecond
+	overdueAfter          = 200 * time.Millisecond
+)
 
 var errKeyLost = errors.New("the epoch key that this job pinned is lost, so this member is absent")
 
@@ -127,12 +131,16 @@ func (s *seat) work(now stage) (err error) {
 	return nil
 }
 
-// awaitEnd waits for the stage to end. If its deadline passes with no news, the
-// replica being watched may be paused, and any call to it finds that out sooner
-// than a missed keepalive would.
+// awaitEnd waits for the stage to end. The replica being watched may be paused
+// or cut off, and a missed keepalive would show that only seconds after a close.
 func (s *seat) awaitEnd(now stage) {
-	for wait := s.until(now.DeadlineMs) + overdueAfter; sleep(now.ctx, wait) == nil; wait = watchKeepalive {
-		s.ledger.Status(now.ctx)
+	if sleep(now.ctx, s.until(now.DeadlineMs)-between(checkUntil, checkFrom)) == nil {
+		s.ledger.Check()
+	}
+	wait := s.until(now.DeadlineMs) + overdueAfter
+	for again := overdueAfter; sleep(now.ctx, wait) == nil; wait = again {
+		s.ledger.Check()
+		again = min(2*again, watchKeepalive)
 	}
 }
 
