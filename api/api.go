@@ -69,5 +69,15 @@ func (j *Job) MemberNumber(operator []byte) int {
 	return 0
 }
 
+// AnchorOf returns the hash of a member's anchor, or nil if it has set none.
+func (j *Job) AnchorOf(member int) []byte {
+	for _, anchor := range j.GetAnchors() {
+		if int(anchor.GetMember()) == member {
+			return anchor.GetHash()
+		}
+	}
+	return nil
+}
+
 // Spec returns what the job's requester asked for.
 func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }

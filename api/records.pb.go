@@ -174,7 +174,8 @@ type Job struct {
 	Shares   []*Share   `protobuf:"bytes,13,rep,name=shares,proto3" json:"shares,omitempty"`
 	Turnout  *Turnout   `protobuf:"bytes,14,opt,name=turnout,proto3" json:"turnout,omitempty"`
 	// How many accepted batches each member signed, in committee order.
-	BatchesSigned []uint32 `protobuf:"varint,15,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
+	BatchesSigned []uint32  `protobuf:"varint,15,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
+	Anchors       []*Anchor `protobuf:"bytes,16,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +311,13 @@ func (x *Job) GetTurnout() *Turnout {
 func (x *Job) GetBatchesSigned() []uint32 {
 	if x != nil {
 		return x.BatchesSigned
+	}
+	return nil
+}
+
+func (x *Job) GetAnchors() []*Anchor {
+	if x != nil {
+		return x.Anchors
 	}
 	return nil
 }
@@ -1274,19 +1282,75 @@ func (x *Closed) GetTotalC0() []byte {
 	return nil
 }
 
-type Share struct {
+// Anchor names a member's commitment to its key share, proved during the voting.
+// No job needs one, but a share that rests on one is far quicker to prove.
+type Anchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	ProofHash     []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Anchor) Reset() {
+	*x = Anchor{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Anchor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Anchor) ProtoMessage() {}
+
+func (x *Anchor) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
+func (*Anchor) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Anchor) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+func (x *Anchor) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type Share struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Member    uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
+	TimeMs    int64                  `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The anchor that the proof rests on, if any. Both must then be checked.
+	AnchorHash    []byte `protobuf:"bytes,5,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1362,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1375,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -1342,6 +1406,13 @@ func (x *Share) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Share) GetAnchorHash() []byte {
+	if x != nil {
+		return x.AnchorHash
+	}
+	return nil
+}
+
 type Final struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -1361,7 +1432,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1444,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1457,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -1449,7 +1520,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1532,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1545,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -1513,7 +1584,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1596,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1609,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -1709,7 +1780,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1721,7 +1792,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1734,7 +1805,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -1785,7 +1856,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1868,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1881,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -1894,7 +1965,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1977,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1990,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -1948,7 +2019,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2031,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2044,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -2005,7 +2076,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2088,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2101,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -2072,7 +2143,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2155,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2203,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2215,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2262,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2274,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2314,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2326,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2339,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -2298,7 +2369,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2381,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2394,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -2351,7 +2422,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xf8\x04\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xaa\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -2369,7 +2440,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\bdealings\x18\f \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\x12-\n" +
 	"\x06shares\x18\r \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\x121\n" +
 	"\aturnout\x18\x0e \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
-	"\x0ebatches_signed\x18\x0f \x03(\rR\rbatchesSigned\"\x95\x03\n" +
+	"\x0ebatches_signed\x18\x0f \x03(\rR\rbatchesSigned\x120\n" +
+	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\"\x95\x03\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -2457,13 +2529,18 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\aturnout\x18\x02 \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12!\n" +
 	"\ftotal_digest\x18\x03 \x01(\fR\vtotalDigest\x12\x19\n" +
-	"\btotal_c0\x18\x04 \x01(\fR\atotalC0\"m\n" +
+	"\btotal_c0\x18\x04 \x01(\fR\atotalC0\"4\n" +
+	"\x06Anchor\x12\x16\n" +
+	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8e\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"\x83\x02\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
+	"\vanchor_hash\x18\x05 \x01(\fR\n" +
+	"anchorHash\"\x83\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +
@@ -2559,7 +2636,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -2578,20 +2655,21 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Certificate)(nil),           // 14: quorumglass.v1.Certificate
 	(*Batch)(nil),                 // 15: quorumglass.v1.Batch
 	(*Closed)(nil),                // 16: quorumglass.v1.Closed
-	(*Share)(nil),                 // 17: quorumglass.v1.Share
-	(*Final)(nil),                 // 18: quorumglass.v1.Final
-	(*Payment)(nil),               // 19: quorumglass.v1.Payment
-	(*Event)(nil),                 // 20: quorumglass.v1.Event
-	(*Transferred)(nil),           // 21: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 22: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 23: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 24: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 25: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 26: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 27: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 28: quorumglass.v1.Certificate.Signature
-	(*Payment_Payout)(nil),        // 29: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 30: quorumglass.v1.LogProof.Leaf
+	(*Anchor)(nil),                // 17: quorumglass.v1.Anchor
+	(*Share)(nil),                 // 18: quorumglass.v1.Share
+	(*Final)(nil),                 // 19: quorumglass.v1.Final
+	(*Payment)(nil),               // 20: quorumglass.v1.Payment
+	(*Event)(nil),                 // 21: quorumglass.v1.Event
+	(*Transferred)(nil),           // 22: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 23: quorumglass.v1.Operator
+	(*LogHead)(nil),               // 24: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 25: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 26: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 27: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 28: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 29: quorumglass.v1.Certificate.Signature
+	(*Payment_Payout)(nil),        // 30: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 31: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -2599,43 +2677,44 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	7,  // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
 	12, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
 	16, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	18, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	19, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	19, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	20, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
 	11, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	17, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	18, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
 	13, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	4,  // 10: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	3,  // 11: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	26, // 12: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	8,  // 13: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	9,  // 14: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	10, // 15: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	11, // 16: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	27, // 17: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	28, // 18: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	14, // 19: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	13, // 20: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	1,  // 21: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	17, // 22: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	13, // 23: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	29, // 24: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	5,  // 25: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	7,  // 26: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	12, // 27: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	15, // 28: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	16, // 29: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	18, // 30: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	19, // 31: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	21, // 32: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	22, // 33: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	10, // 34: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	30, // 35: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	24, // 36: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	4,  // 11: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	3,  // 12: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	27, // 13: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	8,  // 14: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	9,  // 15: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	10, // 16: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	11, // 17: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	28, // 18: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	29, // 19: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	14, // 20: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	13, // 21: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	1,  // 22: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	18, // 23: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	13, // 24: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	30, // 25: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	5,  // 26: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	7,  // 27: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	12, // 28: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	15, // 29: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	16, // 30: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	19, // 31: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	20, // 32: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	22, // 33: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	23, // 34: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	10, // 35: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	31, // 36: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	25, // 37: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -2643,7 +2722,7 @@ func file_quorumglass_v1_records_proto_init() {
 	if File_quorumglass_v1_records_proto != nil {
 		return
 	}
-	file_quorumglass_v1_records_proto_msgTypes[18].OneofWrappers = []any{
+	file_quorumglass_v1_records_proto_msgTypes[19].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -2660,7 +2739,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,6 +105,7 @@ type Write struct {
 	//	*Write_GiveShare
 	//	*Write_Publish
 	//	*Write_Heartbeat
+	//	*Write_SetAnchor
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -258,6 +259,15 @@ func (x *Write) GetHeartbeat() *Heartbeat {
 	return nil
 }
 
+func (x *Write) GetSetAnchor() *SetAnchor {
+	if x != nil {
+		if x, ok := x.Action.(*Write_SetAnchor); ok {
+			return x.SetAnchor
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -302,6 +312,10 @@ type Write_Heartbeat struct {
 	Heartbeat *Heartbeat `protobuf:"bytes,13,opt,name=heartbeat,proto3,oneof"`
 }
 
+type Write_SetAnchor struct {
+	SetAnchor *SetAnchor `protobuf:"bytes,14,opt,name=set_anchor,json=setAnchor,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -321,6 +335,8 @@ func (*Write_GiveShare) isWrite_Action() {}
 func (*Write_Publish) isWrite_Action() {}
 
 func (*Write_Heartbeat) isWrite_Action() {}
+
+func (*Write_SetAnchor) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -615,19 +631,74 @@ func (x *Deal) GetHash() []byte {
 	return nil
 }
 
-// GiveShare has the share's proof attached.
-type GiveShare struct {
+// SetAnchor has the anchor attached. A member may set one, while the job is voting.
+type SetAnchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
-	ProofHash     []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAnchor) Reset() {
+	*x = SetAnchor{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAnchor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAnchor) ProtoMessage() {}
+
+func (x *SetAnchor) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAnchor.ProtoReflect.Descriptor instead.
+func (*SetAnchor) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetAnchor) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *SetAnchor) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+// GiveShare has the share's proof attached.
+type GiveShare struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Value     []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	ProofHash []byte                 `protobuf:"bytes,3,opt,name=proof_hash,json=proofHash,proto3" json:"proof_hash,omitempty"`
+	// The member's anchor, if the proof rests on it.
+	AnchorHash    []byte `protobuf:"bytes,4,opt,name=anchor_hash,json=anchorHash,proto3" json:"anchor_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +710,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +723,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -676,6 +747,13 @@ func (x *GiveShare) GetProofHash() []byte {
 	return nil
 }
 
+func (x *GiveShare) GetAnchorHash() []byte {
+	if x != nil {
+		return x.AnchorHash
+	}
+	return nil
+}
+
 // Publish offers a result; anyone may. A right result for a job that is already
 // complete is not refused: it is answered with the same Final and already_final.
 type Publish struct {
@@ -688,7 +766,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +778,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +791,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -740,7 +818,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +830,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +843,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
 }
 
 // Outcome is what an accepted write did.
@@ -784,7 +862,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -848,7 +926,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf0\x04\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xac\x05\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -865,7 +943,9 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\n" +
 	"give_share\x18\v \x01(\v2\x19.quorumglass.v1.GiveShareH\x00R\tgiveShare\x123\n" +
 	"\apublish\x18\f \x01(\v2\x17.quorumglass.v1.PublishH\x00R\apublish\x129\n" +
-	"\theartbeat\x18\r \x01(\v2\x19.quorumglass.v1.HeartbeatH\x00R\theartbeatB\b\n" +
+	"\theartbeat\x18\r \x01(\v2\x19.quorumglass.v1.HeartbeatH\x00R\theartbeat\x12:\n" +
+	"\n" +
+	"set_anchor\x18\x0e \x01(\v2\x19.quorumglass.v1.SetAnchorH\x00R\tsetAnchorB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -881,12 +961,17 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\",\n" +
 	"\x04Deal\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"R\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"1\n" +
+	"\tSetAnchor\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"s\n" +
 	"\tGiveShare\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"proof_hash\x18\x03 \x01(\fR\tproofHash\"3\n" +
+	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x1f\n" +
+	"\vanchor_hash\x18\x04 \x01(\fR\n" +
+	"anchorHash\"3\n" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\v\n" +
@@ -909,7 +994,7 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
 	(*Write)(nil),       // 1: quorumglass.v1.Write
@@ -919,33 +1004,35 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*Leave)(nil),       // 5: quorumglass.v1.Leave
 	(*Cancel)(nil),      // 6: quorumglass.v1.Cancel
 	(*Deal)(nil),        // 7: quorumglass.v1.Deal
-	(*GiveShare)(nil),   // 8: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 9: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 10: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 11: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 12: quorumglass.v1.JobSpec
-	(*EpochKey)(nil),    // 13: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 14: quorumglass.v1.Final
+	(*SetAnchor)(nil),   // 8: quorumglass.v1.SetAnchor
+	(*GiveShare)(nil),   // 9: quorumglass.v1.GiveShare
+	(*Publish)(nil),     // 10: quorumglass.v1.Publish
+	(*Heartbeat)(nil),   // 11: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),     // 12: quorumglass.v1.Outcome
+	(*JobSpec)(nil),     // 13: quorumglass.v1.JobSpec
+	(*EpochKey)(nil),    // 14: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 15: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	12, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	13, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
 	6,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
 	7,  // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	8,  // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	9,  // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	10, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
-	13, // 10: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	13, // 11: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	14, // 12: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	10, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	11, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	8,  // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
+	14, // 11: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	14, // 12: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	15, // 13: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -965,6 +1052,7 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_GiveShare)(nil),
 		(*Write_Publish)(nil),
 		(*Write_Heartbeat)(nil),
+		(*Write_SetAnchor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -972,7 +1060,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

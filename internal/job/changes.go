@@ -20,7 +20,7 @@ type Changes struct {
 	Answers, Forgotten []*jobpb.Answer
 	// Registries are those that new requests name. One may be stored already.
 	Registries []Registry
-	// Keep has the hash of an epoch key, dealing or share proof for each new
+	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
 	// reference to it, and Release for each that has ended; apply Keep first.
 	// A job's references outlive it: when its retention ends, release [Blobs].
 	Keep, Release [][32]byte
@@ -58,6 +58,9 @@ func Blobs(record *api.Job) [][32]byte {
 	}
 	for _, dealing := range record.GetDealings() {
 		hashes = append(hashes, hash(dealing.Hash))
+	}
+	for _, anchor := range record.GetAnchors() {
+		hashes = append(hashes, hash(anchor.Hash))
 	}
 	for _, share := range record.GetShares() {
 		hashes = append(hashes, hash(share.ProofHash))

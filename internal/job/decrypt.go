@@ -8,6 +8,42 @@ import (
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
+func (s *State) planAnchor(signer []byte, set *api.SetAnchor) (plan, error) {
+	j, err := s.find(set.GetJob())
+	if err != nil {
+		return plan{}, err
+	}
+	member, repeated, err := judgeAnchor(j.record, signer, set)
+	switch {
+	case err != nil:
+		return plan{}, err
+	case repeated:
+		return done(set.Job), nil
+	}
+	return will(set.Job, func() {
+		record := s.edit(j)
+		record.Anchors = append(record.Anchors, &api.Anchor{Member: member, Hash: set.Hash})
+		s.changed.keep = append(s.changed.keep, hash(set.Hash))
+	}), nil
+}
+
+// judgeAnchor needs only the record, so that it can answer for a final job too.
+func judgeAnchor(record *api.Job, signer []byte, set *api.SetAnchor) (member uint32, repeated bool, err error) {
+	if !isHash(set.Hash) {
+		return 0, false, api.Refuse(api.Reason_REASON_MALFORMED, "the write lacks the hash of its anchor")
+	}
+	if member, err = seatOf(record, signer); err != nil {
+		return 0, false, err
+	}
+	switch earlier := record.AnchorOf(int(member)); {
+	case earlier == nil:
+		return member, false, checkStage(record, api.Stage_STAGE_VOTING, "anchors")
+	case !bytes.Equal(earlier, set.Hash):
+		return 0, false, api.Refuse(api.Reason_REASON_DUPLICATE, "job %d has another anchor from member %d", record.Id, member)
+	}
+	return member, true, nil
+}
+
 func (s *State) planShare(signer []byte, give *api.GiveShare) (plan, error) {
 	j, err := s.find(give.GetJob())
 	if err != nil {
@@ -21,10 +57,14 @@ func (s *State) planShare(signer []byte, give *api.GiveShare) (plan, error) {
 		return done(give.Job), nil
 	case len(give.Value) != size:
 		return refuse(api.Reason_REASON_MALFORMED, "a share of job %d has %d bytes, not %d", give.Job, size, len(give.Value))
+	case len(give.AnchorHash) > 0 && !bytes.Equal(give.AnchorHash, j.record.AnchorOf(int(member))):
+		return refuse(api.Reason_REASON_MALFORMED, "job %d has no such anchor from member %d", give.Job, member)
 	}
 	p := done(give.Job)
 	p.commit = func() error {
-		return s.addShare(j, &api.Share{Member: member, Value: give.Value, ProofHash: give.ProofHash, TimeMs: s.step.now})
+		return s.addShare(j, &api.Share{
+			Member: member, Value: give.Value, ProofHash: give.ProofHash, AnchorHash: give.AnchorHash, TimeMs: s.step.now,
+		})
 	}
 	return p, nil
 }
@@ -41,7 +81,7 @@ func judgeShare(record *api.Job, signer []byte, give *api.GiveShare) (member uin
 		if share.Member != member {
 			continue
 		}
-		if !bytes.Equal(share.Value, give.Value) || !bytes.Equal(share.ProofHash, give.ProofHash) {
+		if !bytes.Equal(share.Value, give.Value) || !bytes.Equal(share.ProofHash, give.ProofHash) || !bytes.Equal(share.AnchorHash, give.AnchorHash) {
 			return 0, false, api.Refuse(api.Reason_REASON_DUPLICATE, "job %d has another share from member %d", record.Id, member)
 		}
 		return member, true, nil

@@ -67,6 +67,8 @@ func AnswerFinal(record *api.Job, w *jobpb.Write) (*api.Outcome, error) {
 	switch action := w.GetWrite().GetAction().(type) {
 	case *api.Write_Deal:
 		_, _, err = judgeDeal(record, w.Signer, action.Deal)
+	case *api.Write_SetAnchor:
+		_, _, err = judgeAnchor(record, w.Signer, action.SetAnchor)
 	case *api.Write_GiveShare:
 		_, _, err = judgeShare(record, w.Signer, action.GiveShare)
 	case *api.Write_Cancel:

@@ -66,6 +66,7 @@ func (s *State) edit(j *openJob) *api.Job {
 		Closed:        old.Closed,
 		Leaves:        slices.Clip(old.Leaves),
 		Dealings:      slices.Clip(old.Dealings),
+		Anchors:       slices.Clip(old.Anchors),
 		Shares:        slices.Clip(old.Shares),
 		Turnout:       old.Turnout,
 		BatchesSigned: old.BatchesSigned,

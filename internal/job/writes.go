@@ -27,6 +27,8 @@ func (s *State) planWrite(w *jobpb.Write, now int64) (plan, error) {
 	// A repeat of these shows in the job's own record, or does no harm.
 	case *api.Write_Deal:
 		return s.planDeal(w, action.Deal)
+	case *api.Write_SetAnchor:
+		return s.planAnchor(w.Signer, action.SetAnchor)
 	case *api.Write_GiveShare:
 		return s.planShare(w.Signer, action.GiveShare)
 	case *api.Write_Heartbeat:

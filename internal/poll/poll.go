@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ballot"
@@ -91,6 +92,14 @@ func (n Network) Poll(job *api.Job, key []byte) (*ballot.Poll, error) {
 	}
 	spec := job.Spec()
 	return &ballot.Poll{Job: context, Key: parsed, Number: job.Id, Registrar: spec.Registrar, MaxVoters: spec.MaxVoters}, nil
+}
+
+// AnchorLead is how long before its close a keyed job should have its anchors.
+// That is ahead of the last-minute ballots, and leaves observers time to check them.
+// It is a convention, and no rule depends on it.
+func AnchorLead(job *api.Job) time.Duration {
+	voting := time.Duration(job.Spec().GetClosesMs()-job.GetKeyed().GetTimeMs()) * time.Millisecond
+	return min(voting/2, 30*time.Second)
 }
 
 // Tally recombines exactly a threshold of shares into a closed job's counts. It
