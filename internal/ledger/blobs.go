@@ -130,24 +130,24 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
 }
 
-// prepareCloses sums the dealings of the jobs that will soon close, one job at a
-// time, so that at the close there is nothing left to do but check the shares.
-// Every replica does, since a share may come to any.
+// prepareCloses sums the dealings and reads the anchors of the jobs that will soon
+// close, one job at a time, so that at the close there is nothing left to do but
+// check the shares. Every replica does, since a share may come to any.
 func (n *node) prepareCloses(ctx context.Context) {
-	prepared := map[uint64]bool{}
+	prepared := map[uint64]int{} // how many anchors each job had by then
 	every(ctx, prepareInterval, func() {
 		n.verifier.DropIdle()
 		n.smallBlobs.DropIdle(smallBlobLife)
 		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
-		still := map[uint64]bool{}
+		still := map[uint64]int{}
 		for _, record := range n.openJobs() {
 			if record.Stage != api.Stage_STAGE_VOTING || record.Spec().ClosesMs > soon {
 				continue
 			}
 			// Once is enough: if the cache is too small for all, more would only churn it.
-			if still[record.Id] = prepared[record.Id]; !still[record.Id] && n.ready() == nil {
-				_, err := n.verifier.Slices(ctx, record)
-				still[record.Id] = err == nil
+			anchors, done := prepared[record.Id]
+			if done && anchors == len(record.Anchors) || n.ready() == nil && n.verifier.PrepareClose(ctx, record) == nil {
+				still[record.Id] = len(record.Anchors)
 			}
 		}
 		prepared = still

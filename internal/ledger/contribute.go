@@ -10,7 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ledger/verify"
 )
 
-// contribute takes a member's dealing or share.
+// contribute takes a member's dealing, anchor or share.
 func (n *node) contribute(ctx context.Context, w *jobpb.Write, attachment []byte) (*api.Outcome, error) {
 	for {
 		if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
@@ -33,24 +33,34 @@ func (n *node) contribute(ctx context.Context, w *jobpb.Write, attachment []byte
 	}
 }
 
-// claimOf describes a dealing or share that the rules have let pass, so that its
+// claimOf describes a contribution that the rules have let pass, so that its
 // job has reached the stage and its signer is a member.
 func (n *node) claimOf(w *jobpb.Write) (*api.Job, claim, error) {
-	c := claim{round: round{w.Write.GetDeal().GetJob(), api.Stage_STAGE_KEYGEN}, operator: string(w.Signer)}
-	if share := w.Write.GetGiveShare(); share != nil {
-		c.round = round{share.Job, api.Stage_STAGE_DECRYPTING}
-	}
+	c := claim{round: roundOf(w.Write), operator: string(w.Signer)}
 	record, err := n.state.Job(c.job)
 	if err != nil {
 		return nil, c, err
 	}
 	c.threshold, c.member = int(record.Spec().Threshold), record.MemberNumber(w.Signer)
-	if c.stage == api.Stage_STAGE_KEYGEN {
+	switch c.stage {
+	case api.Stage_STAGE_KEYGEN:
 		c.accepted = membersOf(record.Dealings)
-	} else {
+	case api.Stage_STAGE_VOTING:
+		c.accepted, c.threshold = membersOf(record.Anchors), len(record.Drawn.Committee)
+	default:
 		c.accepted = membersOf(record.Shares)
 	}
 	return record, c, nil
+}
+
+func roundOf(w *api.Write) round {
+	switch {
+	case w.GetDeal() != nil:
+		return round{w.GetDeal().Job, api.Stage_STAGE_KEYGEN}
+	case w.GetSetAnchor() != nil:
+		return round{w.GetSetAnchor().Job, api.Stage_STAGE_VOTING}
+	}
+	return round{w.GetGiveShare().GetJob(), api.Stage_STAGE_DECRYPTING}
 }
 
 func membersOf[W interface{ GetMember() uint32 }](work []W) []int {
@@ -91,15 +101,18 @@ func (n *node) verifyAndCommit(ctx context.Context, record *api.Job, c claim, w 
 }
 
 func (n *node) proofOf(ctx context.Context, record *api.Job, member int, w *api.Write, attachment []byte) (verify.Proof, error) {
-	share := w.GetGiveShare()
-	if share == nil {
+	switch {
+	case w.GetDeal() != nil:
 		return n.verifier.Dealing(ctx, record, member, attachment)
+	case w.GetSetAnchor() != nil:
+		return n.verifier.Anchor(ctx, record, member, attachment)
 	}
+	give := w.GetGiveShare()
 	total, err := n.state.Total(record)
 	if err != nil {
 		return verify.Proof{}, err
 	}
-	return n.verifier.Share(ctx, record, total, member, bfv.Share{Value: share.Value, Proof: attachment})
+	return n.verifier.Share(ctx, record, total, member, len(give.AnchorHash) > 0, bfv.Share{Value: give.Value, Proof: attachment})
 }
 
 // verify returns nil and nil only for a proof that it has found good. By the time

@@ -55,6 +55,8 @@ func checkAttachment(w *api.Write, attachment []byte) error {
 	switch {
 	case w.GetDeal() != nil:
 		want = w.GetDeal().Hash
+	case w.GetSetAnchor() != nil:
+		want = w.GetSetAnchor().Hash
 	case w.GetGiveShare() != nil:
 		want = w.GetGiveShare().ProofHash
 	case epochKey(w) != nil:
@@ -72,7 +74,7 @@ func checkAttachment(w *api.Write, attachment []byte) error {
 
 func (n *node) execute(ctx context.Context, w *jobpb.Write, attachment []byte) (*api.Outcome, error) {
 	switch w.Write.Action.(type) {
-	case *api.Write_Deal, *api.Write_GiveShare:
+	case *api.Write_Deal, *api.Write_SetAnchor, *api.Write_GiveShare:
 		return n.contribute(ctx, w, attachment)
 	case *api.Write_Heartbeat:
 		return n.heartbeat(ctx, w)

@@ -20,7 +20,7 @@ type turnstile struct {
 	distrusted map[string]bool
 }
 
-// A round is the collection of one job's dealings, or of its shares.
+// A round is the collection of one job's dealings, anchors or shares.
 type round struct {
 	job   uint64
 	stage api.Stage

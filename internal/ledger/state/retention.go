@@ -8,7 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/job"
 )
 
-// retention drops a job's dealings, share proofs, epoch keys and registry once
+// retention drops a job's dealings, anchors, share proofs, epoch keys and registry once
 // it has been final for the period. Its record, key, total and leaves stay.
 //
 // Jobs become final in the order of ledger time, so one cursor into finalJobs

@@ -18,14 +18,61 @@ type summed struct {
 	verifiers []*bfv.ShareVerifier
 }
 
-// Slices returns every member's part of a keyed job's summed dealings. It also
-// leaves the job's share verifiers ready, so call it before the close.
+// Slices returns every member's part of a keyed job's summed dealings.
 func (v *Verifier) Slices(ctx context.Context, job *api.Job) ([][]byte, error) {
 	sum, err := v.summed(ctx, job)
 	if err != nil {
 		return nil, err
 	}
 	return sum.slices, nil
+}
+
+// PrepareClose leaves ready all that it takes to check the job's shares.
+func (v *Verifier) PrepareClose(ctx context.Context, job *api.Job) error {
+	_, err := v.summed(ctx, job)
+	for _, anchor := range job.Anchors {
+		if err == nil {
+			_, err = v.anchoredVerifier(ctx, job, int(anchor.Member))
+		}
+	}
+	return err
+}
+
+func (v *Verifier) plainVerifier(ctx context.Context, job *api.Job, member int) (*bfv.ShareVerifier, error) {
+	sum, err := v.summed(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	if sum.verifiers == nil {
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "job %d has just become final", job.Id)
+	}
+	return sum.verifiers[member-1], nil
+}
+
+// anchoredVerifier does not check the anchor. The replica that proposed it did.
+func (v *Verifier) anchoredVerifier(ctx context.Context, job *api.Job, member int) (*bfv.ShareVerifier, error) {
+	hash := job.AnchorOf(member)
+	if hash == nil {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no anchor from member %d", job.Id, member)
+	}
+	return v.anchors.Get(ctx, seat{job.Id, member}, func() (*bfv.ShareVerifier, int, error) {
+		ctx, cancel := detach(ctx)
+		defer cancel()
+		jobContext, err := v.context(ctx, job)
+		if err != nil {
+			return nil, 0, err
+		}
+		plain, err := v.plainVerifier(ctx, job, member)
+		if err != nil {
+			return nil, 0, err
+		}
+		anchor, err := v.blob(ctx, [32]byte(hash))
+		if err != nil {
+			return nil, 0, err
+		}
+		verifier, err := plain.TrustAnchor(anchor)
+		return verifier, jobContext.Params().AnchorBodySize(), err
+	})
 }
 
 func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {

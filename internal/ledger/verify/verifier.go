@@ -1,4 +1,4 @@
-// Package verify checks the dealings, shares and certificates that reach a
+// Package verify checks the dealings, anchors, shares and certificates that reach a
 // replica, on a work pool and before they are proposed. It keeps what the checks
 // of one job have in common. Its verdicts are refusals, ready to be sent.
 package verify
@@ -21,6 +21,7 @@ const (
 	contextBudget = 32 << 20
 	keyBudget     = 96 << 20
 	sliceBudget   = 256 << 20
+	anchorBudget  = 128 << 20
 
 	// contextSize is a generous guess at a job's context.
 	contextSize = 48 << 10
@@ -40,6 +41,12 @@ type Verifier struct {
 	contexts *cache.Cache[uint64, *bfv.Job]
 	keys     *cache.Cache[[32]byte, *bfv.OperatorKey]
 	slices   *cache.Cache[uint64, *summed]
+	anchors  *cache.Cache[seat, *bfv.ShareVerifier]
+}
+
+type seat struct {
+	job    uint64
+	member int
 }
 
 // New returns a verifier with empty caches.
@@ -51,6 +58,7 @@ func New(network poll.Network, pool *workpool.Pool, blob BlobReader) *Verifier {
 		contexts: cache.New[uint64, *bfv.Job](contextBudget),
 		keys:     cache.New[[32]byte, *bfv.OperatorKey](keyBudget),
 		slices:   cache.New[uint64, *summed](sliceBudget),
+		anchors:  cache.New[seat, *bfv.ShareVerifier](anchorBudget),
 	}
 }
 
@@ -59,10 +67,13 @@ func (v *Verifier) DropIdle() {
 	v.contexts.DropIdle(idleLife)
 	v.keys.DropIdle(idleLife)
 	v.slices.DropIdle(idleLife)
+	v.anchors.DropIdle(idleLife)
 }
 
 // CachedBytes is roughly the memory that the caches hold.
-func (v *Verifier) CachedBytes() int { return v.contexts.Bytes() + v.keys.Bytes() + v.slices.Bytes() }
+func (v *Verifier) CachedBytes() int {
+	return v.contexts.Bytes() + v.keys.Bytes() + v.slices.Bytes() + v.anchors.Bytes()
+}
 
 // EpochKey checks that data is the lattice key with the given digest.
 func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
@@ -98,7 +109,7 @@ func (v *Verifier) Certificate(ctx context.Context, job *api.Job, certificate *a
 	return clean, err
 }
 
-// A Proof is a dealing or a share that is ready to be checked.
+// A Proof is a dealing, an anchor or a share that is ready to be checked.
 type Proof struct {
 	// Class is how urgent the check is.
 	Class workpool.Class
@@ -126,8 +137,26 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	return Proof{Class: workpool.Bulk, Check: check, KeyPart: parts.KeyPart}, err
 }
 
+// Anchor gathers what it takes to check a member's anchor.
+func (v *Verifier) Anchor(ctx context.Context, job *api.Job, member int, anchor []byte) (Proof, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return Proof{}, err
+	}
+	if limit := jobContext.Params().MaxAnchorSize(); len(anchor) > limit {
+		return Proof{}, tooLarge("anchor", len(anchor), limit)
+	}
+	verifier, err := v.plainVerifier(ctx, job, member)
+	check := func() error {
+		_, err := verifier.VerifyAnchor(anchor)
+		return poll.Refusal(err)
+	}
+	return Proof{Class: workpool.Bulk, Check: check}, err
+}
+
 // Share gathers what it takes to check a member's share of a closed job's total.
-func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member int, share bfv.Share) (Proof, error) {
+// An anchored share rests on the anchor that the record has for the member.
+func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member int, anchored bool, share bfv.Share) (Proof, error) {
 	jobContext, err := v.context(ctx, job)
 	if err != nil {
 		return Proof{}, err
@@ -136,21 +165,19 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member
 	if limit := params.MaxShareProofSize(); len(share.Proof) > limit {
 		return Proof{}, tooLarge("share's proof", len(share.Proof), limit)
 	}
-	sum, err := v.summed(ctx, job)
-	if err != nil {
-		return Proof{}, err
+	verifierOf := v.plainVerifier
+	if anchored {
+		verifierOf = v.anchoredVerifier
 	}
-	if sum.verifiers == nil {
-		return Proof{}, api.Refuse(api.Reason_REASON_UNAVAILABLE, "job %d has just become final", job.Id)
-	}
+	verifier, err := verifierOf(ctx, job, member)
 	check := func() error {
 		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)
 		if err != nil {
 			return err
 		}
-		return poll.Refusal(sum.verifiers[member-1].Verify(ciphertext, share))
+		return poll.Refusal(verifier.Verify(ciphertext, share))
 	}
-	return Proof{Class: workpool.Urgent, Check: check}, nil
+	return Proof{Class: workpool.Urgent, Check: check}, err
 }
 
 func tooLarge(what string, size, limit int) error {
