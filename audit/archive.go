@@ -38,6 +38,7 @@ const (
 func operatorKeyFile(member uint32) string { return fmt.Sprintf("member-%02d.key", member) }
 func dealingFile(member uint32) string     { return fmt.Sprintf("member-%02d.dealing", member) }
 func sliceFile(member uint32) string       { return fmt.Sprintf("member-%02d.slice", member) }
+func anchorFile(member uint32) string      { return fmt.Sprintf("member-%02d.anchor", member) }
 func shareProofFile(member uint32) string  { return fmt.Sprintf("member-%02d.share-proof", member) }
 func ballotFile(serial uint32) string      { return fmt.Sprintf("%d.ballot", serial) }
 func batchDir(number uint32) string        { return fmt.Sprintf("%06d", number) }

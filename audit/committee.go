@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/evidence"
 )
@@ -126,11 +127,25 @@ func (e *examination) checkShares(c *check) {
 		}
 		if err := result.Prepare(member, key, slice); err != nil {
 			c.find(WrongKey, "%v", err)
-		} else if result.VerifyShare(total, share, proof) != nil {
+		} else if e.checkAnchor(c, result, share) && result.VerifyShare(total, share, proof) != nil {
 			c.find(WrongShare, "the proof of member %d's share does not hold", member)
 		}
 	}
 	c.show("%d shares are proved to be of the committed total", len(shares))
+}
+
+// checkAnchor reports whether a share's anchor, if it has one, is there and holds.
+func (e *examination) checkAnchor(c *check, result *evidence.ResultCheck, share *api.Share) bool {
+	if !result.LacksAnchor(share) {
+		return true
+	}
+	member := share.GetMember()
+	anchor, ok := e.blob(c, anchorFile(member), share.GetAnchorHash(), WrongShare)
+	if ok && result.VerifyAnchor(member, anchor) != nil {
+		c.find(WrongShare, "the proof of member %d's anchor does not hold", member)
+		return false
+	}
+	return ok
 }
 
 // total returns the ciphertext that the record commits to.

@@ -107,6 +107,9 @@ func (s *liveSource) blobs() map[string][]byte {
 	hashes := map[string][]byte{registryFile: s.job.GetRequested().GetRegistryHash()}
 	for _, share := range s.job.GetFinal().GetShares() {
 		hashes[shareProofFile(share.GetMember())] = share.GetProofHash()
+		if anchor := share.GetAnchorHash(); len(anchor) > 0 {
+			hashes[anchorFile(share.GetMember())] = anchor
+		}
 	}
 	for i, member := range s.job.GetDrawn().GetCommittee() {
 		_, gaveShare := hashes[shareProofFile(uint32(i+1))]

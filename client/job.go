@@ -76,7 +76,7 @@ func withProgress(proven, said *api.Job) *api.Job {
 	if job.Stage.Final() {
 		return job
 	}
-	job.DeadlineMs, job.Shares = said.GetDeadlineMs(), said.GetShares()
+	job.DeadlineMs, job.Anchors, job.Shares = said.GetDeadlineMs(), said.GetAnchors(), said.GetShares()
 	if job.Keyed == nil {
 		job.Dealings = said.GetDealings()
 	}

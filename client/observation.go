@@ -1,20 +1,20 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
 const (
-	// maxPrepareDelay spreads the fetching for polls that get their keys together.
-	maxPrepareDelay = 20 * time.Second
 	// recheckAfterClose replaces recheckAfter once a result is due.
 	recheckAfterClose = 2 * time.Second
 	// maxQuiet is the longest between rechecks while a poll's close is far off.
@@ -50,7 +50,7 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 	defer recheck.Stop()
 	for !o.job.Record.GetStage().Final() {
 		if prepare == nil && o.job.Record.GetKeyed() != nil {
-			prepare = time.After(rand.N(min(max(o.untilClose()/2, 1), maxPrepareDelay)))
+			prepare = time.After(o.preparingDelay())
 		}
 		var err error
 		select {
@@ -73,6 +73,12 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 
 func (o *observation) untilClose() time.Duration {
 	return time.Until(time.UnixMilli(o.job.Record.Spec().GetClosesMs()))
+}
+
+// preparingDelay waits for the anchors, and spreads the fetching for polls that close together.
+func (o *observation) preparingDelay() time.Duration {
+	lead := poll.AnchorLead(o.job.Record)
+	return o.untilClose() - lead + lead/10 + rand.N(max(lead/2, 1))
 }
 
 // quietPeriod is how long to rely on the stream alone.
@@ -142,6 +148,20 @@ func (o *observation) prepare(ctx context.Context) {
 			return prepareFrom(ctx, g, job, members)
 		},
 	})
+	check := o.check
+	if check == nil {
+		return
+	}
+	// An anchor that is not verified by the close is fetched with its share.
+	ctx, cancel := context.WithTimeout(ctx, o.untilClose())
+	defer cancel()
+	ask(ctx, o.observer.client, question[struct{}]{
+		first:    o.id,
+		patience: bulkPatience,
+		put: func(ctx context.Context, g *gateway) (struct{}, error) {
+			return struct{}{}, verifyAnchorsFrom(ctx, g, check, job.Record)
+		},
+	})
 }
 
 // startVerifying fetches and verifies, in the background, the proofs of the
@@ -162,13 +182,13 @@ func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
 	}
 	check, total := o.check, o.total
 	o.verifying.Go(func() {
-		proofs, err := ask(ctx, o.observer.client, question[[][]byte]{
+		proofs, err := ask(ctx, o.observer.client, question[[]shareProof]{
 			first:  o.id,
 			urgent: true,
-			put:    func(ctx context.Context, g *gateway) ([][]byte, error) { return proofsFrom(ctx, g, fresh) },
+			put:    func(ctx context.Context, g *gateway) ([]shareProof, error) { return proofsFrom(ctx, g, check, fresh) },
 		})
 		if err == nil {
-			verifyShares(check, total, fresh, proofs)
+			verifyShares(check, total, proofs)
 		}
 	})
 }
@@ -193,7 +213,7 @@ func (o *observation) finish(ctx context.Context) (*Result, error) {
 // One that was made up must not be waited for: no honest gateway can supply it.
 func (o *observation) startedOnly(shares []*api.Share) bool {
 	for _, hinted := range o.started {
-		if !slices.ContainsFunc(shares, func(share *api.Share) bool { return bytes.Equal(share.GetProofHash(), hinted.GetProofHash()) }) {
+		if !slices.ContainsFunc(shares, func(share *api.Share) bool { return proto.Equal(share, hinted) }) {
 			return false
 		}
 	}

@@ -99,18 +99,24 @@ func (c *Client) Blob(ctx context.Context, hash []byte) ([]byte, error) {
 	})
 }
 
-func blobsFrom(ctx context.Context, g *gateway, hashes [][]byte) ([][]byte, error) {
-	response, err := g.ledger.GetBlobs(ctx, &api.GetBlobsRequest{Hashes: hashes})
-	if err != nil {
-		return nil, err
+// maxBlobsAsked is the ledger's limit for one call.
+const maxBlobsAsked = 32
+
+func blobsFrom(ctx context.Context, g *gateway, hashes [][]byte) (blobs [][]byte, err error) {
+	for asked := range slices.Chunk(hashes, maxBlobsAsked) {
+		response, err := g.ledger.GetBlobs(ctx, &api.GetBlobsRequest{Hashes: asked})
+		if err != nil {
+			return nil, err
+		}
+		if !slices.EqualFunc(response.GetBlobs(), asked, func(blob, hash []byte) bool {
+			sum := sha256.Sum256(blob)
+			return bytes.Equal(sum[:], hash)
+		}) {
+			return nil, falseAnswer(errors.New("the data does not have the hash that was asked for"))
+		}
+		blobs = append(blobs, response.GetBlobs()...)
 	}
-	if !slices.EqualFunc(response.GetBlobs(), hashes, func(blob, hash []byte) bool {
-		sum := sha256.Sum256(blob)
-		return bytes.Equal(sum[:], hash)
-	}) {
-		return nil, falseAnswer(errors.New("the data does not have the hash that was asked for"))
-	}
-	return response.GetBlobs(), nil
+	return blobs, nil
 }
 
 // Slices fetches members' slices of a poll's summed dealings. The log does not

@@ -78,11 +78,11 @@ func (c *Client) resultFrom(ctx context.Context, g *gateway, id uint64) (*api.Jo
 	if err != nil {
 		return nil, err
 	}
-	proofs, err := proofsFrom(ctx, g, shares)
+	proofs, err := proofsFrom(ctx, g, check, shares)
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyShares(check, job.answer.GetTotal(), shares, proofs); err != nil {
+	if err := verifyShares(check, job.answer.GetTotal(), proofs); err != nil {
 		return nil, falseAnswer(err)
 	}
 	return withProgress(job.Record, job.answer.GetJob()), falseAnswer(check.Finish(job.Record))
@@ -118,18 +118,64 @@ func prepareFrom(ctx context.Context, g *gateway, job *evidence.Job, members []u
 	return check, nil
 }
 
-func proofsFrom(ctx context.Context, g *gateway, shares []*api.Share) ([][]byte, error) {
-	hashes := make([][]byte, len(shares))
-	for i, share := range shares {
-		hashes[i] = share.GetProofHash()
-	}
-	return blobsFrom(ctx, g, hashes)
+// A shareProof is a share with what it takes to verify it.
+type shareProof struct {
+	*api.Share
+	proof  []byte
+	anchor []byte // nil if it has none, or one that is verified already
 }
 
-func verifyShares(check *evidence.ResultCheck, total []byte, shares []*api.Share, proofs [][]byte) error {
-	var group errgroup.Group
+func proofsFrom(ctx context.Context, g *gateway, check *evidence.ResultCheck, shares []*api.Share) ([]shareProof, error) {
+	proofs := make([]shareProof, len(shares))
+	var hashes [][]byte
+	var places []*[]byte
 	for i, share := range shares {
-		group.Go(func() error { return check.VerifyShare(total, share, proofs[i]) })
+		proofs[i].Share = share
+		hashes, places = append(hashes, share.GetProofHash()), append(places, &proofs[i].proof)
+		if check.LacksAnchor(share) {
+			hashes, places = append(hashes, share.GetAnchorHash()), append(places, &proofs[i].anchor)
+		}
+	}
+	blobs, err := blobsFrom(ctx, g, hashes)
+	for i, blob := range blobs {
+		*places[i] = blob
+	}
+	return proofs, err
+}
+
+func verifyShares(check *evidence.ResultCheck, total []byte, proofs []shareProof) error {
+	var group errgroup.Group
+	for _, p := range proofs {
+		group.Go(func() error {
+			if p.anchor != nil {
+				if err := check.VerifyAnchor(p.GetMember(), p.anchor); err != nil {
+					return err
+				}
+			}
+			return check.VerifyShare(total, p.Share, p.proof)
+		})
 	}
 	return group.Wait()
+}
+
+// verifyAnchorsFrom verifies the anchors that a gateway says a job has so far.
+func verifyAnchorsFrom(ctx context.Context, g *gateway, check *evidence.ResultCheck, job *api.Job) error {
+	response, err := g.ledger.GetJob(ctx, &api.GetJobRequest{Id: job.GetId(), AtLeast: api.Stage_STAGE_VOTING})
+	if err != nil {
+		return err
+	}
+	var members []uint32
+	var hashes [][]byte
+	for member := range job.Spec().GetCommittee() {
+		if hash := response.GetJob().AnchorOf(int(member + 1)); hash != nil {
+			members, hashes = append(members, member+1), append(hashes, hash)
+		}
+	}
+	anchors, err := blobsFrom(ctx, g, hashes)
+	for i, anchor := range anchors {
+		if err := check.VerifyAnchor(members[i], anchor); err != nil {
+			return falseAnswer(err)
+		}
+	}
+	return err
 }

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,14 +16,21 @@ import (
 // total. It trusts the ledger to have summed the dealings and the ballots.
 //
 // Each step can be taken as soon as its input exists: Prepare once the job has
-// a key, VerifyShare as shares are accepted, and Finish, which is only
-// arithmetic, once the job is complete. It is safe for concurrent use.
+// a key, VerifyAnchor and VerifyShare as anchors and shares are accepted, and
+// Finish, which is only arithmetic, once the job is complete. It is safe for concurrent use.
 type ResultCheck struct {
 	job *Job
 
 	mu        sync.Mutex
-	verifiers map[uint32]*bfv.ShareVerifier
+	verifiers map[footing]*bfv.ShareVerifier
 	verified  map[uint32]verifiedShare
+}
+
+// A footing is what a member's share rests on: the hash of a verified anchor, or
+// if that is empty, the member's slice.
+type footing struct {
+	member uint32
+	anchor string
 }
 
 // A verifiedShare remembers its total, because a share may be verified before
@@ -40,7 +48,7 @@ func (j *Job) NewResultCheck() (*ResultCheck, error) {
 	}
 	return &ResultCheck{
 		job:       j,
-		verifiers: map[uint32]*bfv.ShareVerifier{},
+		verifiers: map[footing]*bfv.ShareVerifier{},
 		verified:  map[uint32]verifiedShare{},
 	}, nil
 }
@@ -56,20 +64,52 @@ func (r *ResultCheck) Prepare(member uint32, operatorKey, slice []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: member %d's slice: %v", ErrWrongShare, member, err)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.verifiers[member] = verifier
+	r.keep(footing{member: member}, verifier)
 	return nil
 }
 
-// VerifyShare checks the proof of a prepared member's share of total.
-func (r *ResultCheck) VerifyShare(total []byte, share *api.Share, proof []byte) error {
-	member := share.GetMember()
-	r.mu.Lock()
-	verifier := r.verifiers[member]
-	r.mu.Unlock()
-	if verifier == nil {
+// VerifyAnchor checks a prepared member's anchor.
+func (r *ResultCheck) VerifyAnchor(member uint32, anchor []byte) error {
+	plain := r.verifier(footing{member: member})
+	if plain == nil {
 		return fmt.Errorf("%w: member %d's key and slice were not given", ErrWrongShare, member)
+	}
+	anchored, err := plain.VerifyAnchor(anchor)
+	if err != nil {
+		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
+	}
+	hash := sha256.Sum256(anchor)
+	r.keep(footing{member, string(hash[:])}, anchored)
+	return nil
+}
+
+// LacksAnchor reports whether a share rests on an anchor that is yet to be verified.
+func (r *ResultCheck) LacksAnchor(share *api.Share) bool {
+	return len(share.GetAnchorHash()) > 0 && r.verifier(footingOf(share)) == nil
+}
+
+func footingOf(share *api.Share) footing {
+	return footing{share.GetMember(), string(share.GetAnchorHash())}
+}
+
+func (r *ResultCheck) keep(f footing, verifier *bfv.ShareVerifier) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.verifiers[f] = verifier
+}
+
+func (r *ResultCheck) verifier(f footing) *bfv.ShareVerifier {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.verifiers[f]
+}
+
+// VerifyShare checks the proof of a prepared member's share of total. If it
+// rests on an anchor, that must have been verified.
+func (r *ResultCheck) VerifyShare(total []byte, share *api.Share, proof []byte) error {
+	member, verifier := share.GetMember(), r.verifier(footingOf(share))
+	if verifier == nil {
+		return fmt.Errorf("%w: member %d's key, slice or anchor was not given", ErrWrongShare, member)
 	}
 	params := r.job.Crypto.Params()
 	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)

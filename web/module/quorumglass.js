@@ -127,12 +127,13 @@ class Network {
       if (job.final.failure) throw new Refusal("PollFailed", `poll ${id} failed: ${nameOf(job.final.failure)}`);
       if (!response.total) throw new Refusal("Gone", `the proofs of poll ${id} are no longer kept`);
       const { shares } = job.final;
-      const [keys, proofs, { slices }] = await Promise.all([
+      const [keys, proofs, anchors, { slices }] = await Promise.all([
         call("GetBlobs", { hashes: shares.map(({ member }) => job.drawn.committee[member - 1].key.hash) }),
         call("GetBlobs", { hashes: shares.map(({ proofHash }) => proofHash) }),
+        call("GetBlobs", { hashes: shares.map(({ anchorHash }) => anchorHash).filter(Boolean) }),
         call("GetSlices", { job: id, members: shares.map(({ member }) => member) }),
       ]);
-      await this.#engine.call("checkResult", { id, response, keys: keys.blobs, slices, proofs: proofs.blobs });
+      await this.#engine.call("checkResult", { id, response, keys: keys.blobs, slices, proofs: proofs.blobs, anchors: anchors.blobs });
       return resultOf(job);
     }, options);
   }

@@ -6,12 +6,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/evidence"
 )
 
-// resultEvidence has one key, slice and proof for each of a result's shares, in their order.
+// resultEvidence has one key, slice and proof for each of a result's shares, in
+// their order, and an anchor for each of them that rests on one.
 type resultEvidence struct {
 	fetchedPoll
-	Keys   [][]byte `json:"keys"`
-	Slices [][]byte `json:"slices"`
-	Proofs [][]byte `json:"proofs"`
+	Keys    [][]byte `json:"keys"`
+	Slices  [][]byte `json:"slices"`
+	Proofs  [][]byte `json:"proofs"`
+	Anchors [][]byte `json:"anchors"`
 }
 
 // checkResult returns the number of decryption proofs that the result rests on.
@@ -38,6 +40,12 @@ func (given resultEvidence) check(job *evidence.Job, total []byte) error {
 	for i, share := range shares {
 		if err := check.Prepare(share.GetMember(), given.Keys[i], given.Slices[i]); err != nil {
 			return err
+		}
+		if check.LacksAnchor(share) && len(given.Anchors) > 0 {
+			if err := check.VerifyAnchor(share.GetMember(), given.Anchors[0]); err != nil {
+				return err
+			}
+			given.Anchors = given.Anchors[1:]
 		}
 		if err := check.VerifyShare(total, share, given.Proofs[i]); err != nil {
 			return err
