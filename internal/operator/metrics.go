@@ -37,7 +37,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Disk or Repair.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",
-			Help:    "Time spent computing: deal, prepare, share, verify, batch or repair.",
+			Help:    "Time spent computing: deal, anchor, share, verify, batch or repair.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}

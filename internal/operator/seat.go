@@ -40,8 +40,8 @@ type seat struct {
 
 	// The seat's goroutine owns these.
 	job      *bfv.Job
-	slice    []byte
-	prover   *bfv.ShareProver
+	prover   *bfv.ShareProver // of a share that rests on anchor
+	anchor   [sha256.Size]byte
 	prepared chan struct{}
 	unhold   func() // set while the seat has a place in prepared
 }
@@ -122,7 +122,7 @@ func (s *seat) work(now stage) (err error) {
 	case api.Stage_STAGE_KEYGEN:
 		return s.deal(now)
 	case api.Stage_STAGE_VOTING:
-		return s.prepareAhead(now)
+		return s.anchorAhead(now)
 	case api.Stage_STAGE_DECRYPTING:
 		return s.giveShare(now)
 	case api.Stage_STAGE_PUBLISHING:

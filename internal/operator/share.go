@@ -9,58 +9,66 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/operator/schedule"
+	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
-// maxPrepared shares take under 2 MB each. Any more are made whole at the close.
-const maxPrepared = 256
+// maxPrepared shares take 300 KB each. Any more are made whole at the close.
+const maxPrepared = 1024
 
-// prepareAhead does, before the close, the two thirds of a share's proof that do
-// not depend on the total.
-func (s *seat) prepareAhead(now stage) error {
-	if _, err := s.epochKey(now); err != nil {
-		return err
-	}
-	if err := sleep(now.ctx, preparingDelay(s.until(now.DeadlineMs))); err != nil {
-		return err
-	}
-	if s.unhold == nil {
-		select {
-		case s.prepared <- struct{}{}:
-			s.unhold = s.governor.Hold()
-		case <-now.ctx.Done():
-			return nil
-		}
-	}
-	return s.prepare(now, schedule.Background)
-}
-
-func (s *seat) prepare(now stage, class schedule.Class) error {
-	if s.prover != nil {
-		return nil
-	}
+// anchorAhead sets this member's anchor, if the job could use another. That
+// leaves a twentieth of the work on its share for after the close.
+func (s *seat) anchorAhead(now stage) error {
 	key, err := s.epochKey(now)
 	if err != nil {
 		return err
 	}
-	if s.slice == nil {
-		response, err := persist(now.ctx, func() (*api.GetSlicesResponse, error) {
-			return s.ledger.GetSlices(now.ctx, &api.GetSlicesRequest{Job: now.Id, Members: []uint32{uint32(s.member)}})
-		})
-		if err != nil {
+	s.dropPrepared()
+	if err := sleep(now.ctx, anchoringDelay(s.until(now.DeadlineMs), poll.AnchorLead(now.Job))); err != nil {
+		return err
+	}
+	latest, err := persist(now.ctx, func() (*api.GetJobResponse, error) {
+		return s.ledger.GetJob(now.ctx, &api.GetJobRequest{Id: now.Id, AtLeast: now.Stage})
+	})
+	if err != nil || !wantsAnchor(latest.Job, s.member) {
+		return err
+	}
+	select {
+	case s.prepared <- struct{}{}:
+		s.unhold = s.governor.Hold()
+	case <-now.ctx.Done():
+		return nil
+	}
+	slice, err := s.fetchSlice(now)
+	if err != nil {
+		return err
+	}
+	var anchor []byte
+	err = s.compute(now, schedule.Background, "anchor", func() (err error) {
+		if s.prover, anchor, err = s.job.PrepareAnchoredShare(keyDigest(now), s.member, key.Secret, slice); err != nil {
 			return err
 		}
-		s.slice = slices.Concat(response.Slices...)
-	}
-	var keyDigest bfv.Digest
-	copy(keyDigest[:], now.Keyed.GetKeyDigest())
-	return s.compute(now, class, "prepare", func() (err error) {
-		s.prover, err = s.job.PrepareShare(keyDigest, s.member, key.Secret, s.slice)
-		if err == nil && class == schedule.Background {
-			err = s.prover.Warm()
-		}
-		return err
+		s.anchor = sha256.Sum256(anchor)
+		return s.prover.Warm()
 	})
+	if err != nil {
+		return err
+	}
+	_, err = s.write(now.ctx, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: &api.SetAnchor{Job: now.Id, Hash: s.anchor[:]}}}, anchor)
+	return err
+}
+
+func keyDigest(now stage) (digest bfv.Digest) {
+	copy(digest[:], now.Keyed.GetKeyDigest())
+	return digest
+}
+
+func (s *seat) fetchSlice(now stage) ([]byte, error) {
+	response, err := persist(now.ctx, func() (*api.GetSlicesResponse, error) {
+		return s.ledger.GetSlices(now.ctx, &api.GetSlicesRequest{Job: now.Id, Members: []uint32{uint32(s.member)}})
+	})
+	return slices.Concat(response.GetSlices()...), err
 }
 
 func (s *seat) dropPrepared() {
@@ -71,7 +79,7 @@ func (s *seat) dropPrepared() {
 		s.unhold()
 		<-s.prepared
 	}
-	s.slice, s.prover, s.unhold = nil, nil, nil
+	s.prover, s.unhold = nil, nil
 }
 
 func (s *seat) giveShare(now stage) error {
@@ -81,12 +89,18 @@ func (s *seat) giveShare(now stage) error {
 	if err := s.awaitTurn(now); err != nil {
 		return err
 	}
+	give := &api.GiveShare{Job: now.Id}
+	if s.prover != nil && bytes.Equal(s.anchor[:], now.AnchorOf(s.member)) {
+		give.AnchorHash = s.anchor[:]
+	} else {
+		s.dropPrepared() // the anchor came too late
+	}
 	share, err := s.makeShare(now)
 	if err != nil {
 		return err
 	}
 	hash := sha256.Sum256(share.Proof)
-	give := &api.GiveShare{Job: now.Id, Value: share.Value, ProofHash: hash[:]}
+	give.Value, give.ProofHash = share.Value, hash[:]
 	_, err = s.write(now.ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
 	return err
 }
@@ -112,15 +126,30 @@ func (s *seat) makeShare(now stage) (share bfv.Share, err error) {
 	go func() { recorded <- key.Answer(s.job.Digest(), digest) }()
 	runtime.Gosched() // on one processor, the disk must start before the proof does
 
-	if err = s.prepare(now, schedule.Committee); err == nil {
-		err = s.compute(now, schedule.Committee, "share", func() (err error) {
-			share, err = s.prover.Finish(total)
-			s.prover = nil
-			return err
-		})
-	}
+	share, err = s.prove(now, key, total)
 	if err = errors.Join(<-recorded, err); err != nil {
 		return bfv.Share{}, err
 	}
 	return share, nil
+}
+
+// prove spends the anchored prover, or does without if there is none.
+func (s *seat) prove(now stage, key *keyring.Key, total *bfv.Ciphertext) (share bfv.Share, err error) {
+	var slice []byte
+	if s.prover == nil {
+		if slice, err = s.fetchSlice(now); err != nil {
+			return bfv.Share{}, err
+		}
+	}
+	err = s.compute(now, schedule.Committee, "share", func() (err error) {
+		prover := s.prover
+		if s.prover = nil; prover == nil {
+			if prover, err = s.job.PrepareShare(keyDigest(now), s.member, key.Secret, slice); err != nil {
+				return err
+			}
+		}
+		share, err = prover.Finish(total)
+		return err
+	})
+	return share, err
 }

@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// A share is prepared at a random moment between these two before the close:
-	// late, so that a long poll holds no memory, but ahead of the last-minute ballots.
-	prepareFrom  = 75 * time.Second
-	prepareUntil = 15 * time.Second
+	// anchoringSpan is how long members take turns to set their anchors. They do
+	// it late, so that a long poll holds no memory and those who do are likely to be there.
+	anchoringSpan = time.Minute
+	// spareAnchors is how many anchors a job gets beyond its threshold. If more of
+	// their members than that are gone at the close, others give plain shares.
+	spareAnchors = 2
 
 	// sparesPerWindow shortens the spares' delay in a short window.
 	sparesPerWindow = 8
@@ -24,9 +26,17 @@ const (
 	maxCallWait = 30 * time.Second
 )
 
-// preparingDelay returns how long to wait before preparing, with so long left to vote.
-func preparingDelay(left time.Duration) time.Duration {
-	return between(max(0, left-prepareFrom), max(left/2, left-prepareUntil))
+// anchoringDelay returns how long to wait before anchoring, with so long left to
+// vote, in order to be done by lead before the close.
+func anchoringDelay(left, lead time.Duration) time.Duration {
+	if left < lead {
+		return between(0, left/2)
+	}
+	return between(max(0, left-lead-anchoringSpan), left-lead)
+}
+
+func wantsAnchor(job *api.Job, member int) bool {
+	return job.AnchorOf(member) == nil && len(job.GetAnchors()) < int(job.Spec().GetThreshold())+spareAnchors
 }
 
 // awaitTurn waits until this member should deal or give its share. A threshold
@@ -39,12 +49,13 @@ func (s *seat) awaitTurn(now stage) error {
 	if spare < 0 {
 		return nil
 	}
-	window := time.Duration(spec.KeygenWindowMs) * time.Millisecond
+	opened, window := now.Drawn.GetTimeMs(), time.Duration(spec.KeygenWindowMs)*time.Millisecond
 	if now.Stage == api.Stage_STAGE_DECRYPTING {
-		window = time.Duration(spec.DecryptWindowMs) * time.Millisecond
+		opened, window = now.Closed.GetTimeMs(), time.Duration(spec.DecryptWindowMs)*time.Millisecond
 	}
 	delay := min(s.config.SpareDelay, window/sparesPerWindow)
-	if err := sleep(now.ctx, delay-time.Since(now.began)); err != nil {
+	// A spare that heard of the stage late has already done some of its waiting.
+	if err := sleep(now.ctx, delay-max(time.Since(now.began), -s.until(opened))); err != nil {
 		return err
 	}
 
@@ -59,15 +70,21 @@ func (s *seat) awaitTurn(now stage) error {
 }
 
 // workingRank returns a member's place, from 0, in the line to deal or to give a
-// share. For a share, those who have shown most signs of life go first.
+// share. For a share, those who have signed the most batches go first, since they
+// have lately been quick; but all who have set an anchor go before the rest.
 func workingRank(job *api.Job, member int) int {
 	line := make([]int, len(job.Drawn.Committee))
-	life := make([]uint32, len(line))
+	life := make([]uint64, len(line))
 	for i := range line {
 		line[i] = i
 	}
 	if job.Stage == api.Stage_STAGE_DECRYPTING {
-		copy(life, job.BatchesSigned)
+		for i, signed := range job.BatchesSigned {
+			life[i] = uint64(signed)
+		}
+		for _, anchor := range job.Anchors {
+			life[anchor.Member-1] += 1 << 32
+		}
 		for _, dealing := range job.Keyed.GetDealings() {
 			life[dealing.Member-1]++
 		}

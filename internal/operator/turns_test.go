@@ -31,16 +31,21 @@ func TestRanks(t *testing.T) {
 	if got := ranks(5, working); !slices.Equal(got, []int{4, 3, 0, 1, 2}) {
 		t.Errorf("sharers rank %v", got)
 	}
+	job.Anchors = []*api.Anchor{{Member: 1}, {Member: 5}}
+	if got := ranks(5, working); !slices.Equal(got, []int{1, 4, 2, 3, 0}) {
+		t.Errorf("with anchors, sharers rank %v", got)
+	}
 	if got := ranks(5, func(member int) int { return publishingRank(job, member) }); !slices.Equal(got, []int{3, 1, 4, 0, 2}) {
 		t.Errorf("publishers rank %v", got)
 	}
 }
 
-func TestSharesArePreparedShortlyBeforeTheClose(t *testing.T) {
-	for _, left := range []time.Duration{time.Second, 20 * time.Second, 100 * time.Second, 24 * time.Hour} {
+func TestAnchorsAreSetShortlyBeforeTheClose(t *testing.T) {
+	const lead = 30 * time.Second
+	for _, left := range []time.Duration{time.Second, 20 * time.Second, lead, 100 * time.Second, 24 * time.Hour} {
 		for range 200 {
-			if ahead := left - preparingDelay(left); ahead > prepareFrom || ahead < min(left/2, prepareUntil) {
-				t.Fatalf("with %v left, prepared %v ahead", left, ahead)
+			if ahead := left - anchoringDelay(left, lead); ahead > lead+anchoringSpan || ahead < min(left/2, lead) {
+				t.Fatalf("with %v left, anchored %v ahead", left, ahead)
 			}
 		}
 	}
