@@ -40,7 +40,7 @@ func (j *Job) PrepareAnchoredShare(keyDigest Digest, member int, secret *Operato
 	random := chain.Secret()
 	defer random.Wipe()
 	random.Trits(opening)
-	body := p.commitTo(keyShare, opening)
+	body := j.commitTo(keyShare, opening)
 
 	r := newRing(p.Profile)
 	defer r.Release()
@@ -114,10 +114,11 @@ func (v *ShareVerifier) chainAfter(label string, body []byte) chain.Chain {
 //	A3 = coefficients k…2k-1 of h4·r + e3 + shift·x_E
 //
 // A1 fixes r and e2_s, and so x_s. A3 fixes the rest, as C3 does in a slice.
-func (p *Params) commitTo(s *keyShare, opening []int8) []byte {
+func (j *Job) commitTo(s *keyShare, opening []int8) []byte {
+	p := j.params
 	r := newRing(p.Profile)
 	defer r.Release()
-	n, k, h := r.degree, p.Counters, anchorPolys(p.Profile)
+	n, k, h := r.degree, p.Counters, j.h()
 	o := cutOpening(p, r.fromTrits(opening))
 	body := r.Vector(p.anchorBodyLen())
 	a := p.cutAnchor(body)

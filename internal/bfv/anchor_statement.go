@@ -2,13 +2,13 @@ package bfv
 
 import (
 	"errors"
-	"sync"
+	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/internal/field"
 	"github.com/quorumglass/quorumglass/internal/proof"
 )
 
-// An anchorBody is a commitment to a key share. See [Params.commitTo].
+// An anchorBody is a commitment to a key share. See [Job.commitTo].
 type anchorBody struct {
 	a1, a2, a3 vector
 }
@@ -34,30 +34,36 @@ func cutOpening(p *Params, v vector) anchorOpening {
 // anchorWitnessLen counts the witness that opens the slice, and then the anchor's opening.
 func (p *Params) anchorWitnessLen() int { return p.shareWitnessLen() + p.openingLen() }
 
-var standardAnchorPolys, toyAnchorPolys = drawAnchorPolys(Standard), drawAnchorPolys(Toy)
-
-// anchorPolys returns h1…h4, which are the same for every job of a profile.
-func anchorPolys(profile Profile) *[4]publicPoly {
-	if profile == Toy {
-		return toyAnchorPolys()
-	}
-	return standardAnchorPolys()
+// anchorPolys are h1…h4. Like g they are a network's own, so that one lattice
+// reduction cannot serve against every network.
+type anchorPolys struct {
+	profile Profile
+	network [32]byte
+	h       [4]publicPoly
 }
 
-func drawAnchorPolys(profile Profile) func() *[4]publicPoly {
-	return sync.OnceValue(func() *[4]publicPoly {
-		var h [4]publicPoly
-		for i := range h {
-			h[i] = drawPublicPoly(profile, labelH, [32]byte{byte(profile), byte(i + 1)})
+// latestAnchorPolys spares each job a copy: a process seldom meets a second network.
+var latestAnchorPolys atomic.Pointer[anchorPolys]
+
+func (j *Job) h() *[4]publicPoly {
+	polys := latestAnchorPolys.Load()
+	if polys == nil || polys.profile != j.params.Profile || polys.network != j.network {
+		polys = &anchorPolys{profile: j.params.Profile, network: j.network}
+		for i := range polys.h {
+			seed := chainOf(labelH, j.network[:])
+			seed.AbsorbUint(uint64(i + 1))
+			polys.h[i] = drawPublicPoly(polys.profile, seed)
 		}
-		return &h
-	})
+		latestAnchorPolys.Store(polys)
+	}
+	return &polys.h
 }
 
 // anchorSource has x as A2 gives it, and in order the equations of A1 and A3.
-func (p *Params) anchorSource(r ring, body []byte) (keyShareSource, error) {
+func (j *Job) anchorSource(r ring, body []byte) (keyShareSource, error) {
+	p := j.params
 	elements, err := r.unpack("an anchor", p.anchorBodyLen(), body)
-	a, h, n := p.cutAnchor(elements), anchorPolys(p.Profile), r.degree
+	a, h, n := p.cutAnchor(elements), j.h(), r.degree
 
 	source := keyShareSource{witnessLen: p.openingLen(), equations: p.width()}
 	source.transpose = func(r ring, dst, weights, onX vector) field.Element {
@@ -82,7 +88,7 @@ func (p *Params) anchorSource(r ring, body []byte) (keyShareSource, error) {
 func (v *ShareVerifier) anchorStatement(r ring, body []byte) (proof.Statement, error) {
 	p := v.job.params
 	slice, sliceErr := v.job.sliceSource(r, v.key, v.slice)
-	anchor, anchorErr := p.anchorSource(r, body)
+	anchor, anchorErr := v.job.anchorSource(r, body)
 	if err := errors.Join(sliceErr, anchorErr); err != nil {
 		return proof.Statement{}, err
 	}

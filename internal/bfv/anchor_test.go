@@ -2,6 +2,7 @@ package bfv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -74,7 +75,7 @@ func TestBadAnchorsAreRefused(t *testing.T) {
 				if test.wrongX >= 0 {
 					bump(keyShare.x, test.wrongX)
 				}
-				elements := must(r.unpack("", p.anchorBodyLen(), p.commitTo(keyShare, opening)))
+				elements := must(r.unpack("", p.anchorBodyLen(), c.commitTo(keyShare, opening)))
 				test.cheat(p.cutAnchor(elements))
 				body := field.AppendPacked(nil, elements)
 
@@ -113,13 +114,91 @@ func TestBadAnchoredSharesAreRefused(t *testing.T) {
 		} {
 			t.Run(test.name, func(t *testing.T) {
 				keyShare, _, opening := c.anchorWitness()
-				body := p.commitTo(keyShare, opening)
+				body := c.commitTo(keyShare, opening)
 				test.cheat(opening, keyShare)
 				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(total)
 
 				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), opening))
 				checkCheat(t, c.shareSystem(c.byAnchor(body), total, value), opening, verifier.Verify(total, Share{value, proved}), test.flaws...)
 			})
+		}
+	})
+}
+
+func TestEachNetworkHasItsOwnAnchorPolynomials(t *testing.T) {
+	c := newCommittee(testSpec(Toy, 3, 2))
+	elsewhere := must(NewJob([32]byte{^testNetwork[0]}, [32]byte{}, c.params, c.members))
+	seen := map[field.Element]bool{}
+	for _, job := range []*Job{c.Job, elsewhere, c.Job} {
+		for _, h := range job.h() {
+			seen[h.forward[0]] = true
+		}
+	}
+	if len(seen) != 8 {
+		t.Errorf("two networks have %d polynomials between them, want 8", len(seen))
+	}
+}
+
+// Every proof would hold, and every tally be right, if an anchor's opening were zeros.
+func TestAnAnchorMasksTheKeyShare(t *testing.T) {
+	c := newCommittee(sizedSpec(Toy, 50000, 2, 128))
+	p, r := c.params, testRing(t, Toy)
+	n, h := r.degree, c.h()
+	keyShare, _, _ := c.anchorWitness()
+	// maskOf takes the key share out of a fresh anchor.
+	maskOf := func() vector {
+		_, anchor := c.anchoredProver(1)
+		mask := must(r.unpack("", p.anchorBodyLen(), anchor[:p.AnchorBodySize()]))
+		a := p.cutAnchor(mask)
+		field.SubVec(a.a2, a.a2, keyShare.x)
+		field.ScaleAddVec(a.a3, keyShare.x[n:], field.Neg(shift))
+		return mask
+	}
+	over := func(v vector, divisor publicPoly) vector {
+		inverse := slices.Clone(divisor.forward)
+		for i, x := range inverse {
+			inverse[i] = field.Inv(x)
+		}
+		return r.product(inverse, r.ntt(v))
+	}
+	mask, change := maskOf(), maskOf()
+	field.SubVec(change, change, mask)
+	a := p.cutAnchor(mask)
+	for name, v := range map[string]vector{
+		"A1": a.a1, "A2's mask": a.a2, "A3's mask": a.a3,
+		"the difference of two anchors":  change,
+		"what would be r if e2_s were 0": over(a.a2[:n], h[2]),
+		"what would be r if e2_E were 0": over(slices.Concat(a.a2[n:], a.a3), h[3]),
+	} {
+		// With 128 entries the estimate's own deviation is 4%.
+		if got := deviation(v) * math.Sqrt(12) / field.Q; got < 0.7 {
+			t.Errorf("%s has %.3g times the deviation of uniform elements", name, got)
+		}
+	}
+}
+
+// The ledger has one limit for both kinds of share proof, and MaxSize is 0 for a witness that fits no row.
+func TestEveryJobsAnchorsFitTheProofTable(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		for threshold := MinMembers; threshold <= MaxMembers; threshold++ {
+			for k := 1; k <= profile.MaxCounters(); k++ {
+				p := must(NewParams(Spec{profile, threshold, threshold, 1, []Question{{Options: k, Max: k}}}))
+				share := proof.MaxSize(profile.proofs(), p.openingLen())
+				if p.MaxAnchorSize() == p.AnchorBodySize() || share == 0 || share > p.MaxShareProofSize() || 2*k > profile.Degree() {
+					t.Fatalf("t = %d, k = %d: an anchor of %d trits, and its share of %d", threshold, k, p.anchorWitnessLen(), p.openingLen())
+				}
+			}
+		}
+	})
+}
+
+// TestAnchorBindingBound redoes the count in docs/cryptography.md, in bits for each coefficient.
+func TestAnchorBindingBound(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		q := math.Log2(field.Q)
+		vanishing := math.Log2(2*math.Sqrt(float64(profile.Degree()))) / q
+		if margin := (1-vanishing)*q - 3*math.Log2(5); vanishing > 0.13 || margin < 37 {
+			t.Errorf("a short polynomial may vanish at %.3f of the points, which leaves %.1f bits", vanishing, margin)
 		}
 	})
 }

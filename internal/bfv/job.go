@@ -34,8 +34,8 @@ func NewJob(network, id [32]byte, params *Params, members []Member) (*Job, error
 	}
 	j := &Job{network: network, params: params, members: slices.Clone(members)}
 	j.digest = jobDigest(network, id, params, members)
-	j.a = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, labelA, j.digest) })
-	j.g = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, labelG, network) })
+	j.a = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelA, j.digest[:])) })
+	j.g = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelG, network[:])) })
 	return j, nil
 }
 

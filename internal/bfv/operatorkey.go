@@ -67,7 +67,7 @@ func (s *OperatorSecret) Public() *OperatorKey {
 	defer clear(trits)
 	s.derive(trits)
 
-	g := drawPublicPoly(s.profile, labelG, s.network)
+	g := drawPublicPoly(s.profile, chainOf(labelG, s.network[:]))
 	z, key := r.nttTriple(r.fromTrits(trits[:3*r.degree])), r.fromTrits(trits[3*r.degree:])
 	rest := key
 	for c := range z {

@@ -105,7 +105,7 @@ func TestLargestStatements(t *testing.T) {
 		for threshold := MaxMembers/2 + 1; threshold <= MaxMembers; threshold++ {
 			k := profile.MaxCounters()
 			p := must(NewParams(Spec{profile, MaxMembers, threshold, 1, []Question{{Options: k, Max: k}}}))
-			largest = max(largest, p.dealingWitnessLen(), p.shareWitnessLen(), p.voteWitnessLen())
+			largest = max(largest, p.dealingWitnessLen(), p.anchorWitnessLen(), p.voteWitnessLen())
 		}
 		if largest != want {
 			t.Errorf("%v: the largest statement has %d trits, want %d", profile, largest, want)

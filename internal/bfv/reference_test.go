@@ -224,7 +224,7 @@ func (c *committee) bySlice(member int, slice []byte) source {
 
 func (c *committee) byAnchor(body []byte) source {
 	n, k := c.params.Profile.Degree(), c.params.Counters
-	h := func(i int) ref { return coefficientsOf(anchorPolys(c.params.Profile)[i-1]) }
+	h := func(i int) ref { return coefficientsOf(c.h()[i-1]) }
 	return func(w *ref) (ref, []equation) {
 		r, e1, e2, e3 := w.next(n), w.next(n), w.next(n+k), w.next(k)
 		public, tails := refOfBytes(body), h(4).times(r)

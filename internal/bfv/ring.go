@@ -27,8 +27,7 @@ func newPublicPoly(coefficients vector) publicPoly {
 }
 
 // drawPublicPoly draws a uniform polynomial that anyone can draw again.
-func drawPublicPoly(profile Profile, label string, seed [32]byte) publicPoly {
-	state := chainOf(label, seed[:])
+func drawPublicPoly(profile Profile, state chain.Chain) publicPoly {
 	coefficients := make(vector, profile.Degree())
 	state.Draw().Elements(coefficients)
 	return newPublicPoly(coefficients)

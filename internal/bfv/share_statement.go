@@ -53,7 +53,7 @@ func (v *ShareVerifier) statement(r ring, total *Ciphertext, value []byte) (proo
 
 func (v *ShareVerifier) source(r ring) (keyShareSource, error) {
 	if v.anchor != nil {
-		return v.job.params.anchorSource(r, v.anchor)
+		return v.job.anchorSource(r, v.anchor)
 	}
 	return v.job.sliceSource(r, v.key, v.slice)
 }

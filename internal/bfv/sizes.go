@@ -36,7 +36,7 @@ func (p *Params) MaxAnchorSize() int {
 	return p.AnchorBodySize() + proof.MaxSize(p.Profile.proofs(), p.anchorWitnessLen())
 }
 
-// MaxShareProofSize bounds a share's proof. An anchored share's is less than half of it.
+// MaxShareProofSize bounds a share's proof. An anchored share's is the smaller.
 func (p *Params) MaxShareProofSize() int {
 	return proof.MaxSize(p.Profile.proofs(), p.shareWitnessLen())
 }
