@@ -52,6 +52,7 @@ func TestVectors(t *testing.T) {
 			replayKey(t, v, tr, e)
 			total := replayVoting(t, v, tr, e)
 			replayTally(t, v, tr, e, total)
+			replayAnchoredShare(t, v, e, total)
 
 			want := v.read(t, "transcript.txt", func() []byte { return []byte(tr.String()) })
 			if diff := cmp.Diff(string(want), tr.String()); diff != "" {
@@ -113,4 +114,21 @@ func replayTally(t *testing.T, v vectors, tr *transcript, e *election, total *bf
 	fresh := e.share(1, total)
 	tr.noteHex("share value 1", fresh.Value)
 	tr.note("counts", must(params.Tally(total.C0(), []bfv.MemberValue{{Member: 1, Value: fresh.Value}, {Member: 3, Value: recorded.Value}})))
+}
+
+func replayAnchoredShare(t *testing.T, v vectors, e *election, total *bfv.Ciphertext) {
+	prover, fresh, err := e.Job.PrepareAnchoredShare(e.Key.Digest(), 2, e.secrets[1], e.slices[1])
+	share := must(must(prover, err).Finish(total))
+	anchor := v.read(t, "anchor-2.bin", func() []byte { return fresh })
+	data := v.read(t, "anchored-share-2.bin", func() []byte { return slices.Concat(share.Value, share.Proof) })
+
+	verifier, err := must(e.Job.NewShareVerifier(e.Key.Digest(), 2, e.keys[1], e.slices[1])).VerifyAnchor(anchor)
+	if err != nil {
+		t.Fatalf("recorded anchor: %v", err)
+	}
+	recorded := bfv.Share{Value: data[:len(share.Value)], Proof: data[len(share.Value):]}
+	wantError(t, "recorded anchored share", verifier.Verify(total, recorded), nil)
+	if !slices.Equal(recorded.Value, e.share(2, total).Value) {
+		t.Error("the recorded anchored share does not have the value of a plain one")
+	}
 }
