@@ -39,6 +39,13 @@ func (c *recordingConn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// writes may be asked while a late flush is still to come.
+func (c *recordingConn) writes() []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.sizes)
+}
+
 func (c *recordingConn) Close() error {
 	c.closed = true
 	return nil
@@ -66,8 +73,8 @@ func TestGatheringKeepsEveryByteInOrder(t *testing.T) {
 				}
 				clear(record) // TLS uses its buffer again
 			}
-			if !slices.Equal(wire.sizes, test.atOnce) {
-				t.Errorf("%s: the writes were %v, want %v", name, wire.sizes, test.atOnce)
+			if got := wire.writes(); !slices.Equal(got, test.atOnce) {
+				t.Errorf("%s: the writes were %v, want %v", name, got, test.atOnce)
 			}
 			time.Sleep(gatherWait)
 			synctest.Wait()
