@@ -62,6 +62,7 @@ func Open(cfg Config) (*Replica, error) {
 		r.stop(err)
 		return nil, err
 	}
+	cfg.Logger.Info("read the data folder", "took", time.Since(r.started).Round(time.Millisecond))
 	return r, nil
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/replica/core"
 )
@@ -64,9 +65,11 @@ func (r *Replica) execute(entries []Entry, through core.Progress) ([]any, error)
 }
 
 func (l *loop) fetchBlobs(from []int) event {
+	start := time.Now()
 	if err := l.r.blobs.CopyFrom(l.r.ctx, from); err != nil {
 		return l.fetchFailed(err)
 	}
+	l.r.cfg.Logger.Info("holds every blob that its peers do", "took", time.Since(start).Round(time.Millisecond))
 	return (*core.Node).BlobsCopied
 }
 

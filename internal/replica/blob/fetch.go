@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -134,17 +135,30 @@ func (s *Store) promptestFirst() []int {
 	return members
 }
 
-// CopyFrom makes durable here every blob that the given peers hold.
+// CopyFrom makes durable here every blob that the given peers hold. They are all
+// asked at once: each takes a new connection, and after a power cut the whole
+// ledger waits for this.
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
+	copies, ctx := errgroup.WithContext(ctx)
+	var turns hashLocks
 	for _, member := range members {
-		if err := s.copyFrom(ctx, member); err != nil {
-			return fmt.Errorf("replica %d: %w", member+1, err)
-		}
+		copies.Go(func() error {
+			if err := s.copyFrom(ctx, member, &turns); err != nil {
+				return fmt.Errorf("replica %d: %w", member+1, err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return copies.Wait()
 }
 
-func (s *Store) copyFrom(ctx context.Context, member int) error {
+// hashLocks keep a blob that several peers list from being fetched from each.
+// Lists are sorted, so a hash's last byte is the one that tells neighbours apart.
+type hashLocks [256]sync.Mutex
+
+func (l *hashLocks) of(hash Hash) *sync.Mutex { return &l[hash[len(hash)-1]] }
+
+func (s *Store) copyFrom(ctx context.Context, member int, turns *hashLocks) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(fetchesInFlight)
 	body, err := s.cfg.Network.Do(ctx, member, "GET", "blobs", nil)
@@ -164,6 +178,11 @@ func (s *Store) copyFrom(ctx context.Context, member int) error {
 			continue
 		}
 		fetches.Go(func() error {
+			turns.of(hash).Lock()
+			defer turns.of(hash).Unlock()
+			if s.files.has(hash) {
+				return nil
+			}
 			data, err := s.fetch(ctx, member, hash)
 			if errors.Is(err, peer.ErrNotFound) {
 				return nil // swept or found damaged since it was listed
