@@ -17,6 +17,8 @@ const (
 	// A hedged ballot stands by for at most maxStandby, and looks up every standbyStep.
 	maxStandby  = 10 * time.Second
 	standbyStep = 100 * time.Millisecond
+	// lastChance is how long before the close it goes ahead whatever the congestion.
+	lastChance = 2 * time.Second
 )
 
 // Cast implements GatewayService.
@@ -81,7 +83,7 @@ func (l *lane) standBy(ctx context.Context) error {
 		return api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway holds too many ballots that others have too")
 	}
 	defer g.standing.release()
-	until := time.Now().Add(min(l.remaining()/3, maxStandby))
+	until := time.Now().Add(min(l.remaining()-lastChance, maxStandby))
 	for (g.congestion.present() || l.committee.congestion.present()) && time.Now().Before(until) {
 		if err := sleep(ctx, standbyStep); err != nil {
 			return err

@@ -20,8 +20,10 @@ const (
 	minSpacing = 10 * time.Millisecond
 
 	maxBatchesInFlight = 24
-	// With so many in flight, a congested lane sends only full batches.
+	// With so many in flight, a congested lane sends fewer and larger batches. It
+	// does not stop: after an outage its backlog must not wait for a second turn.
 	maxWhenCongested = 4
+	congestedSpacing = 1500 * time.Millisecond
 	// maxPending keeps a job whose committee is down from filling the gateway.
 	maxPending = maxHeld / 3
 )
@@ -186,7 +188,7 @@ func (l *lane) dispatch() {
 func (l *lane) untilDue() time.Duration {
 	spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
 	if l.inFlight >= maxWhenCongested && spacing == maxSpacing && l.committee.congestion.present() {
-		return spacing
+		spacing = congestedSpacing
 	}
 	return spacing - time.Since(l.lastSent)
 }
