@@ -98,6 +98,10 @@ func (s *session) flags(node *devnet.Node) []string {
 	if _, port, _ := net.SplitHostPort(node.Address); s.listenAnywhere {
 		flags = append(flags, "--listen", ":"+port)
 	}
+	if node.Kind == devnet.Gateway && s.listenAnywhere {
+		// One machine's address stands for thousands of voters, as loopback does.
+		flags = append(flags, "--rate", "0")
+	}
 	if s.Flags != nil {
 		flags = append(flags, s.Flags(node)...)
 	}
