@@ -86,6 +86,7 @@ func (w *world) checkJob(j, before *api.Job) {
 	w.require(slices.Equal(leaves, j.Leaves) && proto.Equal(logged, milestones), "job %d is not as the log has it", j.Id)
 
 	w.checkBallots(j)
+	w.checkAnchors(j, before)
 	if j.Keyed != nil {
 		network, _ := poll.New(w.genesis)
 		_, err := network.Poll(j, w.disk.part("key", j.Id))
@@ -123,6 +124,21 @@ func (w *world) checkBallots(j *api.Job) {
 		w.require(slices.Equal(j.Final.Counts, w.votes(j.Id)), "job %d counts %v, not %v", j.Id, j.Final.Counts, w.votes(j.Id))
 	}
 	w.require(len(j.Shares) < int(spec.Threshold) || j.Stage != api.Stage_STAGE_FAILED, "job %d failed with enough shares", j.Id)
+}
+
+// checkAnchors holds a job to what lets a replica trust an anchor that it has not verified.
+func (w *world) checkAnchors(j, before *api.Job) {
+	for _, anchor := range before.GetAnchors() {
+		w.require(bytes.Equal(j.AnchorOf(int(anchor.Member)), anchor.Hash), "job %d lost or changed an anchor", j.Id)
+	}
+	members := membersOf(j.Anchors)
+	slices.Sort(members)
+	w.require(len(slices.Compact(members)) == len(j.Anchors), "job %d has two anchors from one member", j.Id)
+	w.require(len(j.Anchors) == len(before.GetAnchors()) || j.Stage == api.Stage_STAGE_VOTING, "job %d took an anchor out of its voting", j.Id)
+	for _, share := range j.Shares {
+		own := len(share.AnchorHash) == 0 || bytes.Equal(share.AnchorHash, j.AnchorOf(int(share.Member)))
+		w.require(own, "job %d has a share that rests on an anchor that is not its member's", j.Id)
+	}
 }
 
 func (w *world) checkPayment(j *api.Job) {
@@ -184,6 +200,9 @@ func (w *world) checkOperators(saved job.Saved) {
 	for _, j := range w.watch.latest {
 		for _, hash := range job.Blobs(j) {
 			blobs[hash]++
+		}
+		for _, anchor := range j.Anchors {
+			w.require(w.disk.blobs[[32]byte(anchor.Hash)] > 0, "an anchor of job %d is not kept", j.Id)
 		}
 	}
 	for _, op := range saved.Operators {

@@ -23,7 +23,7 @@ func TestRandomEntries(t *testing.T) {
 
 // TestRandomEntriesReachEveryEnd shows that the random histories are worth checking.
 func TestRandomEntriesReachEveryEnd(t *testing.T) {
-	missing := map[string]bool{"published by a member": true, "published by the ledger": true, "an operator left": true}
+	missing := map[string]bool{"published by a member": true, "published by the ledger": true, "an operator left": true, "an anchored share": true}
 	for failure := range api.Failure_name {
 		missing[api.Failure(failure).Name()] = true
 	}
@@ -41,6 +41,11 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 				delete(missing, "published by the ledger")
 			case final.Counts != nil:
 				delete(missing, "published by a member")
+			}
+			for _, share := range event.GetFinal().GetShares() {
+				if share.AnchorHash != nil {
+					delete(missing, "an anchored share")
+				}
 			}
 			if event.GetFinal() != nil {
 				delete(missing, event.GetFinal().Failure.Name())
@@ -126,6 +131,9 @@ func (p *player) messageFor(id uint64, stage api.Stage) *jobpb.Command {
 	case api.Stage_STAGE_KEYGEN:
 		return p.deal(member, id, int(p.below(2)))
 	case api.Stage_STAGE_VOTING:
+		if p.below(4) == 3 {
+			return p.anchor(member, id, int(p.below(2)))
+		}
 		if j := p.state.Job(id); j.GetStage() == stage && j.Turnout.Ballots > 0 && p.below(2) == 0 {
 			p.now = time.UnixMilli(j.DeadlineMs)
 		}
@@ -133,7 +141,9 @@ func (p *player) messageFor(id uint64, stage api.Stage) *jobpb.Command {
 		signers := rapid.Permutation([]uint64{1, 2, 3, 4}[:spec.Committee]).Draw(p.rapid, "signers")
 		return p.batch(id, spec, serials, []uint64{1 + p.below(8)}, signers[:spec.Threshold])
 	case api.Stage_STAGE_DECRYPTING:
-		return p.share(member, id, int(p.below(2)))
+		j := p.disk.job(id)
+		anchors := [][]byte{j.AnchorOf(j.MemberNumber(member)), nil, j.AnchorOf(1), anchorHash(member, id, 0)}
+		return restingOn(anchors[p.below(len(anchors))], p.share(member, id, int(p.below(2))))
 	case api.Stage_STAGE_PUBLISHING:
 		counts := p.votes(id)
 		counts[0] += p.below(2)
@@ -220,6 +230,7 @@ func FuzzCommand(f *testing.F) {
 		c.transfer("alice", "bob", 1), c.register("op4", "host:1", 10, 1), c.rotate("op1", 2), c.leave("op1"),
 		c.heartbeat("op1"), presence([]string{"op1"}, nil), c.request("alice", c.spec()), c.cancel("alice", 1), draw(1),
 		c.deal(keyOf("op1"), 2, 1), c.batch(3, c.spec(), []uint64{7}, nil, []uint64{1, 2}),
+		c.anchor(keyOf("op1"), 3, 1), restingOn(anchorHash(keyOf("op1"), 4, 1), c.share(keyOf("op1"), 4, 1)),
 		c.share(keyOf("op1"), 4, 1), c.publish("op1", 4, []uint64{1, 1, 1}),
 	} {
 		f.Add([]byte(marshal(command)))
@@ -253,6 +264,7 @@ func jobsInEveryStage(t *testing.T) *world {
 	for _, id := range []uint64{3, 4} {
 		w.must(w.deal(w.member(id, 1), id, 1))
 		w.must(w.deal(w.member(id, 2), id, 1))
+		w.must(w.anchor(w.member(id, 2), id, 1))
 		w.must(w.batch(id, w.specOf(id), []uint64{0, 1, 2}, nil, []uint64{1, 2}))
 	}
 	w.now = epoch.Add(time.Second)

@@ -96,8 +96,16 @@ func (s *scenario) command() *jobpb.Command {
 		command := s.batch(id, s.specOf(id), s.numbers("serials"), s.numbers("weights"), s.numbers("signers", 1, 2))
 		command.GetBatch().Sum = s.spoil(command.GetBatch().Sum)
 		return command
+	case "anchor":
+		command := s.anchor(member, id, version)
+		set := command.GetWrite().Write.GetSetAnchor()
+		set.Hash = s.spoil(set.Hash)
+		return command
 	case "share":
 		command := s.share(member, id, version)
+		if on := s.numbers("anchor"); on != nil { // a member and a version
+			restingOn(anchorHash(s.member(id, on[0]), id, int(on[1])), command)
+		}
 		give := command.GetWrite().Write.GetGiveShare()
 		give.Value = s.spoil(give.Value)
 		return command

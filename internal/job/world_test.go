@@ -127,7 +127,7 @@ func draw(ids ...uint64) *jobpb.Command {
 	return &jobpb.Command{Kind: &jobpb.Command_Draw{Draw: d}}
 }
 
-// deal, like share, makes the same message each time unless the version differs.
+// deal, like anchor and share, makes the same message each time unless the version differs.
 func (c *commands) deal(signer []byte, id uint64, version int) *jobpb.Command {
 	deal := &api.Deal{Job: id, Hash: hashOf("dealing", signer, id, version)}
 	command := c.write(signer, &api.Write{Action: &api.Write_Deal{Deal: deal}})
@@ -135,6 +135,20 @@ func (c *commands) deal(signer []byte, id uint64, version int) *jobpb.Command {
 	part[deal.Hash[0]] = 1
 	command.GetWrite().KeyPart = field.AppendPacked(nil, part)
 	return command
+}
+
+func anchorHash(signer []byte, id uint64, version int) []byte {
+	return hashOf("anchor", signer, id, version)
+}
+
+func (c *commands) anchor(signer []byte, id uint64, version int) *jobpb.Command {
+	set := &api.SetAnchor{Job: id, Hash: anchorHash(signer, id, version)}
+	return c.write(signer, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: set}})
+}
+
+func restingOn(anchor []byte, share *jobpb.Command) *jobpb.Command {
+	share.GetWrite().Write.GetGiveShare().AnchorHash = anchor
+	return share
 }
 
 func (c *commands) share(signer []byte, id uint64, version int) *jobpb.Command {
