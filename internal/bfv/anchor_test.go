@@ -202,3 +202,30 @@ func TestAnchorBindingBound(t *testing.T) {
 		}
 	})
 }
+
+// The equations of each pair here are the same, so only the chain tells them apart.
+func TestAnchorsAreBoundToTheirSeat(t *testing.T) {
+	c := newCommittee(testSpec(Toy, 3, 2))
+	total, key := c.vote(testVote), c.secrets[0].Public()
+	members := slices.Clone(c.members)
+	members[1].KeyDigest = key.Digest() // member 2 has copied member 1's operator key
+	twins, otherJob := must(NewJob(testNetwork, [32]byte{8}, c.params, members)), must(NewJob(testNetwork, [32]byte{9}, c.params, members))
+	prover, anchor, err := twins.PrepareAnchoredShare(c.key.Digest(), 1, c.secrets[0], c.slices[0])
+	share := must(must(prover, err).Finish(total))
+	for name, test := range map[string]struct {
+		job       *Job
+		keyDigest Digest
+		member    int
+		want      error
+	}{
+		"its own":         {twins, c.key.Digest(), 1, nil},
+		"a twin's":        {twins, c.key.Digest(), 2, ErrBadProof},
+		"another job":     {otherJob, c.key.Digest(), 1, ErrBadProof},
+		"another job key": {twins, Digest{}, 1, ErrBadProof},
+	} {
+		verifier := must(test.job.NewShareVerifier(test.keyDigest, test.member, key, c.slices[0]))
+		_, err := verifier.VerifyAnchor(anchor)
+		wantError(t, name+": the anchor", err, test.want)
+		wantError(t, name+": the share", must(verifier.TrustAnchor(anchor)).Verify(total, share), test.want)
+	}
+}
