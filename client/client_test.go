@@ -79,9 +79,12 @@ func (w *world) closing(ctx context.Context) uint64 {
 	return poll.Job.GetId()
 }
 
+func (w *world) rawLedger() apiconnect.LedgerServiceClient {
+	return apiconnect.NewLedgerServiceClient(http.DefaultClient, w.honest)
+}
+
 func (w *world) raw(ctx context.Context, id uint64) *api.GetJobResponse {
-	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, w.honest)
-	return must(ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, WithTotal: true}))
+	return must(w.rawLedger().GetJob(ctx, &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, WithTotal: true}))
 }
 
 // despite runs do with a lying gateway beside the honest one, in both orders
@@ -124,6 +127,10 @@ func TestClient(t *testing.T) {
 		"stageless job":  w.testUpdateWithNoStage,
 		"invented share": w.testInventedShare,
 		"false slices":   w.testFalseSlicesFrameNobody,
+
+		"false word of anchors": w.testFalseWordOfAnchors,
+		"anchors of a result":   w.testAnchorsOfAResult,
+		"invented anchor":       w.testInventedAnchor,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

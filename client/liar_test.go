@@ -99,8 +99,12 @@ func losesReply(call string) lie {
 
 // streams keeps a watch alive with the same response, and says nothing else.
 func streams(response *api.WatchJobsResponse) lie {
+	return streamsAnew(func() *api.WatchJobsResponse { return response })
+}
+
+func streamsAnew(response func() *api.WatchJobsResponse) lie {
 	handler := connect.NewServerStreamHandlerSimple("/", func(ctx context.Context, _ *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
-		for ctx.Err() == nil && stream.Send(response) == nil {
+		for ctx.Err() == nil && stream.Send(response()) == nil {
 			time.Sleep(100 * time.Millisecond)
 		}
 		return nil

@@ -33,3 +33,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: after any gateway had failed once, both of an observer's streams stayed on one gateway, so that the next fault blinded it for 1.5 s. Found by `workloads/gateway-at-close.json`. Test: `TestClient/streams`.
 - client: a ballot waited 2 s for a paused gateway, and again every 5 s, so ballots sent 2 s before a close were lost. A silent gateway is now probed. Found by the same workload. Test: `TestAVanishedGatewayIsLeftUntilItIsBack`.
 - operator, gateway: one paused follower held up a tally for up to 1.9 s. A member checked its replica late, and checked its home replica even if its watch was on another; a gateway found out only with the observer's call. Found by `workloads/replica-at-close.json`. Test: `ledgerclient.TestCheckMovesAWatchOffAPausedReplica`.
+- client: an observer that had one gateway's false slices checked another's true anchors against them, and shunned the honest one. Found by the review of anchors. Test: `TestClient/anchors_of_a_result`.
+- bfv: the anchors' four polynomials were the same for every network, so one lattice reduction would have opened them all. They are now drawn from the network's id. Found by the same review. Test: `TestEachNetworkHasItsOwnAnchorPolynomials`.

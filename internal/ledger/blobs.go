@@ -86,8 +86,8 @@ func (n *node) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
 	})
 }
 
-// readBlob keeps the small blobs, which are epoch keys, in memory: each is read by
-// every member of every committee that its operator is on.
+// readBlob keeps the small blobs in memory. An epoch key is read by every member of
+// every committee that its operator is on, and an anchored share's proof by every observer.
 func (n *node) readBlob(ctx context.Context, hash replica.Hash) ([]byte, error) {
 	return n.smallBlobs.Get(ctx, hash, func() ([]byte, int, error) {
 		ctx, cancel := context.WithTimeout(n.life, blobTimeout) // others may be waiting
