@@ -1,12 +1,14 @@
 package audit_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
@@ -32,6 +35,25 @@ func faults(f ...audit.Fault) []audit.Fault { return f }
 func changeResult(g *forgery) { g.job.Final.Counts = []uint64{1, fixtureBallots - 1} }
 
 func changeShare(g *forgery) { g.job.Final.Shares[0].Value[0] ^= 1 }
+
+func (g *forgery) anchored() *api.Share { return g.job.Final.Shares[1] }
+
+func anchorFile(share *api.Share) string { return fmt.Sprintf("member-%02d.anchor", share.Member) }
+
+// restOn makes a share name an anchor, and puts that in the archive.
+func (g *forgery) restOn(share *api.Share, anchor []byte) {
+	hash := sha256.Sum256(anchor)
+	share.AnchorHash = hash[:]
+	g.write(anchorFile(share), anchor)
+}
+
+// unusedAnchor returns the true anchor of the member whose share is plain.
+func (g *forgery) unusedAnchor() []byte {
+	ledger := ledgerclient.New(g.network.Genesis, ledgerclient.Options{})
+	defer ledger.Close()
+	job := must(ledger.GetJob(context.Background(), &api.GetJobRequest{Id: g.id})).Job
+	return must(g.client.Blob(context.Background(), job.AnchorOf(int(job.Shares[0].Member))))
+}
 
 func swapMember(g *forgery) {
 	for _, node := range g.network.Operators {
@@ -63,6 +85,9 @@ var byAnyone = []tampering{
 	{"ballot replaced by a valid one", func(g *forgery) { g.write(ballotFile(2), g.ballot(2)) }, faults(audit.BallotAltered), false},
 	{"share", changeShare, faults(audit.NotInLog, audit.WrongShare), true},
 	{"share's proof", func(g *forgery) { g.flip(fmt.Sprintf("member-%02d.share-proof", g.job.Shares[0].Member)) }, faults(audit.WrongShare), true},
+	{"anchored share's proof", func(g *forgery) { g.flip(fmt.Sprintf("member-%02d.share-proof", g.anchored().Member)) }, faults(audit.WrongShare), true},
+	{"anchor", func(g *forgery) { g.flip(anchorFile(g.anchored())) }, faults(audit.WrongShare), true},
+	{"anchor swapped", func(g *forgery) { g.write(anchorFile(g.anchored()), g.unusedAnchor()) }, faults(audit.WrongShare), true},
 	{"result", changeResult, faults(audit.NotInLog, audit.WrongResult), true},
 	{"committee", swapMember, faults(audit.NotInLog, audit.WrongCommittee), true},
 	{"registry", func(g *forgery) { g.flip("registry") }, faults(audit.WrongCommittee), true},
@@ -89,6 +114,15 @@ var byTheLedger = []tampering{
 	{"nothing", func(*forgery) {}, nil, false},
 	{"result", changeResult, faults(audit.WrongResult), true},
 	{"share", changeShare, faults(audit.WrongShare), true},
+	{"anchored share", func(g *forgery) { g.anchored().Value[0] ^= 1 }, faults(audit.WrongShare), true},
+	{"anchor with a false proof", func(g *forgery) {
+		anchor := g.files[anchorFile(g.anchored())].Data
+		anchor[len(anchor)-1] ^= 1 // the share's own proof still holds
+		g.restOn(g.anchored(), anchor)
+	}, faults(audit.WrongShare), true},
+	{"another member's anchor", func(g *forgery) { g.restOn(g.anchored(), g.unusedAnchor()) }, faults(audit.WrongShare), true},
+	{"anchored share called plain", func(g *forgery) { g.anchored().AnchorHash = nil }, faults(audit.WrongShare), true},
+	{"plain share called anchored", func(g *forgery) { g.restOn(g.job.Final.Shares[0], g.unusedAnchor()) }, faults(audit.WrongShare), true},
 	{"share counted twice", func(g *forgery) { g.job.Final.Shares[1] = g.job.Final.Shares[0] }, faults(audit.WrongResult, audit.WrongFee), true},
 	{"committee", swapMember, faults(audit.WrongCommittee), true},
 	{"beacon", func(g *forgery) { g.job.Drawn.Beacon.Signature[9] ^= 1 }, faults(audit.WrongCommittee), true},
@@ -215,6 +249,14 @@ func TestAudit(t *testing.T) {
 		})
 	}
 	t.Run("no file may be left out", f.testNoFileMayBeLeftOut)
+	t.Run("a missing anchor is named", func(t *testing.T) {
+		g := f.forge()
+		g.remove(anchorFile(g.anchored()))
+		report := g.audit(t, audit.Quick)
+		if report.Verdict != audit.Unavailable || !strings.Contains(fmt.Sprint(report.Checks), anchorFile(g.anchored())) {
+			t.Errorf("got %s with %v", report.Verdict, report.Checks)
+		}
+	})
 	t.Run("no field may be left out", f.testNoFieldMayBeLeftOut)
 	t.Run("another network", func(t *testing.T) {
 		other := *f.network.Genesis

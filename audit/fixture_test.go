@@ -50,6 +50,7 @@ func spec(network *devnet.Network, committee, voters uint32, open time.Duration)
 }
 
 // A fixture is a complete poll, in which serial s voted in batch s, and its archive.
+// Its first share is plain and its second anchored.
 type fixture struct {
 	network *devnet.Network
 	client  *client.Client
@@ -64,11 +65,12 @@ func newFixture(t *testing.T) *fixture {
 	ctx := t.Context()
 	f := &fixture{network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(5)})}
 	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
-	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, 6*time.Second)))
+	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, 10*time.Second)))
 	f.poll = must(f.client.Open(ctx, f.id))
 	for serial := range uint32(fixtureBallots) {
 		must(f.client.Cast(ctx, f.ballot(serial)))
 	}
+	devnettest.MixShares(t, f.network, f.id)
 	observer := f.client.NewObserver()
 	defer observer.Close()
 	must(observer.Await(ctx, f.id))

@@ -1,9 +1,12 @@
 package browsertest
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,12 +90,27 @@ func (w *world) verifyAResult(t *testing.T) {
 
 func (w *world) tamperedResult(t *testing.T) {
 	w.awaitResult(t, w.briefPoll)
-	spoilProof := func(forward func() []byte) []byte {
-		response := new(api.GetBlobsResponse)
-		if protojson.Unmarshal(forward(), response) == nil && len(response.Blobs[0]) > 50_000 { // not an operator's key
-			response.Blobs[0][len(response.Blobs[0])/2] ^= 1
+	job, err := w.client.Job(t.Context(), w.briefPoll.Job.Id)
+	must(t, err)
+	at := slices.IndexFunc(job.Shares, func(share *api.Share) bool { return len(share.AnchorHash) > 0 })
+	if at < 0 {
+		t.Fatal("the poll has no anchored share")
+	}
+	tamperWithBlob := func(hash []byte, change func([]byte) [][]byte) fault {
+		return func(forward func() []byte) []byte {
+			response := new(api.GetBlobsResponse)
+			protojson.Unmarshal(forward(), response) // what fails has no blobs to change
+			for i, blob := range response.Blobs {
+				if sum := sha256.Sum256(blob); bytes.Equal(sum[:], hash) {
+					response.Blobs = slices.Concat(response.Blobs[:i], change(blob), response.Blobs[i+1:])
+				}
+			}
+			return []byte(protojson.Format(response))
 		}
-		return []byte(protojson.Format(response))
+	}
+	spoil := func(blob []byte) [][]byte {
+		blob[len(blob)/2] ^= 1 // of an anchor, this is in the proof
+		return [][]byte{blob}
 	}
 	for _, lie := range []struct {
 		name, method string
@@ -115,7 +133,9 @@ func (w *world) tamperedResult(t *testing.T) {
 				r.Total[0] ^= 1
 			}
 		}), "wrong share"},
-		{"proof", "GetBlobs", spoilProof, "wrong share"},
+		{"proof", "GetBlobs", tamperWithBlob(job.Shares[at].ProofHash, spoil), "wrong share"},
+		{"anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, spoil), "wrong share"},
+		{"no anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, func([]byte) [][]byte { return nil }), "wrong share"},
 	} {
 		t.Run(lie.name, func(t *testing.T) {
 			line := newWire(t, w.gateway)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
 )
 
 func TestModuleInNode(t *testing.T) {
@@ -27,6 +28,7 @@ func TestModuleInNode(t *testing.T) {
 	closed := n.open(t, townMeeting(briefly))
 	n.voteInTownMeeting(t, closed)
 	open := n.open(t, townMeeting(time.Hour))
+	devnettest.MixShares(t, n.Network, closed.Job.Id)
 	n.awaitResult(t, closed)
 	liar := newWire(t, n.gateway)
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
