@@ -112,16 +112,25 @@ func (g *gang) share(ctx context.Context, job *api.Job, rogue int, of *bfv.Ciphe
 }
 
 func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *bfv.Ciphertext) (bfv.Share, error) {
-	number := job.MemberNumber(identity)
 	context, err1 := g.network.Job(job)
-	secret, err2 := trial.PinnedKey(g.scene, job.GetDrawn().GetCommittee()[number-1])
-	response, err3 := g.scene.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: job.GetId(), Members: []uint32{uint32(number)}})
-	if err := errors.Join(err1, err2, err3); err != nil {
+	number, secret, slice, err2 := g.seatOf(ctx, job, identity)
+	if err := errors.Join(err1, err2); err != nil {
 		return bfv.Share{}, err
 	}
-	prover, err := context.PrepareShare(bfv.Digest(job.GetKeyed().GetKeyDigest()), number, secret, response.GetSlices()[0])
+	prover, err := context.PrepareShare(bfv.Digest(job.GetKeyed().GetKeyDigest()), number, secret, slice)
 	if err != nil {
 		return bfv.Share{}, err
 	}
 	return prover.Finish(of)
+}
+
+// seatOf returns what a member needs to open its key share.
+func (g *gang) seatOf(ctx context.Context, job *api.Job, identity []byte) (number int, secret *bfv.OperatorSecret, slice []byte, err error) {
+	number = job.MemberNumber(identity)
+	secret, err1 := trial.PinnedKey(g.scene, job.GetDrawn().GetCommittee()[number-1])
+	response, err2 := g.scene.Ledger.GetSlices(ctx, &api.GetSlicesRequest{Job: job.GetId(), Members: []uint32{uint32(number)}})
+	if err := errors.Join(err1, err2); err != nil {
+		return 0, nil, nil, err
+	}
+	return number, secret, response.GetSlices()[0], nil
 }

@@ -87,6 +87,7 @@ func (g *gang) attackVotes(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.Go(func() error { return g.attackCertificates(ctx, targets[forged], targets[seized]) })
+	group.Go(func() error { return g.attackAnchors(ctx, targets[forged], targets[seized]) })
 	group.Go(func() error { return g.attackShares(ctx, targets[forged], targets[seized]) })
 	group.Go(func() error { return g.attackLonelyVoter(ctx, len(conducts)) })
 	return group.Wait()
