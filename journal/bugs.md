@@ -35,3 +35,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - operator, gateway: one paused follower held up a tally for up to 1.9 s. A member checked its replica late, and checked its home replica even if its watch was on another; a gateway found out only with the observer's call. Found by `workloads/replica-at-close.json`. Test: `ledgerclient.TestCheckMovesAWatchOffAPausedReplica`.
 - client: an observer that had one gateway's false slices checked another's true anchors against them, and shunned the honest one. Found by the review of anchors. Test: `TestClient/anchors_of_a_result`.
 - bfv: the anchors' four polynomials were the same for every network, so one lattice reduction would have opened them all. They are now drawn from the network's id. Found by the same review. Test: `TestEachNetworkHasItsOwnAnchorPolynomials`.
+- In the lab itself: `host --data` synced the whole machine, and so waited for every other program's writes. Beside a busy disk it missed its start by a minute. It now syncs only its own copy of the network. Test: `TestManyMachines`, which found it, though only beside such a disk.

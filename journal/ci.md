@@ -16,5 +16,7 @@ So `make test` runs the lab's package after the others, by itself. No test, limi
 that costs about a minute. `-p 1` would do the same, but makes every package wait for the others' polls to close, and the
 others did not need it: they passed 32 at once on eight cores.
 
-The lab's tests, and others whose polls close by the clock, fail if the machine is suspended while they run. They are not
-retried, since a retry would hide real failures too.
+The lab's tests, and others whose polls close by the clock, fail if the machine stands still while they run. That happened
+to `TestRunbook` (ballots too late) and `ledger.TestRestartInEveryStage` (a dealing too late) beside another program that
+took the load average to 600, in the minute in which one `sync` of the disk took about 70 s. They are not retried, since a retry
+would hide real failures too.

@@ -5,15 +5,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/durable"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -136,15 +137,38 @@ func (s *session) takeNodes(machine Machine) (resumed bool, err error) {
 		return false, err
 	}
 	s.local, s.listenAnywhere = slices.DeleteFunc(s.network.Nodes(), elsewhere), !net.ParseIP(machine.Host).IsLoopback()
-	if machine.Data != "" {
-		syscall.Sync() // a power cut must test the nodes' writes, and not ours
+	if machine.Data != "" && !resumed {
+		// A power cut must test the nodes' writes, and not ours.
+		return false, syncCopy(s.network, elsewhere)
 	}
 	return resumed, nil
 }
 
+// syncCopy makes a network's folder durable, but for the nodes that run elsewhere.
+// Syncing the whole machine would wait for every other program's writes too.
+func syncCopy(network *devnet.Network, elsewhere func(*devnet.Node) bool) error {
+	unused := map[string]bool{}
+	for _, node := range network.Nodes() {
+		unused[filepath.Dir(node.KeysDir)] = elsewhere(node)
+	}
+	return filepath.WalkDir(network.Dir, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		if unused[path] {
+			return fs.SkipDir
+		}
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(file.Sync(), file.Close())
+	})
+}
+
 func copyNetwork(network *devnet.Network, dir string) error {
 	// Some ways of carrying a folder leave out the empty ones in it, such as this.
-	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Join(dir, "logs")); err != nil {
 		return err
 	}
 	return os.CopyFS(dir, os.DirFS(network.Dir))
