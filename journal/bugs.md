@@ -36,3 +36,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: an observer that had one gateway's false slices checked another's true anchors against them, and shunned the honest one. Found by the review of anchors. Test: `TestClient/anchors_of_a_result`.
 - bfv: the anchors' four polynomials were the same for every network, so one lattice reduction would have opened them all. They are now drawn from the network's id. Found by the same review. Test: `TestEachNetworkHasItsOwnAnchorPolynomials`.
 - In the lab itself: `host --data` synced the whole machine, and so waited for every other program's writes. Beside a busy disk it missed its start by a minute. It now syncs only its own copy of the network. Test: `TestManyMachines`, which found it, though only beside such a disk.
+- replica: on a quiet network the applied log grew for hours toward its 256 MiB, whatever the retention. It is now dropped by age too. Found by the soak. Test: `core.TestTheLogIsCompactedByAge`.
+- replica: after a partition, the first campaign came up to 1.6 s late, because the failed ones had put it off. Found by the soak. Test: `core.TestElectionFollowsSoonOnTheEndOfAPartition`.

@@ -185,6 +185,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	settings.Logger = n.log
 	// A network with a short retention wants its disks back about as soon.
 	settings.BlobGrace = min(max(cfg.Genesis.Retention()/2, time.Minute), replica.DefaultBlobGrace)
+	settings.LogAge = max(cfg.Genesis.Retention(), 2*time.Minute)
 	if cfg.testingOnlyAdjust != nil {
 		cfg.testingOnlyAdjust(&settings)
 	}

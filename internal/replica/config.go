@@ -49,6 +49,8 @@ type Config struct {
 	// LogBytes is roughly how much applied log is kept for peers that lag.
 	// One that lags by more gets a snapshot. It defaults to 256 MiB.
 	LogBytes uint64
+	// LogAge, if set, is roughly the longest that applied log is kept, however little.
+	LogAge time.Duration
 	// FS is the disk, and defaults to the operating system's.
 	FS vfs.FS
 	// WallClock defaults to time.Now.

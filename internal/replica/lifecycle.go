@@ -93,6 +93,7 @@ func (r *Replica) open() (err error) {
 		Rand:         rand.New(rand.NewChaCha8(seed)),
 		Logger:       r.cfg.Logger,
 		LogBytes:     r.cfg.LogBytes,
+		LogAge:       r.cfg.LogAge,
 		CacheBytes:   cacheBytes,
 		MessageBytes: messageBytes,
 	}, state, r.cfg.Application.NextDeadline(), r.instant()))

@@ -11,11 +11,12 @@ const (
 )
 
 // compaction keeps two generations of applied log. When the younger reaches
-// half of LogBytes the older is dropped. No snapshot needs to be taken first:
-// the applied state on the disk is one.
+// half of LogBytes, or of LogAge, the older is dropped. No snapshot needs to be
+// taken first: the applied state on the disk is one.
 type compaction struct {
-	boundary  uint64 // the last index of the older generation
-	young     uint64 // bytes applied since
+	boundary  uint64        // the last index of the older generation
+	young     uint64        // bytes applied since
+	began     time.Duration // when the younger generation did
 	heldUntil time.Duration
 }
 
@@ -32,10 +33,11 @@ func (n *Node) compact(appliedBytes uint64) {
 	c := &n.log.compaction
 	c.young += appliedBytes
 	limit := n.cfg.LogBytes / 2
+	aged := n.cfg.LogAge > 0 && n.now.Mono-c.began >= n.cfg.LogAge/2
 	if n.now.Mono < c.heldUntil {
-		limit *= holdFactor
+		limit, aged = limit*holdFactor, false
 	}
-	if c.young < limit {
+	if c.young < limit && !aged {
 		return
 	}
 	term, err := n.log.Term(c.boundary)
@@ -46,5 +48,5 @@ func (n *Node) compact(appliedBytes uint64) {
 	base := Position{term, c.boundary}
 	n.log.base = base
 	n.write(Write{Base: &base})
-	c.boundary, c.young = n.applied.Index, 0
+	c.boundary, c.young, c.began = n.applied.Index, 0, n.now.Mono
 }

@@ -60,6 +60,26 @@ func (n *Node) Disconnected(peer int) {
 	}
 }
 
+// heardFrom notices the end of a partition. The campaigns that failed during it
+// have put the next one far off, and it should not be waited for.
+func (n *Node) heardFrom(peer int) {
+	wasCutOff := !n.hearsMajority()
+	n.heardAt[peer] = n.now.Mono
+	if e := &n.election; wasCutOff && n.hearsMajority() && e.silence >= loyalty {
+		e.campaignAt = min(e.campaignAt, e.silence+n.turnAfter(-1))
+	}
+}
+
+func (n *Node) hearsMajority() bool {
+	heard := 1
+	for peer := range n.peers {
+		if n.now.Mono-n.heardAt[peer] < loyalty {
+			heard++
+		}
+	}
+	return heard >= n.majority()
+}
+
 // postponeCampaign gives an election under way the time to finish. That time
 // grows while elections fail, in case the disks or the network are slow.
 func (n *Node) postponeCampaign() {

@@ -25,9 +25,10 @@ type Config struct {
 	Disk          LogReader
 	Rand          *rand.Rand // the only source of chance; fresh for each start
 	Logger        *slog.Logger
-	LogBytes      uint64 // how much applied log to keep for peers
-	CacheBytes    uint64 // how much of the log to keep in memory
-	MessageBytes  uint64 // how much of the log to put in one message
+	LogBytes      uint64        // how much applied log to keep for peers
+	LogAge        time.Duration // and for how long, if not zero
+	CacheBytes    uint64        // how much of the log to keep in memory
+	MessageBytes  uint64        // how much of the log to put in one message
 }
 
 // A Node is one run of one replica. It is not safe for concurrent use.
@@ -52,6 +53,7 @@ type Node struct {
 	leader    int
 	leading   *leadership // set while this node leads
 	election  electionTimer
+	heardAt   []time.Duration // when each member last sent anything
 	elections uint64
 	lastLed   uint64 // the last term in which a leader was seen
 
@@ -74,6 +76,7 @@ func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 		handed:   disk.Applied,
 		applied:  disk.Applied,
 		leader:   -1,
+		heardAt:  make([]time.Duration, cfg.Members),
 		clock:    newClock(cfg.Members, disk.Applied.Time, now),
 		deadline: deadline,
 	}
@@ -123,6 +126,7 @@ func (n *Node) calm() bool {
 
 // Receive takes a message from another member.
 func (n *Node) Receive(m Message) {
+	n.heardFrom(m.From)
 	if m.Raft != nil {
 		n.receiveRaft(m.From, m.Raft)
 		return

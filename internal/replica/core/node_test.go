@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,6 +162,25 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+func TestElectionFollowsSoonOnTheEndOfAPartition(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		scenario(t, members, func(w *world) {
+			for _, m := range w.machines {
+				w.isolate(m.id)
+			}
+			w.run(8 * time.Second)
+			w.cut = [5][5]bool{}
+			const limit = pingInterval + 2*turn
+			led := func() bool {
+				return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.leading != nil })
+			}
+			if !w.runUntil(limit, led) {
+				violated("there was no leader %v after the partition", limit)
+			}
+		})
+	}
+}
+
 func TestStallsCauseNoElection(t *testing.T) {
 	scenario(t, 3, func(w *world) {
 		// The whole machine stalls, and the leader is the last to run again.
@@ -222,6 +242,21 @@ func TestTheLogIsCompacted(t *testing.T) {
 	})
 	for _, m := range w.machines {
 		if held := len(m.disk.entries); err != nil || held > 110 || held < 40 {
+			t.Errorf("replica %d holds %d entries of %d (%v)", m.id, held, m.disk.Last.Index, err)
+		}
+	}
+}
+
+// A quiet network takes hours to fill the log, and its disks grew all that time.
+func TestTheLogIsCompactedByAge(t *testing.T) {
+	w := newWorld(0, 3)
+	w.logAge = 20 * time.Second // some 80 entries
+	err := w.play(func(w *world) {
+		w.bootAll()
+		w.run(2 * time.Minute)
+	})
+	for _, m := range w.machines {
+		if held := len(m.disk.entries); err != nil || held > 90 || held < 35 {
 			t.Errorf("replica %d holds %d entries of %d (%v)", m.id, held, m.disk.Last.Index, err)
 		}
 	}

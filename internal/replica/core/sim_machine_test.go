@@ -60,6 +60,7 @@ func (m *machine) boot() {
 		Rand:         rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Logger:       slog.New(slog.DiscardHandler),
 		LogBytes:     w.logBytes,
+		LogAge:       w.logAge,
 		CacheBytes:   4 * entryOverhead,
 		MessageBytes: 200,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())

@@ -36,6 +36,7 @@ type world struct {
 	judge    judge
 	weather  weather
 	logBytes uint64
+	logAge   time.Duration
 
 	cut [5][5]bool // from, to
 	// intercept sees each message as it is sent, and may take it.
