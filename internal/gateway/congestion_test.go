@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 )
 
 func TestCongestion(t *testing.T) {
@@ -27,5 +29,34 @@ func TestCongestion(t *testing.T) {
 		want(true, "just afterward")
 		time.Sleep(congestionLingers)
 		want(false, "later on")
+	})
+}
+
+// stuckLane returns a lane whose committee has just gone down with batches in flight.
+func stuckLane(closesIn time.Duration) *lane {
+	l := &lane{
+		gateway:   &gateway{ledger: new(ledgerclient.Client), standing: make(slots, 1)},
+		committee: new(committee),
+		closes:    time.Now().Add(closesIn),
+		lastSent:  time.Now(),
+	}
+	for ; l.inFlight < maxWhenCongested; l.inFlight++ {
+		l.committee.congestion.track()
+	}
+	return l
+}
+
+// A lane once kept its backlog until a batch came back. Hedged copies of those
+// ballots then went first, one by one, and spoiled its batch until the close.
+func TestBacklogGoesBeforeItsHedgedCopies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := stuckLane(9 * time.Second)
+		time.Sleep(2 * time.Second)
+		if wait := l.untilDue(); wait > 0 {
+			t.Errorf("the backlog must wait another %v", wait)
+		}
+		if err := l.standBy(t.Context()); err != nil || l.remaining() != lastChance {
+			t.Errorf("a hedged ballot went ahead %v before the close (%v)", l.remaining(), err)
+		}
 	})
 }
