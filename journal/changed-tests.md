@@ -22,3 +22,4 @@ commit, there was only its author's account and the present test to judge by; th
 | Lab: a kill is timed from its signal | Yes. The node answers nothing after that. | Yes. Of several nodes it takes the last signal, and the limit on lateness is the same. |
 | Lab: a killed host's history may be cut short | Yes. A power cut leaves no last line. | **No: tightened.** One cut excused any number of histories, and a finished history hid any other of its name. Now each cut excuses one. |
 | `replica.TestDeadlineFiresDespiteAWrongClock`, which failed once under load | **No.** Ledger time really could be ahead of every clock. | Unchanged. The replica is fixed; see bugs.md. |
+| Lab on many machines: gateways get `--rate 0`, after `outages` had failed twice. **Not yet checked by another** | Its set-up was. Each machine of voters has one address, so 48,000 voters shared one client's 200 requests a second. Loopback is exempt already, so a run on one machine never met the limit. | The workload, seed, faults and checker are the same, and the nodes get more of the load. The limit has tests of its own. |

@@ -13,10 +13,12 @@ func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	roundTrip := n.replica.Status().RoundTrip
 	look := time.NewTicker(backlog.Freshness)
 	defer look.Stop()
 	for ; record.GetStage() == request.Stage; record = n.state.Hub().Open(request.Job).Job {
-		if missing := backlog.Missing(record); missing == 0 || n.backlog.Stuck(record, n.replica.Now()) {
+		missing, now := backlog.Missing(record), n.replica.Now()
+		if missing == 0 || n.backlog.Stuck(record, now) && !backlog.InTransit(record, now, roundTrip) {
 			return &api.AwaitNeedResponse{Missing: uint32(missing)}, nil
 		}
 		select {

@@ -52,6 +52,8 @@ type Status struct {
 	Members   []Member // with their current addresses
 	// ClockError is how far this machine's clock is ahead of ledger time.
 	ClockError time.Duration
+	// RoundTrip is that to the nearest peer, or zero if none is heard.
+	RoundTrip time.Duration
 	// MissingBlobs counts the blobs that are kept but not yet held here.
 	MissingBlobs int
 }
@@ -128,6 +130,7 @@ func (r *Replica) Status() Status {
 		Applied:      view.Applied,
 		Elections:    view.Elections,
 		ClockError:   r.cfg.WallClock().Sub(r.Now()),
+		RoundTrip:    view.RoundTrip,
 		MissingBlobs: r.blobs.Missing(),
 	}
 	if r.ctx.Err() != nil {

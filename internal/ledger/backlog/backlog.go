@@ -26,6 +26,11 @@ const (
 	// time given for that many.
 	stallMessages = 100
 
+	// A dealing takes so many round trips from the draw to the log, most of them
+	// for TCP to get up to speed. No more than maxTransit is allowed for them.
+	tripsPerDealing = 20
+	maxTransit      = 2 * time.Second
+
 	// MaxAge is when a job stops being part of a rush. It is then stuck for sure,
 	// and holds up no other job's spares.
 	MaxAge = 30 * time.Second
@@ -48,6 +53,13 @@ func Missing(job *api.Job) int {
 // age is the time since a job began to collect dealings or shares.
 func age(job *api.Job, now time.Time) time.Duration {
 	return now.Sub(time.UnixMilli(max(job.GetDrawn().GetTimeMs(), job.GetClosed().GetTimeMs())))
+}
+
+// InTransit reports whether distance alone explains a job's missing dealings. A
+// spare's needless dealing is stored on only a majority and named by no entry, so
+// every restart must copy it. Shares are small and awaited, and get no such time.
+func InTransit(job *api.Job, now time.Time, roundTrip time.Duration) bool {
+	return job.Stage == api.Stage_STAGE_KEYGEN && age(job, now) < min(tripsPerDealing*roundTrip, maxTransit)
 }
 
 // A Gauge is safe for concurrent use.

@@ -43,6 +43,26 @@ func TestStuck(t *testing.T) {
 	}
 }
 
+func TestInTransit(t *testing.T) {
+	drawn := time.UnixMilli(1e12)
+	dealing := &api.Job{Stage: api.Stage_STAGE_KEYGEN, Drawn: &api.Drawn{TimeMs: drawn.UnixMilli()}}
+	for _, test := range []struct {
+		name           string
+		job            *api.Job
+		age, roundTrip time.Duration
+		want           bool
+	}{
+		{"far apart", dealing, time.Second, 80 * time.Millisecond, true},
+		{"in one room", dealing, 250 * time.Millisecond, time.Millisecond, false},
+		{"with pings that are held up", dealing, maxTransit, time.Second, false},
+		{"shares", decrypting(drawn, 0), 250 * time.Millisecond, 80 * time.Millisecond, false},
+	} {
+		if got := InTransit(test.job, drawn.Add(test.age), test.roundTrip); got != test.want {
+			t.Errorf("%s: in transit is %v", test.name, got)
+		}
+	}
+}
+
 func TestStalledBacklogHoldsNobodyUp(t *testing.T) {
 	closed := time.UnixMilli(1e12)
 	for _, test := range []struct {

@@ -61,6 +61,16 @@ func (c *clock) update(now Instant, majority int) {
 	c.agreed = true
 }
 
+// roundTrip returns the shortest of the latest pings, or zero if there are none.
+func (c *clock) roundTrip(now Instant) (least time.Duration) {
+	for _, r := range c.readings {
+		if took := time.Duration(r.high - r.low); now.Mono < r.expires && (least == 0 || took < least) {
+			least = took
+		}
+	}
+	return least
+}
+
 // Time estimates ledger time as of the last Advance. Until a majority of clocks
 // has been heard it can only be the local one.
 func (n *Node) Time() time.Time {

@@ -136,4 +136,5 @@ type Status struct {
 	Committed uint64
 	Applied   uint64
 	Elections uint64
+	RoundTrip time.Duration // to the nearest peer, or zero if none is heard
 }

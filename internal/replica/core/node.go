@@ -173,6 +173,7 @@ func (n *Node) Status() Status {
 		Committed: n.handed.Index,
 		Applied:   n.applied.Index,
 		Elections: n.elections,
+		RoundTrip: n.clock.roundTrip(n.now),
 	}
 	if n.gate != nil {
 		status.Waiting = n.gate.waiting
