@@ -19,12 +19,8 @@ const (
 	// maxWait bounds a call whose context has no deadline.
 	maxWait = time.Minute
 
-	// A large body, such as a dealing, is sent only once the server is ready to
-	// read it. That costs a round trip, and makes a refusal or a wait free.
-	largeBody = 256 << 10
-
 	minBackoff = 20 * time.Millisecond
-	maxBackoff = 400 * time.Millisecond
+	maxBackoff = time.Second
 )
 
 var errTooLarge = api.Refuse(api.Reason_REASON_TOO_LARGE, "a message may have at most %d bytes", rpc.MaxMessageSize)
@@ -63,8 +59,8 @@ type call struct {
 	request *http.Request
 	body    []byte
 
-	untried []int // what is left of this round
-	rounds  int
+	untried []int     // what is left of this round
+	stuckAt time.Time // when the first round was over
 	pending map[int]bool
 	answers chan answer
 }
@@ -79,11 +75,15 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 	lastErr := errors.New("no answer")
 	next := time.NewTimer(c.pool.hedgeAfter)
 	defer next.Stop()
-	check := time.NewTicker(patience)
+	check := time.NewTimer(patience)
 	defer check.Stop()
 
 	latest := c.launch(ctx)
 	down := c.pool.Down(latest)
+	if down == nil {
+		next.Reset(patience)
+	}
+	var back <-chan struct{} // set while backing off
 	for {
 		select {
 		case a := <-c.answers:
@@ -95,23 +95,30 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 				lastErr = a.err
 			}
 			if a.server == latest || len(c.pending) == 0 {
-				down = nil
+				down, back = nil, c.pool.Back()
 				next.Reset(c.backoff())
 			}
+		case <-back:
+			back, c.untried = nil, nil
+			next.Reset(0)
 		case <-check.C:
-			if c.pending[latest] {
+			// There is no more to learn of a suspect, and waking up is not free.
+			if down != nil {
 				c.pool.Check(latest)
+				check.Reset(patience)
 			}
 		case <-down:
 			down = nil
 			next.Reset(c.backoff())
 		case <-next.C:
+			back = nil
 			if i := c.launch(ctx); i >= 0 {
 				latest = i
 				if down = c.pool.Down(i); down == nil {
 					next.Reset(patience) // a suspect gets a chance, but holds nobody up
 					continue
 				}
+				check.Reset(patience)
 			}
 			next.Reset(c.pool.hedgeAfter)
 		case <-ctx.Done():
@@ -120,12 +127,16 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 	}
 }
 
-// backoff is zero within a round over the servers, and grows between rounds.
+// backoff is zero until every server has been tried, and then grows with the
+// outage. Thousands of callers must leave servers the processors to recover with.
 func (c *call) backoff() time.Duration {
-	if len(c.untried) > 0 {
-		return 0
+	if c.stuckAt.IsZero() {
+		if len(c.untried) > 0 {
+			return 0
+		}
+		c.stuckAt = time.Now()
 	}
-	limit := min(minBackoff<<min(c.rounds, 8), maxBackoff)
+	limit := min(minBackoff+time.Since(c.stuckAt)/4, maxBackoff)
 	return limit/2 + rand.N(limit/2)
 }
 
@@ -133,7 +144,6 @@ func (c *call) backoff() time.Duration {
 // every server has one under way.
 func (c *call) launch(ctx context.Context) int {
 	if len(c.untried) == 0 {
-		c.rounds++
 		for _, i := range c.pool.Order(ctx) {
 			if !c.pending[i] {
 				c.untried = append(c.untried, i)
@@ -161,7 +171,7 @@ func (c *call) attempt(i int, request *http.Request) (*http.Response, error) {
 	if len(c.body) > 0 {
 		request.Body, _ = request.GetBody()
 	}
-	if len(c.body) > largeBody {
+	if len(c.body) > rpc.LargeBody {
 		request.Header.Set("Expect", "100-continue")
 	}
 	response, err := c.pool.send(i, request)

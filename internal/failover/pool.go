@@ -10,6 +10,7 @@ package failover
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,8 +22,10 @@ const (
 	// patience is how long a server may be silent before it is probed.
 	patience     = 250 * time.Millisecond
 	probeTimeout = 600 * time.Millisecond
-	// reprobeAfter spaces the probes that let a suspect server back in.
-	reprobeAfter = 500 * time.Millisecond
+	// reprobeAfter spaces the probes that let suspect servers back in, one at a time.
+	// They may need a new connection, which is three round trips more.
+	reprobeAfter   = 500 * time.Millisecond
+	reprobeTimeout = 2 * time.Second
 )
 
 // Server is one member of a pool.
@@ -53,6 +56,10 @@ type Pool struct {
 	mu      sync.Mutex
 	home    int
 	servers []*server
+	// back is closed, and replaced, whenever a suspect server passes a probe.
+	back chan struct{}
+	// reprobed is when a suspect was last probed.
+	reprobed time.Time
 }
 
 type server struct {
@@ -67,7 +74,7 @@ type server struct {
 
 // New returns a pool of at least one server.
 func New(config Config) *Pool {
-	p := &Pool{probe: config.Probe, hedgeAfter: config.HedgeAfter, home: config.Home}
+	p := &Pool{probe: config.Probe, hedgeAfter: config.HedgeAfter, home: config.Home, back: make(chan struct{})}
 	for _, s := range config.Servers {
 		p.servers = append(p.servers, &server{Server: s, down: make(chan struct{})})
 	}
@@ -121,15 +128,15 @@ func (p *Pool) Order(ctx context.Context) []int {
 	}
 	var fit, suspect []int
 	for offset := range p.servers {
-		i := (first + offset) % len(p.servers)
-		if !p.servers[i].suspect {
+		if i := (first + offset) % len(p.servers); p.servers[i].suspect {
+			suspect = append(suspect, i)
+		} else {
 			fit = append(fit, i)
-			continue
 		}
-		suspect = append(suspect, i)
-		if time.Since(p.servers[i].probed) > reprobeAfter {
-			p.startProbe(i)
-		}
+	}
+	if len(suspect) > 0 && time.Since(p.reprobed) > reprobeAfter {
+		p.reprobed = time.Now()
+		p.startProbe(slices.MinFunc(suspect, func(a, b int) int { return p.servers[a].probed.Compare(p.servers[b].probed) }))
 	}
 	return append(fit, suspect...)
 }
@@ -148,6 +155,13 @@ func (p *Pool) Down(i int) <-chan struct{} {
 	return p.servers[i].down
 }
 
+// Back returns a channel that is closed when a suspect server next passes a probe.
+func (p *Pool) Back() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.back
+}
+
 // Close drops idle connections.
 func (p *Pool) Close() {
 	for _, s := range p.servers {
@@ -161,6 +175,8 @@ func (p *Pool) judge(i int, fit bool) {
 	switch s := p.servers[i]; {
 	case fit && s.suspect:
 		s.suspect, s.down = false, make(chan struct{})
+		close(p.back)
+		p.back = make(chan struct{})
 	case !fit && !s.suspect:
 		s.suspect = true
 		close(s.down)
@@ -183,15 +199,20 @@ func (p *Pool) startProbe(i int) {
 	if s.probing || len(p.servers) == 1 {
 		return
 	}
-	s.probing = true
+	s.probing, s.probed = true, time.Now()
+	suspect := s.suspect
 	go func() {
 		ctx, cancel := context.WithCancel(Pin(context.Background(), i))
 		defer cancel()
-		go Expire(ctx, probeTimeout, cancel)
+		if suspect { // nobody is blamed if this one ends too soon
+			defer time.AfterFunc(reprobeTimeout, cancel).Stop()
+		} else {
+			go Expire(ctx, probeTimeout, cancel)
+		}
 		p.judge(i, p.probe(ctx) == nil)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		s.probing, s.probed = false, time.Now()
+		s.probing = false
 	}()
 }
 

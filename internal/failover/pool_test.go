@@ -20,10 +20,13 @@ type fake struct {
 	paused atomic.Bool
 	dead   atomic.Bool
 	work   time.Duration
-	calls  atomic.Int32
+
+	calls    atomic.Int32 // taken, and not probes
+	requests atomic.Int32 // of any kind
 }
 
 func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
+	f.requests.Add(1)
 	if f.dead.Load() {
 		return nil, errors.New("connection refused")
 	}
@@ -137,6 +140,42 @@ func TestOutage(t *testing.T) {
 		time.AfterFunc(10*time.Second, func() { fakes[2].dead.Store(false) })
 		if got, err := get(t.Context(), pool, "/call"); got != "2" {
 			t.Errorf("got %q, %v from a pool in which one server came back", got, err)
+		}
+	})
+}
+
+// Thousands of operators make this call at once, on the servers' own machine in the lab.
+func TestAnOutageIsNotMadeWorse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for _, f := range fakes {
+			f.dead.Store(true)
+		}
+		get(t.Context(), pool, "/call")
+		var requests int32
+		for _, f := range fakes {
+			requests += f.requests.Load()
+		}
+		if limit := int32(3 * maxWait / time.Second); requests > limit {
+			t.Errorf("one call made %d requests in %v; want at most %d", requests, maxWait, limit)
+		}
+	})
+}
+
+func TestAWaitingCallGoesOnWhenAProbePasses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for _, f := range fakes {
+			f.dead.Store(true)
+		}
+		const outage = 10 * time.Second
+		time.AfterFunc(outage, func() {
+			fakes[1].dead.Store(false)
+			pool.Check(1)
+		})
+		start := time.Now()
+		if got, err := get(t.Context(), pool, "/call"); got != "1" || time.Since(start) != outage {
+			t.Errorf("got %q, %v after %v", got, err, time.Since(start))
 		}
 	})
 }

@@ -201,7 +201,7 @@ func (n *node) handler() http.Handler {
 	path, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
 	mux := http.NewServeMux()
 	mux.Handle(path, n.gate.Wrap(service))
-	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, n.gate.Wrap(admission.ReadWhole(service)))
+	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, n.refuseBulkUnlessServing(n.gate.Wrap(admission.ReadWhole(service))))
 	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
 	// lasts, is bounded by the hub.
 	watches := fairshare.New(watch.MaxWatchers / 2)

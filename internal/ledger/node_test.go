@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/keyfile"
 	"github.com/quorumglass/quorumglass/internal/replica"
+	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 func TestFoundingAndKeys(t *testing.T) {
@@ -129,6 +130,9 @@ func TestWithoutAQuorum(t *testing.T) {
 	for what, err := range map[string]error{"a read": readErr, "a write": writeErr, "a heartbeat": beatErr, "a missing receipt": receiptErr} {
 		wantRefusal(t, what, err, api.Reason_REASON_UNAVAILABLE)
 	}
+	// Had the replica read this, it would have found it malformed.
+	_, bulkErr := c.client.Submit(alone, &api.SubmitRequest{Attachment: make([]byte, 2*rpc.LargeBody)})
+	wantRefusal(t, "a large write", bulkErr, api.Reason_REASON_UNAVAILABLE)
 	if status := c.status(leader); status == nil || status.Leader != 0 || c.metric(leader, "ready") != 0 {
 		t.Errorf("the status is %v", status)
 	}

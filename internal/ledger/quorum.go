@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/job"
 	"github.com/quorumglass/quorumglass/internal/job/jobpb"
 	"github.com/quorumglass/quorumglass/internal/replica"
+	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
 const (
@@ -98,6 +100,20 @@ func (n *node) keepInTouch(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// refuseBulkUnlessServing turns a dealing away unread during an outage. Its sender
+// waits to be asked for the bytes, and would otherwise send them at every retry.
+func (n *node) refuseBulkUnlessServing(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > rpc.LargeBody && n.replica.Status().Leader < 0 {
+			if err := n.ready(); err != nil {
+				rpc.Refuse(w, r, err)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // ready returns nil while the replica can serve.

@@ -19,7 +19,7 @@ const (
 	keepaliveSlack = time.Second
 
 	minWatchBackoff = 20 * time.Millisecond
-	maxWatchBackoff = 500 * time.Millisecond
+	maxWatchBackoff = time.Second
 
 	// maxHeld bounds the open jobs with which a watch begins.
 	maxHeld          = 512 << 20
@@ -36,7 +36,8 @@ func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handl
 // WatchStreams is Watch, and also says which response is the first from a server.
 func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
 	w := &watch{client: c, request: proto.CloneOf(request), handle: handle}
-	backoff := minWatchBackoff
+	// Whoever asks for frequent keepalives wants to know soon that an outage is over.
+	backoff, longest := minWatchBackoff, min(max(w.keepalive(), minWatchBackoff), maxWatchBackoff)
 	for attempt := 0; ; attempt++ {
 		// The best server first; but in an outage all are suspect, so take turns.
 		order := c.Pool.Order(ctx)
@@ -49,13 +50,14 @@ func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest
 			return err
 		}
 		c.Pool.Suspect(server)
-		if backoff = min(2*backoff, maxWatchBackoff); w.heard {
+		if backoff = min(2*backoff, longest); w.heard {
 			backoff = minWatchBackoff
 		}
 		// The jitter spreads the thousands of watchers that lose a replica together.
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-c.Pool.Back():
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		}
 	}
@@ -66,6 +68,10 @@ type watch struct {
 	request *api.WatchJobsRequest
 	handle  func(*api.WatchJobsResponse, bool) error
 	heard   bool
+}
+
+func (w *watch) keepalive() time.Duration {
+	return cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
 }
 
 // follow reads one stream. It returns nil if another should be tried.
@@ -82,7 +88,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 		}
 	}(w.client.Pool.Down(server))
 
-	silence := cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive) + keepaliveSlack/2
+	silence := w.keepalive() + keepaliveSlack/2
 	overdue := func() { failover.Expire(ctx, keepaliveSlack/2, cancel) }
 	watchdog := time.AfterFunc(silence, overdue)
 	defer func() { watchdog.Stop() }()

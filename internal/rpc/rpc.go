@@ -17,6 +17,10 @@ import (
 // MaxMessageSize bounds every message. The largest is a full batch of ballots.
 const MaxMessageSize = 8 << 20
 
+// LargeBody is the size beyond which a request, such as a dealing, is sent only once
+// the server is ready to read it. That costs a round trip, and makes a refusal or a wait free.
+const LargeBody = 256 << 10
+
 // ClientOptions returns the options for every client. Nearly all of our bytes
 // are random, so compression is off: it only costs time.
 func ClientOptions() connect.ClientOption {

@@ -134,6 +134,7 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	defer s.bulk.CloseIdleConnections()
 	l.session.Store(s)
 	defer l.session.Store(nil)
+	go l.connectBulk(s)
 
 	// The peer answers with a byte now and then, for as long as it is reading.
 	for receipts := make([]byte, 64); err == nil; watchdog.Reset(deadAfter) {
@@ -141,6 +142,13 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	}
 	s.end(err)
 	return true, context.Cause(s.ctx)
+}
+
+// connectBulk gets the second connection's handshakes done before the gate needs it.
+func (l *link) connectBulk(s *session) {
+	if body, err := l.n.Do(s.ctx, l.member, "GET", "nothing", nil); err == nil {
+		body.Close()
+	}
 }
 
 func (n *Network) request(ctx context.Context, s *session, method, name string, body io.Reader) (*http.Request, error) {

@@ -84,6 +84,7 @@ func New(ctx context.Context, cfg Config) *Network {
 		n.links[member], n.callers[member] = newLink(n, member), new(inbound)
 	}
 	n.Handle("POST", "stream", n.serveStream)
+	n.Handle("GET", "nothing", func(http.ResponseWriter, *http.Request) {})
 	return n
 }
 
