@@ -94,3 +94,59 @@ No constant differs: q, the five rows, the tags, the salt, the nonce, the noise 
 - That a gateway can stall what has no proof. A refusal waits for a second gateway that may never agree, and ends as Unavailable.
 - Constant time, which was read and not measured. Copies of secrets remain in registers, on stacks and in hash states.
 - That voters who use the command line look at their genesis file's profile. The page warns of a toy network; `vote` does not.
+
+# A second review: anchors
+
+[Anchors](../docs/cryptography.md#anchor) changed the scheme (b585b2f to 1b68cad), so they had a review of their own. Again the
+reviewer wrote none of it and spent under an hour: **it is not an audit.** No way was found to have a false share accepted,
+to get a true one refused, or to learn more than d_j.
+
+## What was found
+
+1. **The four h's were the same for every network.** Nearly all the cost of an attack on ring-LWE is reducing a lattice that depends
+   only on the public polynomial. With g drawn from the network's id, that bought one network. With fixed h's it would have bought
+   the anchors, and so the ballots, of all of them, and could have begun before any existed. The 129 bits are the same either way.
+   They are now drawn like g (03350c6). Drawing them for each job would gain nothing while g is the network's, and cost 128 KB a job.
+   **The reviewer wrote that change**; it touches no equation.
+2. **A lying gateway could get an honest one shunned.** An observer took slices from one gateway and anchors from any, and blamed the
+   second when they did not match. It cost only time. Such a failure now blames nobody.
+3. **Two breaks of the scheme passed the tests of `bfv`**: an opening with no noise, which gives the key share away, and an anchor's
+   chain that left out the job and the seat. Neither was in the code. Both now fail a test.
+
+## The argument, redone
+
+| Question | Answer |
+|---|---|
+| Binding | A nonzero difference within ±2 has a norm of at most (2√N)^N, and q divides that once for each point where it vanishes: 12.7% of the points at `standard`, 9.8% at `toy`. That leaves 44.5N and 46.0N bits against 6.97N for the differences, so 2^(−37N) holds in both. It is statistical, and grinding a network's id cannot dent it. A3 needs 2k ≤ N, which `toy` meets exactly. |
+| Hiding | The rewriting with h′ is right. The samples are under h′, h3 and h4, and the last is only cut short: each of its 2k coefficients has noise of its own, from e2_E or e3. Secret and noise are trits, and there are fewer samples than a slice gives, so no instance is weaker than one already assumed. |
+| Everything together | d_j gives k exact equations in r and e2. That is harmless: it is a function of x alone, so a reduction that knows x can supply it, and the anchor still looks uniform. The same goes for a plain share after a restart, which has the same d_j, for a second anchor, which has a fresh opening, and for t − 1 other members' keys. Each proof has a commitment of its own, opened once. |
+| Composition | The anchor's proof ties an opening to the slice's x, the share's proof ties an opening to d_j, and there is only one opening. Each chain has its own label and absorbs the job, the key, the seat, the slice and A1‖A2‖A3. So a twin with a copied operator key can replay neither. |
+| Sizes | An anchor's witness has at most 74,240 trits and an anchored share's 6,656 (`toy`: 10,240 and 1,024). They fit the table at every t and k, and n does not enter. |
+| The rules | An anchor needs no total, and both kinds of share pass through the one `Finish` and the one record of answers. The opening is wiped with the witness, and is never written or logged. |
+
+## Attacks on the protocol that failed
+
+- **A share on an unverified anchor.** A replica proposes only an anchor that it has verified; one that the close overtakes is answered
+  and not proposed. The record's anchor never changes, a share must name it, and the cache by seat is filled only from the record. So
+  a member that races three anchors into three replicas can use only the winner. Clients, pages and audits never call `TrustAnchor`, and
+  file each verified anchor under its hash.
+- **A gateway's hints**: no anchors, invented ones, other members', or a true share on an invented one. Each costs only time.
+- **Anchoring and falling silent.** It works as far as the front of the line, and t − 1 members can take all but three of the t + 2 places
+  that honest members fill up to. The spares then go after their delay, as for any silent member; signing many batches already bought the same.
+- **Flooding.** The ledger keeps one anchor from a member. It can send bad ones for as long as voting lasts, one at a time to each replica, and each
+  costs a check at the lowest priority and a line in the log. That is a longer window than bad dealings have, and is left as it is.
+
+## The rest of what was new
+
+The AVX2 arithmetic's macros, sums and transform passes were read against their stated bounds, as were the scratch pools and the grouped
+signature checks. Nothing was found. The recorded polls, anchors included, verify with AVX-512, with AVX2 and in portable code.
+**Not read:** the hash kernels' assembly, and the AVX2 kernels for single vectors and unpacking, which only their tests vouch for.
+
+## The tests
+
+Eighteen bugs were planted, one at a time, in the scheme, the rules, the ledger, the operator, the client, the audit's checks and the page's
+engine, and the new tests catch seventeen. The other was a client that skips a blob's hash: a spoilt anchor then still fails its proof.
+
+`workloads/anchors.json` restarts 40% of the operators before each of three closes, and kills, wipes and rolls back replicas around the
+anchors. Its first run did not count, because the machine was suspended for 19 s. The second, unchanged and with AVX2, broke no promise:
+48 of 48 polls completed and passed their audits, and the longest tally wait was 0.37 s.
