@@ -11,11 +11,22 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ledger"
 	"github.com/quorumglass/quorumglass/internal/ledger/heappace"
 	"github.com/quorumglass/quorumglass/internal/operator"
+	"github.com/quorumglass/quorumglass/internal/procpace"
 	"github.com/quorumglass/quorumglass/internal/timerslack"
 )
 
 // timerSlack is for replicas and gateways. It is half an operator's, since everybody waits for them.
 const timerSlack = time.Millisecond
+
+// readyAndThrifty is n.ready, and also has a replica or gateway wake fewer threads.
+// That must wait until the node has sized its pools by the number of processors.
+func (n node) readyAndThrifty(ctx context.Context) func(check func() error) {
+	return func(check func() error) {
+		timerslack.Allow(timerSlack)
+		go procpace.Run(ctx)
+		n.ready(check)
+	}
+}
 
 const ledgersHelp = "the replicas' `addresses` in genesis order, if they have moved"
 
@@ -41,8 +52,7 @@ be old or empty. Restart replicas one at a time.`,
 			}
 		}
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
-		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
-		timerslack.Allow(timerSlack)
+		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		go heappace.Run(ctx, ledger.HeapCeiling)
 		return ledger.Run(ctx, config)
 	})
@@ -91,8 +101,7 @@ func gatewayCommand() *cobra.Command {
 	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
 	return serveNode(cmd, ":8080", func(ctx context.Context, n node) error {
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
-		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
-		timerslack.Allow(timerSlack)
+		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		return gateway.Run(ctx, config)
 	})
 }
