@@ -26,6 +26,6 @@ func newOperators(dialer transport.Dialer) *operators {
 
 func (o *operators) client(identity ed25519.PublicKey, address string) apiconnect.MemberServiceClient {
 	return o.clients.ensure([2]string{string(identity), address}, func() apiconnect.MemberServiceClient {
-		return apiconnect.NewMemberServiceClient(rpc.Attaching{Client: o.dialer.Bulk(identity)}, "https://"+address, rpc.ClientOptions())
+		return apiconnect.NewMemberServiceClient(rpc.Attaching{Client: o.dialer.Client(identity)}, "https://"+address, rpc.ClientOptions())
 	})
 }

@@ -65,17 +65,6 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 	}
 }
 
-// Bulk is Client over HTTP/1.1, which has no frames to copy and no windows to
-// update, but needs a connection for each request under way.
-func (d Dialer) Bulk(server ed25519.PublicKey) *http.Client {
-	client := d.Client(server)
-	t := client.Transport.(*http.Transport)
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP1(true)
-	t.MaxConnsPerHost, t.MaxIdleConnsPerHost = 64, 16
-	return client
-}
-
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
 	if err != nil {
