@@ -35,9 +35,10 @@ func Run(ctx context.Context) {
 	}
 	defer runtime.SetDefaultGOMAXPROCS()
 	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	var lateWakings uint64
 	read := func() reading {
 		metrics.Read(waits)
-		return reading{time.Now(), cpuTime(), countFrom(waits[0].Value.Float64Histogram(), longWait)}
+		return reading{time.Now(), cpuTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
 	}
 	p, single := newPacer(read()), false
 	for {
@@ -45,10 +46,15 @@ func Run(ctx context.Context) {
 		if single {
 			pause = interval
 		}
+		due := time.Now().Add(pause)
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(pause):
+		}
+		// The runtime's own count misses the time for which the kernel keeps its thread waiting.
+		if time.Since(due) > longWait {
+			lateWakings++
 		}
 		// Each change stops the world.
 		switch light := p.light(read()); {
@@ -92,7 +98,7 @@ type pacer struct {
 func newPacer(first reading) *pacer { return &pacer{second: first, busyAt: first.at} }
 
 // light reports whether one processor is enough. A process that is starved by
-// its neighbours uses little CPU however much work it has, but its goroutines wait.
+// its neighbours uses little CPU however much work it has, but it is kept waiting.
 func (p *pacer) light(now reading) bool {
 	elapsed := now.at.Sub(p.second.at)
 	load := (now.cpu - p.second.cpu).Seconds() / max(elapsed, time.Second).Seconds()
