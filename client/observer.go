@@ -10,8 +10,9 @@ import (
 
 const (
 	// maxPreparing bounds the polls whose keys and slices, most of a megabyte
-	// for each, are being fetched at once.
-	maxPreparing = 8
+	// for each, are being fetched at once. From afar a poll takes a second, and
+	// hundreds must fit between their anchors and their close.
+	maxPreparing = 48
 	// observerStreams is how many gateways send the same watch. Noticing that
 	// the only one had paused would take longer than a tally does.
 	observerStreams = 2
