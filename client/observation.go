@@ -55,7 +55,12 @@ func (o *observation) run(ctx context.Context) (*Result, error) {
 		var err error
 		select {
 		case <-o.waiter.changed:
-			err = o.takeHint(ctx)
+			awaitedShares := len(o.started) == 0
+			if err = o.takeHint(ctx); awaitedShares && len(o.started) > 0 {
+				// The stream is alive, and a recheck would hold up its next hints.
+				// This is done only once, so a liar cannot put the recheck off for long.
+				recheck.Reset(o.quietPeriod())
+			}
 		case <-prepare:
 			o.prepare(ctx)
 		case <-recheck.C:
