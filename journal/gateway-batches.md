@@ -14,7 +14,7 @@ that will not come, and most polls are quiet. So a ballot that finds its lane id
 and the next batch leaves no sooner than 500 ms later, or when it has 64 ballots. The spacing shrinks
 to a fifth of the time left to vote. It was 250 ms at first, and was doubled to save CPU. That is most
 of `full-poll`'s receipt p99 of 0.52 s, so it cannot be doubled again. A congested lane with four
-batches under way sends only full ones, until the close is near.
+batches under way [spaces them by 1.5 s](scaling-out.md), until the close is near.
 
 **Ask t members, not n.** Asking all n and keeping the first t answers is simpler, and hides a slow
 member completely. At 6 of 10 it is also two thirds more verifying and two thirds more disk, for every
