@@ -23,7 +23,7 @@ const Version = 1
 const (
 	DefaultDrawCharge = 1
 	DefaultMinStake   = 1
-	DefaultDrawWindow = 30 * time.Second
+	DefaultDrawWindow = 2 * time.Minute
 	DefaultAwayAfter  = 30 * time.Second
 	DefaultRetention  = 30 * 24 * time.Hour
 )

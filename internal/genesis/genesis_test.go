@@ -10,6 +10,7 @@ import (
 func example() *Genesis {
 	key := func(b byte) Hex { return bytes.Repeat([]byte{b}, 32) }
 	g := New("example", "standard")
+	g.DrawWindowMs = 30_000 // a default may change
 	g.LogKey, g.BeaconKey = "example+00000000+AAAA", key(9)
 	g.Replicas = []Replica{{key(1), "a:1"}, {key(2), "b:1"}, {key(3), "c:1"}}
 	g.Accounts = []Account{{key(4), 10}, {key(5), 20}}

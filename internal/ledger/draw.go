@@ -5,10 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/job/jobpb"
+	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/ledger/workpool"
 )
 
@@ -16,11 +15,6 @@ const (
 	// drawRetry is how soon a new leader, or one whose draw failed, looks for undrawn jobs.
 	drawRetry   = 100 * time.Millisecond
 	drawTimeout = 5 * time.Second
-
-	// drawsInFlight paces a rush. Each draw sets a committee to work and brings
-	// megabytes of dealings, so when entries are slow to commit, new jobs wait here,
-	// before their key windows begin, and do not make the ledger slower still.
-	drawsInFlight = 8
 )
 
 // draw has the leader give each new job its beacon. The jobs go side by side, so
@@ -28,7 +22,9 @@ const (
 // beacon twice, by an old leader and a new, comes to no harm: it has only one.
 func (n *node) draw(ctx context.Context) {
 	var drawing sync.Map // of the ids under way
-	turns := semaphore.NewWeighted(drawsInFlight)
+	pacer := backlog.NewPacer(func() backlog.View {
+		return backlog.View{Open: n.openJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip}
+	})
 	var group sync.WaitGroup
 	defer group.Wait()
 	retry := time.NewTicker(drawRetry)
@@ -49,7 +45,7 @@ func (n *node) draw(ctx context.Context) {
 			}
 			group.Go(func() {
 				defer drawing.Delete(record.Id)
-				if err := n.drawJob(ctx, record, turns); err != nil && ctx.Err() == nil {
+				if err := n.drawJob(ctx, record, pacer); err != nil && ctx.Err() == nil {
 					n.log.Warn("could not draw a committee; will try again", "job", record.Id, "error", err)
 				}
 			})
@@ -57,26 +53,17 @@ func (n *node) draw(ctx context.Context) {
 	}
 }
 
-func (n *node) drawJob(ctx context.Context, record *api.Job, turns *semaphore.Weighted) error {
+func (n *node) drawJob(ctx context.Context, record *api.Job, pacer *backlog.Pacer) error {
 	beacon, err := n.beaconOf(ctx, record.Requested)
 	if err != nil {
 		return err
 	}
-	if turn(ctx, turns, time.UnixMilli(record.DeadlineMs).Sub(n.replica.Now())/2) {
-		defer turns.Release(1)
-	}
+	defer pacer.Wait(ctx, record, n.replica.Now())()
 	ctx, cancel := context.WithTimeout(ctx, drawTimeout)
 	defer cancel()
 	draw := &jobpb.Draw{Entries: []*jobpb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}
 	_, err = n.propose(ctx, &jobpb.Command{Kind: &jobpb.Command_Draw{Draw: draw}})
 	return err
-}
-
-// turn reports whether it got a turn in time. A job that got none goes ahead without.
-func turn(ctx context.Context, turns *semaphore.Weighted, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return turns.Acquire(ctx, 1) == nil
 }
 
 // beaconOf returns the verified beacon of a committed request.

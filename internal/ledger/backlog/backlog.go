@@ -1,5 +1,6 @@
-// Package backlog judges when a job that lacks dealings or shares is stuck, and
-// so needs its spare members, and when it is only waiting its turn in a rush.
+// Package backlog manages a rush. It paces the draws, and judges when a job
+// that lacks dealings or shares is stuck, and so needs its spare members, and when
+// it is only waiting its turn.
 //
 // No fixed delay tells the two apart. One that suits a lone job sends every
 // spare to work in a rush, just when the network can least afford it. So a job
@@ -22,9 +23,9 @@ const (
 	perDealing = 15 * time.Millisecond
 	perShare   = 4 * time.Millisecond
 
-	// A backlog has stalled if it changes by fewer than this many messages in the
-	// time given for that many.
-	stallMessages = 100
+	// A backlog has stalled if it changes by less than stallChange in the time given
+	// for stallMessages. A small machine may drain one at little more than that.
+	stallMessages, stallChange = 100, 20
 
 	// A dealing takes so many round trips from the draw to the log, most of them
 	// for TCP to get up to speed. No more than maxTransit is allowed for them.
@@ -75,6 +76,8 @@ type Gauge struct {
 // A queue is the backlog of one kind of message.
 type queue struct {
 	missing, wanted int
+	// undrawn is what the jobs that wait for their draws will want.
+	undrawn int
 	// The backlog has stayed near level since levelSince.
 	level      int
 	levelSince time.Time
@@ -90,7 +93,7 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	q, each := g.queueOf(job)
 	// Before a quarter has come, silence only means that everyone is still proving.
 	stalled := now.Sub(q.levelSince) >= stallMessages*each && 4*q.missing <= 3*q.wanted
-	return stalled || age(job, now) >= min(time.Duration(q.missing)*each, MaxAge)
+	return stalled || age(job, now) >= min(time.Duration(q.missing+q.undrawn)*each, MaxAge)
 }
 
 func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
@@ -103,10 +106,12 @@ func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
 func (g *Gauge) count(now time.Time) {
 	queues := []*queue{&g.dealings, &g.shares}
 	for _, q := range queues {
-		q.missing, q.wanted = 0, 0
+		q.missing, q.wanted, q.undrawn = 0, 0, 0
 	}
 	for _, job := range g.Open() {
-		if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {
+		if job.Stage == api.Stage_STAGE_DRAWING {
+			g.dealings.undrawn += int(job.Spec().GetThreshold())
+		} else if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {
 			q, _ := g.queueOf(job)
 			q.missing += missing
 			q.wanted += int(job.Spec().GetThreshold())
@@ -115,8 +120,9 @@ func (g *Gauge) count(now time.Time) {
 	// Nothing is counted while no spare asks, and nothing is known of that time.
 	unwatched := now.Sub(g.counted) > time.Second
 	for _, q := range queues {
-		if change := q.missing - q.level; unwatched || max(change, -change) >= stallMessages {
-			q.level, q.levelSince = q.missing, now
+		level := q.missing + q.undrawn
+		if change := level - q.level; unwatched || max(change, -change) >= stallChange {
+			q.level, q.levelSince = level, now
 		}
 	}
 	g.counted = now
