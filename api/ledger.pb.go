@@ -1228,7 +1228,9 @@ func (x *AwaitNeedRequest) GetStage() Stage {
 type AwaitNeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the job is not in that stage.
-	Missing       uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	Missing uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Anchors should wait, since many jobs are making keys. Ask again.
+	Later         bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1268,6 +1270,13 @@ func (x *AwaitNeedResponse) GetMissing() uint32 {
 		return x.Missing
 	}
 	return 0
+}
+
+func (x *AwaitNeedResponse) GetLater() bool {
+	if x != nil {
+		return x.Later
+	}
+	return false
 }
 
 type ListBatchesRequest struct {
@@ -2012,9 +2021,10 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05total\x18\x02 \x01(\fR\x05total\"Q\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\"-\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\"C\n" +
 	"\x11AwaitNeedResponse\x12\x18\n" +
-	"\amissing\x18\x01 \x01(\rR\amissing\"o\n" +
+	"\amissing\x18\x01 \x01(\rR\amissing\x12\x14\n" +
+	"\x05later\x18\x02 \x01(\bR\x05later\"o\n" +
 	"\x12ListBatchesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x14\n" +

@@ -94,11 +94,12 @@ type LedgerServiceClient interface {
 	WatchJobs(context.Context, *api.WatchJobsRequest) (*connect.ServerStreamForClient[api.WatchJobsResponse], error)
 	// AwaitNeed is for a job's spare members. It returns once the job has waited
 	// for dealings or shares for longer than the network's backlog explains, or
-	// needs no more. It is advice: a member may send its part at any time.
+	// needs no more. For the voting stage it says at once how many more anchors the
+	// job could use. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
-	// GetBlobs fetches epoch keys, dealings, share proofs and registries.
+	// GetBlobs fetches epoch keys, dealings, anchors, share proofs and registries.
 	GetBlobs(context.Context, *api.GetBlobsRequest) (*api.GetBlobsResponse, error)
 	// GetSlices fetches members' parts of a job's summed dealings.
 	GetSlices(context.Context, *api.GetSlicesRequest) (*api.GetSlicesResponse, error)
@@ -396,11 +397,12 @@ type LedgerServiceHandler interface {
 	WatchJobs(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error
 	// AwaitNeed is for a job's spare members. It returns once the job has waited
 	// for dealings or shares for longer than the network's backlog explains, or
-	// needs no more. It is advice: a member may send its part at any time.
+	// needs no more. For the voting stage it says at once how many more anchors the
+	// job could use. It is advice: a member may send its part at any time.
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
-	// GetBlobs fetches epoch keys, dealings, share proofs and registries.
+	// GetBlobs fetches epoch keys, dealings, anchors, share proofs and registries.
 	GetBlobs(context.Context, *api.GetBlobsRequest) (*api.GetBlobsResponse, error)
 	// GetSlices fetches members' parts of a job's summed dealings.
 	GetSlices(context.Context, *api.GetSlicesRequest) (*api.GetSlicesResponse, error)

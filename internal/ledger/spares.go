@@ -13,6 +13,10 @@ func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	if record.Stage == api.Stage_STAGE_VOTING && request.Stage == record.Stage {
+		missing := backlog.MissingAnchors(record)
+		return &api.AwaitNeedResponse{Missing: uint32(missing), Later: missing > 0 && n.backlog.Rushed(n.replica.Now())}, nil
+	}
 	roundTrip := n.replica.Status().RoundTrip
 	look := time.NewTicker(backlog.Freshness)
 	defer look.Stop()

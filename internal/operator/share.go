@@ -11,7 +11,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/operator/schedule"
-	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
 // maxPrepared shares take 300 KB each. Any more are made whole at the close.
@@ -25,13 +24,7 @@ func (s *seat) anchorAhead(now stage) error {
 		return err
 	}
 	s.dropPrepared()
-	if err := sleep(now.ctx, anchoringDelay(s.until(now.DeadlineMs), poll.AnchorLead(now.Job))); err != nil {
-		return err
-	}
-	latest, err := persist(now.ctx, func() (*api.GetJobResponse, error) {
-		return s.ledger.GetJob(now.ctx, &api.GetJobRequest{Id: now.Id, AtLeast: now.Stage})
-	})
-	if err != nil || !wantsAnchor(latest.Job, s.member) {
+	if wanted, err := s.awaitAnchoringTurn(now); !wanted {
 		return err
 	}
 	select {

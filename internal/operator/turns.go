@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/poll"
 )
 
 const (
 	// anchoringSpan is how long members take turns to set their anchors. They do
 	// it late, so that a long poll holds no memory and those who do are likely to be there.
 	anchoringSpan = time.Minute
-	// spareAnchors is how many anchors a job gets beyond its threshold. If more of
-	// their members than that are gone at the close, others give plain shares.
-	spareAnchors = 2
 
 	// sparesPerWindow shortens the spares' delay in a short window.
 	sparesPerWindow = 8
@@ -35,8 +33,22 @@ func anchoringDelay(left, lead time.Duration) time.Duration {
 	return between(max(0, left-lead-anchoringSpan), left-lead)
 }
 
-func wantsAnchor(job *api.Job, member int) bool {
-	return job.AnchorOf(member) == nil && len(job.GetAnchors()) < int(job.Spec().GetThreshold())+spareAnchors
+// awaitAnchoringTurn waits until this member should set its anchor, if it should at all.
+func (s *seat) awaitAnchoringTurn(now stage) (wanted bool, err error) {
+	if now.AnchorOf(s.member) != nil {
+		return false, nil
+	}
+	for pause := time.Duration(0); ; pause = time.Second {
+		if err := sleep(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, poll.AnchorLead(now.Job))); err != nil {
+			return false, err
+		}
+		need, err := persist(now.ctx, func() (*api.AwaitNeedResponse, error) {
+			return s.ledger.AwaitNeed(now.ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage})
+		})
+		if !need.GetLater() {
+			return need.GetMissing() > 0, err
+		}
+	}
 }
 
 // awaitTurn waits until this member should deal or give its share. A threshold

@@ -32,6 +32,12 @@ const (
 	tripsPerDealing = 20
 	maxTransit      = 2 * time.Second
 
+	// spareAnchors is how many anchors a job gets beyond its threshold. If more of
+	// their members than that are gone at the close, others give plain shares.
+	spareAnchors = 2
+	// rushDealings is the backlog that anchors, which no job needs, give way to.
+	rushDealings = 100
+
 	// MaxAge is when a job stops being part of a rush. It is then stuck for sure,
 	// and holds up no other job's spares.
 	MaxAge = 30 * time.Second
@@ -49,6 +55,11 @@ func Missing(job *api.Job) int {
 		return int(job.Spec().GetThreshold()) - len(job.Shares)
 	}
 	return 0
+}
+
+// MissingAnchors returns how many more anchors a voting job could use.
+func MissingAnchors(job *api.Job) int {
+	return max(0, int(job.Spec().GetThreshold())+spareAnchors-len(job.Anchors))
 }
 
 // age is the time since a job began to collect dealings or shares.
@@ -87,13 +98,19 @@ type queue struct {
 func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now.Sub(g.counted).Abs() >= Freshness {
-		g.count(now)
-	}
+	g.count(now)
 	q, each := g.queueOf(job)
 	// Before a quarter has come, silence only means that everyone is still proving.
 	stalled := now.Sub(q.levelSince) >= stallMessages*each && 4*q.missing <= 3*q.wanted
 	return stalled || age(job, now) >= min(time.Duration(q.missing+q.undrawn)*each, MaxAge)
+}
+
+// Rushed reports whether many jobs are waiting for their keys.
+func (g *Gauge) Rushed(now time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.count(now)
+	return g.dealings.missing+g.dealings.undrawn >= rushDealings
 }
 
 func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
@@ -104,6 +121,9 @@ func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
 }
 
 func (g *Gauge) count(now time.Time) {
+	if now.Sub(g.counted).Abs() < Freshness {
+		return
+	}
 	queues := []*queue{&g.dealings, &g.shares}
 	for _, q := range queues {
 		q.missing, q.wanted, q.undrawn = 0, 0, 0

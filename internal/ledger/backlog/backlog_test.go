@@ -86,3 +86,22 @@ func TestStalledBacklogHoldsNobodyUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAnchorsGiveWayToARushOfKeys(t *testing.T) {
+	now := time.UnixMilli(1e12)
+	for _, test := range []struct {
+		name string
+		open []*api.Job
+		want bool
+	}{
+		{"a few keys", slices.Repeat([]*api.Job{dealing(now, 0)}, 5), false},
+		{"many keys", slices.Repeat([]*api.Job{dealing(now, 0)}, 50), true},
+		{"many draws", slices.Repeat([]*api.Job{requested(now, time.Minute)}, 50), true},
+		{"jobs that died long ago", slices.Repeat([]*api.Job{dealing(now.Add(-MaxAge), 0)}, 50), false},
+	} {
+		gauge := Gauge{Open: func() []*api.Job { return test.open }}
+		if got := gauge.Rushed(now); got != test.want {
+			t.Errorf("%s: rushed is %v", test.name, got)
+		}
+	}
+}
