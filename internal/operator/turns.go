@@ -56,15 +56,13 @@ func (s *seat) awaitAnchoringTurn(now stage) (wanted bool, err error) {
 // the job is stuck. Then as many go as messages are missing, and one more; and
 // after another delay, all the rest.
 func (s *seat) awaitTurn(now stage) error {
-	spec := now.Spec()
-	spare := workingRank(now.Job, s.member) - int(spec.Threshold)
+	spare := workingRank(now.Job, s.member) - int(now.Spec().Threshold)
 	if spare < 0 {
 		return nil
 	}
-	opened, window := now.Drawn.GetTimeMs(), time.Duration(spec.KeygenWindowMs)*time.Millisecond
-	if now.Stage == api.Stage_STAGE_DECRYPTING {
-		opened, window = now.Closed.GetTimeMs(), time.Duration(spec.DecryptWindowMs)*time.Millisecond
-	}
+	// The key window may be cut short by the close.
+	opened := max(now.Drawn.GetTimeMs(), now.Closed.GetTimeMs())
+	window := time.Duration(now.DeadlineMs-opened) * time.Millisecond
 	delay := min(s.config.SpareDelay, window/sparesPerWindow)
 	// A spare that heard of the stage late has already done some of its waiting.
 	if err := sleep(now.ctx, delay-max(time.Since(now.began), -s.until(opened))); err != nil {
