@@ -8,7 +8,7 @@ import (
 )
 
 // benchContests make the reference job, with 16 counters.
-var benchContests = []Contest{Single(16, false)}
+var benchContests = []Contest{single(16, false)}
 
 func benchElection() (*election, Pass, bfv.Vote) {
 	return newElection(bfv.Standard, 10, 6, benchContests), testPass(1, 1), must(Encode(benchContests, []Answer{{3}}))

@@ -17,26 +17,8 @@ type Contest struct {
 	// Min and Max bound the number of picks. They are zero in a scored contest.
 	Min, Max int
 	// TopScore, if not zero, makes the voter score every option from 0 to TopScore.
+	// That takes a counter for each option and value, which lets the result give medians.
 	TopScore int
-}
-
-// Single asks for exactly one option, or for at most one if blank votes are allowed.
-func Single(options int, allowBlank bool) Contest {
-	if allowBlank {
-		return Approval(options, 0, 1)
-	}
-	return Approval(options, 1, 1)
-}
-
-// Approval asks for between least and most of the options.
-func Approval(options, least, most int) Contest {
-	return Contest{Options: options, Min: least, Max: most}
-}
-
-// Score asks for a score from 0 to top for each option. It takes one counter
-// for each option and value, which is what lets the result give medians.
-func Score(options, top int) Contest {
-	return Contest{Options: options, TopScore: top}
 }
 
 // An Answer is a voter's reply to one contest: the picked options, numbered

@@ -9,6 +9,19 @@ import (
 	"github.com/quorumglass/quorumglass/internal/bfv"
 )
 
+func single(options int, allowBlank bool) Contest {
+	if allowBlank {
+		return approval(options, 0, 1)
+	}
+	return approval(options, 1, 1)
+}
+
+func approval(options, least, most int) Contest {
+	return Contest{Options: options, Min: least, Max: most}
+}
+
+func score(options, top int) Contest { return Contest{Options: options, TopScore: top} }
+
 func TestContestsTakeTheOneForm(t *testing.T) {
 	want := []bfv.Question{
 		{Options: 3, Min: 0, Max: 1},
@@ -30,14 +43,14 @@ func TestContestsTakeTheOneForm(t *testing.T) {
 func TestInvalidContests(t *testing.T) {
 	for name, contests := range map[string][]Contest{
 		"none":              nil,
-		"no options":        {Single(0, false)},
-		"endless options":   {Score(math.MaxInt, 1)},
-		"no picks":          {Approval(3, 0, 0)},
-		"negative min":      {Approval(3, -1, 2)},
-		"min above max":     {Approval(3, 2, 1)},
-		"max above options": {Single(2, false), Approval(3, 0, 4)},
-		"negative score":    {Score(3, -1)},
-		"endless score":     {Score(3, math.MaxInt)},
+		"no options":        {single(0, false)},
+		"endless options":   {score(math.MaxInt, 1)},
+		"no picks":          {approval(3, 0, 0)},
+		"negative min":      {approval(3, -1, 2)},
+		"min above max":     {approval(3, 2, 1)},
+		"max above options": {single(2, false), approval(3, 0, 4)},
+		"negative score":    {score(3, -1)},
+		"endless score":     {score(3, math.MaxInt)},
 		"scores and picks":  {{Options: 3, Max: 1, TopScore: 5}},
 	} {
 		_, err := Questions(contests)
@@ -60,7 +73,7 @@ func TestInvalidAnswers(t *testing.T) {
 		_, err := Encode(testContests, answers)
 		wantError(t, name, err, ErrInvalidAnswer)
 	}
-	_, err := Encode([]Contest{Single(2, false)}, []Answer{{}})
+	_, err := Encode([]Contest{single(2, false)}, []Answer{{}})
 	wantError(t, "a blank where none is allowed", err, ErrInvalidAnswer)
 }
 
@@ -72,7 +85,7 @@ func TestScoreStatistics(t *testing.T) {
 		{Counts: []uint64{3, 0, 0, 2}, Mean: 1.2, Median: 0},
 		{Counts: []uint64{1, 0, 2, 1}, Mean: 1.75, Median: 2},
 	} {
-		results := must(Results([]Contest{Score(1, 3)}, want.Counts, sum(want.Counts)))
+		results := must(Results([]Contest{score(1, 3)}, want.Counts, sum(want.Counts)))
 		if diff := cmp.Diff([]Scores{want}, results[0].Scores); diff != "" {
 			t.Errorf("(-want +got):\n%s", diff)
 		}

@@ -19,7 +19,7 @@ const (
 var (
 	testNetwork   = seedOf("network")
 	testRegistrar = signingKey("registrar")
-	testContests  = []Contest{Single(3, true), Approval(4, 1, 2), Score(2, 3)}
+	testContests  = []Contest{single(3, true), approval(4, 1, 2), score(2, 3)}
 	testAnswers   = []Answer{{2}, {0, 3}, {3, 1}}
 	testVote      = bfv.Vote{0, 0, 1, 1, 0, 0, 1, 0, 0, 0, 1, 0, 1, 0, 0}
 )
