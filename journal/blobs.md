@@ -8,6 +8,8 @@ its place and failed 97% of writes; kept out of the log they did no harm.
 
 ## Options
 
+This section and the next describe the first version. [Bursts](#bursts-a-majority-first-and-direct-writes) has what changed.
+
 Only the last was built; the others were set aside by argument.
 
 | Where | Against it |
@@ -45,4 +47,21 @@ There was no election.
 That is 2 ms of CPU for a share proof, over three replicas and with its entry. The profile is flat: a third
 is system calls (socket writes 11%, file writes 9%, fsync 5%, socket reads 5%), 13% is Go's scheduler, 8%
 copying, 4% AES and 3% SHA-256. What is left to gain is in sending fewer bytes at that moment: pushing to f
-peers and leaving the rest to repair would put off up to a third of the blob's share. We did not try it.
+peers and leaving the rest to repair would put off up to a third of the blob's share. That came next.
+
+## Bursts: a majority first, and direct writes
+
+Three changes, in 341f4b7 and 17fec42. We have no figures for them one by one, but for the writes.
+
+- **A majority first.** A blob is offered to every peer, and those with a push to spare take it. In a burst only f may, so three replicas
+  move and write two copies and not three while somebody is waiting. Under a light load all may, which leaves little to repair.
+  A peer is sent only what it keeps up with, so the queue of 64 MiB went. A push that takes thrice as long as the quickest peer's usually do,
+  within 30 to 250 ms, is offered to another: a fixed time would send everything twice just when all peers are busy.
+- **Direct writes, in groups.** A burst is far larger than what will be read again soon, and finding fresh pages for it can cost more than
+  the disk does. Three writers of 180 MB each, side by side, took 750 ms through the page cache and 370 ms past it. Blobs are padded to
+  4 KiB on every platform, so there is one format, and are written up to 2 MiB at a time, since the log's fsyncs wait behind them. The fsync stays.
+- **Paced repair.** The copies that were put off are fetched afterwards. A round gives way to a burst for up to 10 s, and keeps to 48 MiB a
+  second, which leaves most of a disk to the log.
+
+The price is that after a burst its blobs are on a bare majority until repair catches up. That is all that was ever promised, and the gate
+copies every blob from its peers before a replica with a lost disk counts again.

@@ -1,6 +1,6 @@
 # An adversarial review of the cryptography
 
-The design says that no constant or ordering may change without a review. This is that review, of the code as first
+The design, a paper from before the code that [docs/cryptography.md](../docs/cryptography.md) has replaced, says that no constant or ordering may change without a review. This is that review, of the code as first
 built. The reviewer wrote none of it, but is part of the project and spent under an hour: **it is not an audit.**
 
 The scheme and the proof engine match the design, and no forgery or second decryption was found. All seven flaws

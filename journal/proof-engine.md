@@ -34,7 +34,7 @@ are enough to fix it, so the prover takes the fewest. No proof byte depends on t
   three NTTs of size L, where the plain way takes one of size L and one of size 4L.
 - The quotient needs three runs, or four for a ballot. Z is constant on a run, so dividing by it is one inversion.
 
-| | Earlier prototype | Here, median of 5 | In NTTs | Issue's limit |
+| | Earlier prototype | Here, median of 5 | In NTTs | Target |
 |---|---|---|---|---|
 | make a share | 34 ms | 32.5 ms | 1,694 | 2,100 |
 | its part after the close | 12 ms, with the codeword kept | 13.9 ms | 719 | |

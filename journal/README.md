@@ -1,0 +1,51 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong. An entry is true of
+the day that it was written; [docs/](../docs) describes the code as it is. The *earlier prototype* is an experiment that came
+before this repository and is not in it.
+
+| Cryptography | |
+|---|---|
+| [proof-engine](proof-engine.md) | what an early commitment keeps, and how little arithmetic will do |
+| [threshold-bfv-layers](threshold-bfv-layers.md) | building the threshold scheme on the proof engine |
+| [vector-instructions](vector-instructions.md) | AVX-512 and AVX2 for the field and the hash |
+| [cryptography-review](cryptography-review.md) | an adversarial review of the scheme, and of anchors |
+| [draw-and-beacon](draw-and-beacon.md) | the draw and its randomness |
+
+| The ledger | |
+|---|---|
+| [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
+| [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
+| [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
+| [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |
+| [blobs](blobs.md) | keeping bulky data out of the log |
+| [ledger-node](ledger-node.md) | where a replica's work goes |
+
+| Operators, gateways and clients | |
+|---|---|
+| [operator-keys](operator-keys.md) | an operator decrypts one total for each job |
+| [keeping-ballots](keeping-ballots.md) | pieces, not copies |
+| [gateway-batches](gateway-batches.md) | how a gateway batches ballots and chooses members |
+| [failover](failover.md) | one retry loop under every client |
+| [client-trusts-no-gateway](client-trusts-no-gateway.md) | what to believe from a gateway |
+| [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
+| [web-pages](web-pages.md) | the voting page and the explorer |
+
+| Speed and scale | |
+|---|---|
+| [first-rush](first-rush.md) | the first rush collapsed; the baseline |
+| [pacing-draws](pacing-draws.md) | holding draws back in a rush |
+| [the-close](the-close.md) | from the close to a verified tally |
+| [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
+| [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
+| [scaling-out](scaling-out.md) | what distance and overload broke |
+
+| Testing | |
+|---|---|
+| [lab-checker](lab-checker.md) | a checker that sees only a history |
+| [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
+| [adversary](adversary.md) | attacking the system from the lab |
+| [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |
+| [ci](ci.md) | running the tests side by side |
+| [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
+| [bugs](bugs.md) | a line for each bug that testing found |
