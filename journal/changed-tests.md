@@ -34,3 +34,23 @@ Made by somebody who wrote neither. Both are as strict as what they replaced, or
   later one; only the `loss` trial looks at which.
 - **Histories cut short.** Each logged power cut excuses one history of that host, where it excused any number.
 - With any one of the three changed files put back as it was, the new test for it fails.
+
+## The check of three later changes (6c61e81, 9252d81)
+
+Made by somebody who wrote none of them, partly by breaking the product and seeing which cases noticed.
+
+- **`make test` runs the lab's package [after the others](ci.md). Each check is as strict, but the load is lighter.** Only the Makefile
+  changed, every package still runs, and four trials still run at once. But the trial was not wrong: promise 4 counts a member that is
+  live for all of a short window as owing its answer. The failure was avoided and not mended, so `go test ./...` on two busy cores may
+  still meet it. What was lost is a load that no test had asked for and that differed from run to run.
+- **The audit's fixture poll is open for 10 s, not 6. As strict.** It is not a fault test, nothing is asserted of that time, and the cases
+  about time count from the close. No case went, and nine came. On four cores it still passes at 6 s, so the four seconds hide no failure there.
+  With share proofs ignored, five cases fail, of plain and of anchored shares. With anchors' proofs ignored, one does.
+- **The browser's `TamperedResult` picks its blob by hash, not size. Stricter.** The test had become wrong: an anchored share's proof is under
+  50,000 bytes, so it was spoiling the anchor. With share proofs ignored, `proof` fails, as it should. Two things it does not show. Its
+  `anchor` case passes with anchors' proofs ignored, since the spoiled anchor no longer has the hash that the log names; and it spoils no
+  plain share's proof. Both rest on the audit's cases above, which run the same verifier.
+
+Two changes to the product were read as well, and no mistake was found. In 03350c6 each h is drawn from its own chain, the cache is keyed by
+profile and network, and the job digest binds both into every proof. In `client.verifyAnchorsFrom`, an anchor counts only once its proof
+holds, and only under its own hash; one that is skipped is fetched with its share, so a liar can cost time and nothing else.

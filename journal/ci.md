@@ -3,7 +3,7 @@
 `go test ./...` runs as many packages at once as there are cores, and a dozen of ours start networks of real processes.
 
 On two cores of a machine that was busy with other work, the lab's `threshold` trial failed. It wants five members to deal
-within a key window of 2 s, and four did. The lab's checker found no promise broken, since an answer is owed only after 5 s.
+within a key window of 2 s, and four did. The lab's checker found no promise broken, since with fewer than t live that poll had to fail anyway.
 Everything else in that run was five or six times slower than usual too, so we timed the fifth dealing, three times each:
 
 | On those two cores | From the draw to the fifth dealing |
