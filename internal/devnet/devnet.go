@@ -13,7 +13,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -115,18 +114,8 @@ func New(config Config) (*Network, error) {
 			n.Operators = append(n.Operators, node)
 		}
 	}
-	if len(n.Operators) > crowdPerCore*runtime.NumCPU() {
-		for _, node := range n.Operators {
-			node.nice = crowdNice
-		}
-	}
 	return n, nil
 }
-
-// A crowd of operators runs at low priority. The kernel shares processors out by
-// thread, so otherwise a replica, which all of them are waiting for, gets no more
-// than any one of them. On a machine of its own it would not compete with them.
-const crowdPerCore, crowdNice = 16, 10
 
 // found makes the keys and runs the binary's own found command, so that the
 // disks are in that binary's format.

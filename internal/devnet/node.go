@@ -45,7 +45,6 @@ type Node struct {
 
 	config      *Config
 	genesisPath string
-	nice        int
 
 	mu       sync.Mutex
 	pid      int
@@ -117,9 +116,6 @@ func (n *Node) Start() error {
 	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
-	}
-	if n.nice > 0 {
-		syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, n.nice) // only speed depends on it
 	}
 	n.pid, n.stopping, n.crash = cmd.Process.Pid, false, nil
 	return cmd.Process.Release()
