@@ -29,7 +29,7 @@ func unhex(text string) []byte { return must(hex.DecodeString(text)) }
 func ownBeacon(seed byte) (*genesis.Genesis, *beacon.Key) {
 	key := must(beacon.NewKey(bytes.Repeat([]byte{seed}, 32)))
 	g := genesis.New("test", "toy")
-	g.BeaconKey = key.Public()
+	g.BeaconKey, g.DrawWindowMs = key.Public(), 30_000
 	return g, key
 }
 

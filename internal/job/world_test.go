@@ -34,7 +34,7 @@ func hashOf(parts ...any) []byte {
 
 func newGenesis(profile bfv.Profile, operators int) *genesis.Genesis {
 	g := genesis.New("test", profile.String())
-	g.MinStake = 5
+	g.MinStake, g.DrawWindowMs = 5, 30_000
 	g.Accounts = []genesis.Account{{Key: keyOf("alice"), Balance: 1000}, {Key: keyOf("bob"), Balance: 50}}
 	for i := range operators {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: keyOf(fmt.Sprint("op", i+1)), Balance: 100})
