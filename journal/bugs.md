@@ -38,6 +38,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - In the lab itself: `host --data` synced the whole machine, and so waited for every other program's writes. Beside a busy disk it missed its start by a minute. It now syncs only its own copy of the network. Test: `TestManyMachines`, which found it, though only beside such a disk.
 - replica: on a quiet network the applied log grew for hours toward its 256 MiB, whatever the retention. It is now dropped by age too. Found by the soak. Test: `core.TestTheLogIsCompactedByAge`.
 - replica: after a partition, the first campaign came up to 1.6 s late, because the failed ones had put it off. Found by the soak. Test: `core.TestElectionFollowsSoonOnTheEndOfAPartition`.
-- gateway: after a committee's power cut, ballots sent 5 s before the close were lost. A congested lane kept its backlog until hedged copies had gone first and spoiled its batch. Found by `outages`. Test: `TestBacklogGoesBeforeItsHedgedCopies`.
+- gateway: after a committee's power cut, ballots sent 5 s before the close were lost. (One cause; [it still happens](scaling-out.md).) A congested lane kept its backlog until hedged copies had gone first and spoiled its batch. Found by `outages`. Test: `TestBacklogGoesBeforeItsHedgedCopies`.
 - ledger: with 80 ms round trips a total outage lasted 4.5 s beyond the power cut. The gate asked its peers for blobs one after another, and had 30 MB of spares' needless dealings to copy. Found by `outages`. Tests: `backlog.TestInTransit`, `replica.TestBlobsOutliveEveryDisk`.
 - failover, ledger: with 300 operators on two cores, the ledger never came back from a restart of all its replicas. Every call went round every replica three times a second, every suspect was probed twice a second, and a replica at the gate read each 530 KB dealing before refusing it, so the replicas never heard one another. Retries now slow as an outage lasts, and a dealing is refused unread. Found by `deadlines-80` with more operators. Tests: `failover.TestAnOutageIsNotMadeWorse`, `ledger.TestWithoutAQuorum`.

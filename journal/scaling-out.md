@@ -33,6 +33,7 @@ faults stayed the same throughout.
 | 1 | | 20 | 12 |
 | 2 | the gate asks all peers for blobs at once; copies stand by until 2 s before the close | 15 | 11 |
 | 3 | a congested lane keeps sending, every 1.5 s; anchors; [no limit on the voters' addresses](changed-tests.md) | 6 | 0 |
+| 4 | no needless spare dealers; other changes up to 816c8a3; new machines | 6 | 4 |
 
 **After the operators' cut**, our first guess was that 50 processes starting on two cores were simply too slow. They were slow,
 but the history showed later ballots counted while earlier ones were not. A congested lane with four batches under way held its
@@ -43,6 +44,10 @@ replica lacked some 30 MB, half a minute after the last dealing. Repair was not 
 so spares were called for nearly every poll, and 174 of 780 dealings came too late. Those are stored on a bare majority and named by
 no entry, so only the gate ever copies them, over connections in slow start. Leaving them out of the gate's copy would need a
 proof that no entry can still name them. Making fewer was simpler: no spare dealer is called within 20 round trips of the draw.
+The ledger now has a leader 1.4 s after its processes start, where it took 4.5 s.
+
+**It still fails.** Run 4 lost 28 owed ballots after the first cut and 69 after the second, which run 3 had got through. We have not found
+why. Its machines were new, so their memory was slow to come, and that build's lab ran operators at a lower priority; neither guess is tested.
 
 ## The observer was not ready
 
@@ -52,6 +57,7 @@ at a time, in the 27 s after their anchors, and from afar that is too few for 30
 
 The next run does not count, because two machines were given another start. Its worst was 3.12 s. The slowest polls ended at 2.0 s, just
 when the observer makes a recheck in case its streams have died, and it takes no hints meanwhile. It now puts that off, once, on seeing a share.
+The run after that gave 2.47 s, and the observer's worst step fell from 2.6 s in the first run to 0.73.
 
 ## What the soak found
 
