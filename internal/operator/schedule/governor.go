@@ -21,8 +21,6 @@ const (
 	// restAfter is how long without work before processors and memory are given
 	// back. Taking memory again costs page faults, so it is not done in a hurry.
 	restAfter = 15 * time.Second
-	// restSoonAfter replaces it when the work that took the memory will not come again.
-	restSoonAfter = 300 * time.Millisecond
 
 	// timerSlack saves whole cores across thousands of operators.
 	timerSlack = 2 * time.Millisecond
@@ -104,16 +102,6 @@ func (g *Governor) stir() {
 	if g.timer == nil {
 		g.timer = time.AfterFunc(restAfter, g.restIfQuiet)
 	}
-}
-
-// RestSoon reports that a large piece of work is over. Unless more comes at once,
-// its memory is given back, for the next process on this machine that has the like.
-func (g *Governor) RestSoon() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.stir()
-	g.lastWork = g.lastWork.Add(restSoonAfter - restAfter)
-	g.timer.Reset(restSoonAfter)
 }
 
 // Hold keeps the process from resting, ahead of work that must be quick, until

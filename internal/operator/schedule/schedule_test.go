@@ -98,9 +98,5 @@ func TestGovernorGivesBack(t *testing.T) {
 		release()
 		expect("at rest", 1, 2)
 		expect("still at rest", 1, 2)
-		g.RestSoon()
-		if time.Sleep(2 * restSoonAfter); freed.Load() != 3 {
-			t.Errorf("%d frees soon after a large piece of work, want 3", freed.Load())
-		}
 	})
 }
