@@ -1174,9 +1174,11 @@ func (x *WatchJobsResponse) GetTimeMs() int64 {
 }
 
 type AwaitNeedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Stage         Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
+	// Who would set the anchor, in the voting stage.
+	Member        uint32 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,11 +1227,18 @@ func (x *AwaitNeedRequest) GetStage() Stage {
 	return Stage_STAGE_UNSPECIFIED
 }
 
+func (x *AwaitNeedRequest) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
 type AwaitNeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero if the job is not in that stage.
 	Missing uint32 `protobuf:"varint,1,opt,name=missing,proto3" json:"missing,omitempty"`
-	// Anchors should wait, since many jobs are making keys. Ask again.
+	// Anchors should wait, since many keys or other anchors are being made. Ask again.
 	Later         bool `protobuf:"varint,2,opt,name=later,proto3" json:"later,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2018,10 +2027,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x1aE\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\fR\x05total\"Q\n" +
+	"\x05total\x18\x02 \x01(\fR\x05total\"i\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
-	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\"C\n" +
+	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x16\n" +
+	"\x06member\x18\x03 \x01(\rR\x06member\"C\n" +
 	"\x11AwaitNeedResponse\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\"o\n" +

@@ -13,11 +13,12 @@ func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*a
 	if err != nil {
 		return nil, err
 	}
+	roundTrip := n.replica.Status().RoundTrip
 	if record.Stage == api.Stage_STAGE_VOTING && request.Stage == record.Stage {
 		missing := backlog.MissingAnchors(record)
-		return &api.AwaitNeedResponse{Missing: uint32(missing), Later: missing > 0 && n.backlog.Rushed(n.replica.Now())}, nil
+		later := missing > 0 && !n.backlog.AdmitAnchor(record.Id, request.Member, n.replica.Now(), roundTrip)
+		return &api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil
 	}
-	roundTrip := n.replica.Status().RoundTrip
 	look := time.NewTicker(backlog.Freshness)
 	defer look.Stop()
 	for ; record.GetStage() == request.Stage; record = n.state.Hub().Open(request.Job).Job {

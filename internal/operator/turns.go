@@ -38,15 +38,17 @@ func (s *seat) awaitAnchoringTurn(now stage) (wanted bool, err error) {
 	if now.AnchorOf(s.member) != nil {
 		return false, nil
 	}
+	lead := poll.AnchorLead(now.Job)
 	for pause := time.Duration(0); ; pause = time.Second {
-		if err := sleep(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, poll.AnchorLead(now.Job))); err != nil {
+		if err := sleep(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, lead)); err != nil {
 			return false, err
 		}
 		need, err := persist(now.ctx, func() (*api.AwaitNeedResponse, error) {
-			return s.ledger.AwaitNeed(now.ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage})
+			return s.ledger.AwaitNeed(now.ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage, Member: uint32(s.member)})
 		})
-		if !need.GetLater() {
-			return need.GetMissing() > 0, err
+		// A network that is still busy so near the close is better left alone.
+		if !need.GetLater() || s.until(now.DeadlineMs) < lead/4 {
+			return need.GetMissing() > 0 && !need.Later, err
 		}
 	}
 }

@@ -32,12 +32,6 @@ const (
 	tripsPerDealing = 20
 	maxTransit      = 2 * time.Second
 
-	// spareAnchors is how many anchors a job gets beyond its threshold. If more of
-	// their members than that are gone at the close, others give plain shares.
-	spareAnchors = 2
-	// rushDealings is the backlog that anchors, which no job needs, give way to.
-	rushDealings = 100
-
 	// MaxAge is when a job stops being part of a rush. It is then stuck for sure,
 	// and holds up no other job's spares.
 	MaxAge = 30 * time.Second
@@ -55,11 +49,6 @@ func Missing(job *api.Job) int {
 		return int(job.Spec().GetThreshold()) - len(job.Shares)
 	}
 	return 0
-}
-
-// MissingAnchors returns how many more anchors a voting job could use.
-func MissingAnchors(job *api.Job) int {
-	return max(0, int(job.Spec().GetThreshold())+spareAnchors-len(job.Anchors))
 }
 
 // age is the time since a job began to collect dealings or shares.
@@ -82,6 +71,8 @@ type Gauge struct {
 	mu               sync.Mutex
 	counted          time.Time
 	dealings, shares queue
+	anchoring        map[seat]time.Time // when each anchor that is being made was admitted
+	distance         distance
 }
 
 // A queue is the backlog of one kind of message.
@@ -105,14 +96,6 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	return stalled || age(job, now) >= min(time.Duration(q.missing+q.undrawn)*each, MaxAge)
 }
 
-// Rushed reports whether many jobs are waiting for their keys.
-func (g *Gauge) Rushed(now time.Time) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.count(now)
-	return g.dealings.missing+g.dealings.undrawn >= rushDealings
-}
-
 func (g *Gauge) queueOf(job *api.Job) (q *queue, each time.Duration) {
 	if job.Stage == api.Stage_STAGE_KEYGEN {
 		return &g.dealings, perDealing
@@ -129,6 +112,7 @@ func (g *Gauge) count(now time.Time) {
 		q.missing, q.wanted, q.undrawn = 0, 0, 0
 	}
 	for _, job := range g.Open() {
+		g.noteAnchors(job)
 		if job.Stage == api.Stage_STAGE_DRAWING {
 			g.dealings.undrawn += int(job.Spec().GetThreshold())
 		} else if missing := Missing(job); missing > 0 && age(job, now) < MaxAge {

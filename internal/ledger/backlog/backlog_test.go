@@ -100,8 +100,33 @@ func TestAnchorsGiveWayToARushOfKeys(t *testing.T) {
 		{"jobs that died long ago", slices.Repeat([]*api.Job{dealing(now.Add(-MaxAge), 0)}, 50), false},
 	} {
 		gauge := Gauge{Open: func() []*api.Job { return test.open }}
-		if got := gauge.Rushed(now); got != test.want {
-			t.Errorf("%s: rushed is %v", test.name, got)
+		if got := !gauge.AdmitAnchor(1, 1, now, 0); got != test.want {
+			t.Errorf("%s: giving way is %v", test.name, got)
 		}
 	}
+}
+
+func TestAnchorsAreAdmittedAsOthersArriveOrLapse(t *testing.T) {
+	now := time.UnixMilli(1e12)
+	job := &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING}
+	gauge := Gauge{Open: func() []*api.Job { return []*api.Job{job} }}
+	var member uint32
+	expect := func(when string, after time.Duration, want int) {
+		t.Helper()
+		now = now.Add(after)
+		admitted := 0
+		for range 2 * anchorWindow {
+			if member++; gauge.AdmitAnchor(job.Id, member, now, 0) {
+				admitted++
+			}
+		}
+		if admitted != want {
+			t.Errorf("%s: %d admitted, want %d", when, admitted, want)
+		}
+	}
+	expect("at first", 0, anchorWindow)
+	expect("while none has come", time.Second, 0)
+	job.Anchors = []*api.Anchor{{Member: 1}, {Member: 2}}
+	expect("when two have come", time.Second, 2)
+	expect("long after", anchorPatience, anchorWindow)
 }

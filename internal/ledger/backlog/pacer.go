@@ -25,12 +25,10 @@ const (
 // waits here loses nothing of its key window, which begins at the draw. It is
 // safe for concurrent use.
 type Pacer struct {
-	look    func() View
-	turn    *semaphore.Weighted
-	drawing atomic.Int64 // the slices of the jobs that are let through and not yet drawn
-
-	// roundTrip is the least seen, since load makes it longer. turn guards it.
-	roundTrip time.Duration
+	look     func() View
+	turn     *semaphore.Weighted
+	drawing  atomic.Int64 // the slices of the jobs that are let through and not yet drawn
+	distance distance     // guarded by turn
 }
 
 // A View is what a Pacer needs to know of the ledger.
@@ -75,8 +73,16 @@ func (p *Pacer) hasRoom() bool {
 			slices += int64(Missing(job)) * int64(job.Spec().GetCommittee())
 		}
 	}
-	if view.RoundTrip > 0 && (p.roundTrip == 0 || view.RoundTrip < p.roundTrip) {
-		p.roundTrip = view.RoundTrip
+	return slices < p.distance.widen(window, view.RoundTrip)
+}
+
+// A distance is the least round trip seen, since load makes them longer.
+type distance struct{ least time.Duration }
+
+// widen notes a round trip, which is zero if unknown, and scales a window to the distance.
+func (d *distance) widen(window int64, roundTrip time.Duration) int64 {
+	if roundTrip > 0 && (d.least == 0 || roundTrip < d.least) {
+		d.least = roundTrip
 	}
-	return slices < int64(window*max(p.roundTrip, windowRoundTrip)/windowRoundTrip)
+	return window * int64(max(d.least, windowRoundTrip)) / int64(windowRoundTrip)
 }
