@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"time"
@@ -115,7 +114,10 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 			if i := c.launch(ctx); i >= 0 {
 				latest = i
 				if down = c.pool.Down(i); down == nil {
-					next.Reset(patience) // a suspect gets a chance, but holds nobody up
+					// A suspect gets a chance, but holds nobody up. Nor must one that is
+					// slow to refuse bring the next attempt sooner than one that is quick.
+					back = c.pool.Back()
+					next.Reset(max(patience, c.backoff()))
 					continue
 				}
 				check.Reset(patience)
@@ -136,8 +138,7 @@ func (c *call) backoff() time.Duration {
 		}
 		c.stuckAt = time.Now()
 	}
-	limit := min(minBackoff+time.Since(c.stuckAt)/4, maxBackoff)
-	return limit/2 + rand.N(limit/2)
+	return c.pool.Backoff(min(minBackoff+time.Since(c.stuckAt)/4, maxBackoff))
 }
 
 // launch starts an attempt at the next server and returns its number, or -1 if
@@ -201,17 +202,21 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 	}
 	request.URL, request.Host, request.RequestURI = target, "", ""
 
+	sent := time.Now()
 	response, err := s.Client.Do(request)
-	if err != nil {
-		if request.Context().Err() == nil {
-			p.Suspect(i)
-		}
+	if err != nil && request.Context().Err() != nil {
 		return nil, err
 	}
 	p.mu.Lock()
-	s.heard = time.Now()
+	p.strain.note(sent, err == nil)
+	if err == nil {
+		s.heard = time.Now()
+	}
 	p.mu.Unlock()
-	return response, nil
+	if err != nil {
+		p.Suspect(i)
+	}
+	return response, err
 }
 
 // readAll reads and closes a body, whose length may be unknown (negative).

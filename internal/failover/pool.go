@@ -60,6 +60,7 @@ type Pool struct {
 	back chan struct{}
 	// reprobed is when a suspect was last probed.
 	reprobed time.Time
+	strain   strain
 }
 
 type server struct {

@@ -20,6 +20,7 @@ type fake struct {
 	paused atomic.Bool
 	dead   atomic.Bool
 	work   time.Duration
+	queue  time.Duration // comes before every answer, a probe's too
 
 	calls    atomic.Int32 // taken, and not probes
 	requests atomic.Int32 // of any kind
@@ -39,7 +40,7 @@ func (f *fake) RoundTrip(r *http.Request) (*http.Response, error) {
 		work = time.Hour
 	}
 	select {
-	case <-time.After(work):
+	case <-time.After(f.queue + work):
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
 	}
@@ -177,5 +178,58 @@ func TestAWaitingCallGoesOnWhenAProbePasses(t *testing.T) {
 		if got, err := get(t.Context(), pool, "/call"); got != "1" || time.Since(start) != outage {
 			t.Errorf("got %q, %v after %v", got, err, time.Since(start))
 		}
+	})
+}
+
+// requestsOfOneCall counts what a call sends, before it gives up, to servers that
+// refuse everything after a time.
+func requestsOfOneCall(t *testing.T, queue time.Duration) (requests int32) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		probe := pool.probe
+		pool.probe = func(ctx context.Context) error { return errors.Join(probe(ctx), errors.New("no quorum")) }
+		for i, f := range fakes {
+			f.status.Store(http.StatusServiceUnavailable)
+			f.queue = queue
+			pool.Suspect(i)
+		}
+		get(t.Context(), pool, "/call")
+		time.Sleep(reprobeTimeout)
+		for _, f := range fakes {
+			requests += f.requests.Load()
+		}
+	})
+	return requests
+}
+
+func TestSwampedServersAreAskedLessOften(t *testing.T) {
+	idle := requestsOfOneCall(t, time.Millisecond)
+	for _, queue := range []time.Duration{280 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+		limit := idle / 2
+		if queue < slowAnswer {
+			limit = idle
+		}
+		if got := requestsOfOneCall(t, queue); got > limit {
+			t.Errorf("servers that refuse after %v got %d requests, and idle ones %d; want at most %d", queue, got, idle, limit)
+		}
+	}
+}
+
+func TestServersThatWereSwampedAndDiedAreAskedOftenAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for _, f := range fakes {
+			f.status.Store(http.StatusServiceUnavailable)
+			f.queue = time.Second
+		}
+		get(t.Context(), pool, "/call")
+		for _, f := range fakes {
+			f.dead.Store(true)
+		}
+		get(Pin(t.Context(), 0), pool, "/call")
+		if wait := pool.Backoff(time.Second); wait > time.Second {
+			t.Errorf("the wait is still %v", wait)
+		}
+		time.Sleep(reprobeTimeout)
 	})
 }

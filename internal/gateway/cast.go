@@ -66,7 +66,7 @@ func (g *gateway) cast(ctx context.Context, data []byte, hedged bool) (*api.Rece
 	}
 
 	// Checking here is what keeps a bad ballot from spoiling other voters' batch.
-	verified, err := l.verify(data)
+	verified, err := l.verify(credential.Serial, data)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/ballot"
@@ -24,13 +25,27 @@ type group struct {
 
 // verify is [ballot.Poll.Verify], in time for the lane's next batch. It waits
 // even if the voter hangs up, so that the ballot goes on counting as held.
-func (l *lane) verify(data []byte) (*ballot.Ballot, error) {
+func (l *lane) verify(serial uint32, data []byte) (*ballot.Ballot, error) {
+	if verified := l.pendingCopy(serial, data); verified != nil {
+		return verified, nil
+	}
 	g, place, ripe := l.join(data)
 	if ripe {
 		l.verifyGroup(g)
 	}
 	<-g.done
 	return g.verdicts[place].Ballot, poll.Refusal(g.verdicts[place].Err)
+}
+
+// pendingCopy finds the very same bytes among the ballots on their way. In an outage
+// every voter sends again and again, and each would cost another proof's check.
+func (l *lane) pendingCopy(serial uint32, data []byte) *ballot.Ballot {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if e := l.pending[serial]; e != nil && bytes.Equal(e.data, data) {
+		return e.Ballot
+	}
+	return nil
 }
 
 // join adds a ballot to the lane's open group. If that makes the group ripe,

@@ -3,7 +3,6 @@ package ledgerclient
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -53,12 +52,11 @@ func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest
 		if backoff = min(2*backoff, longest); w.heard {
 			backoff = minWatchBackoff
 		}
-		// The jitter spreads the thousands of watchers that lose a replica together.
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-c.Pool.Back():
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-time.After(c.Pool.Backoff(backoff)):
 		}
 	}
 }

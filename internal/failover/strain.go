@@ -1,0 +1,44 @@
+package failover
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// slowAnswer is more than a round trip to any server that has time to spare.
+	slowAnswer = 300 * time.Millisecond
+	maxStretch = 6
+)
+
+// A strain tells servers that are swamped from servers that are out. Those that
+// are out refuse at once, and should be asked often, so that their return is
+// noticed. Those that are slow even to refuse are kept down by being asked.
+type strain struct {
+	slow   int // answers in a row, each asked for after the one before had come
+	slowAt time.Time
+}
+
+// note takes a request that has just ended. One that timed out says nothing: its
+// server may only be cut off.
+func (s *strain) note(sent time.Time, answered bool) {
+	switch now := time.Now(); {
+	case now.Sub(sent) < slowAnswer:
+		s.slow = 0
+	case answered && sent.After(s.slowAt): // all that waited out the same pause count as one
+		s.slow, s.slowAt = s.slow+1, now
+	}
+}
+
+// stretch is 1 until the third slow answer. An election can explain two.
+func (s *strain) stretch() time.Duration { return time.Duration(min(max(s.slow-1, 1), maxStretch)) }
+
+// Backoff returns a wait before a retry: between half of limit and all of it, or
+// several times that while the servers are swamped. The jitter spreads the
+// thousands of callers that lose a server together.
+func (p *Pool) Backoff(limit time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limit *= p.strain.stretch()
+	return limit/2 + rand.N(limit/2)
+}
