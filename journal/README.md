@@ -46,6 +46,7 @@ before this repository and is not in it.
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
 | [adversary](adversary.md) | attacking the system from the lab |
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |
+| [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
 | [bugs](bugs.md) | a line for each bug that testing found |

@@ -41,3 +41,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: after a committee's power cut, ballots sent 5 s before the close were lost. (One cause; [it still happens](scaling-out.md).) A congested lane kept its backlog until hedged copies had gone first and spoiled its batch. Found by `outages`. Test: `TestBacklogGoesBeforeItsHedgedCopies`.
 - ledger: with 80 ms round trips a total outage lasted 4.5 s beyond the power cut. The gate asked its peers for blobs one after another, and had 30 MB of spares' needless dealings to copy. Found by `outages`. Tests: `backlog.TestInTransit`, `replica.TestBlobsOutliveEveryDisk`.
 - failover, ledger: with 300 operators on two cores, the ledger never came back from a restart of all its replicas. Every call went round every replica three times a second, every suspect was probed twice a second, and a replica at the gate read each 530 KB dealing before refusing it, so the replicas never heard one another. Retries now slow as an outage lasts, and a dealing is refused unread. Found by `deadlines-80` with more operators. Tests: `failover.TestAnOutageIsNotMadeWorse`, `ledger.TestWithoutAQuorum`.
+- failover: an overloaded ledger was asked more often than an idle one. A call gave a suspect replica 250 ms and then tried the next, so once refusals took longer than that it skipped its backoff. It now keeps to it, and calls and watches wait up to six times as long while even refusals are slow. Found by `disks` on three cores. Test: `TestSwampedServersAreAskedLessOften`.
+- gateway: through an outage, every ballot that a voter sent again had its proof checked again, though the same bytes were waiting in the lane. Found by the same run. Test: `TestABallotOnItsWayIsNotVerifiedAgain`.

@@ -31,7 +31,8 @@ The changes to the product were enough without that, so the lab is as it was.
 - **The same limit on a machine with no processor to spare.** With 300 operators on two cores or four, polls fail seconds
   late after an outage, and some miss their key windows. With 2,000 on 32 cores, two were seen 2.2 s after a restart of all replicas.
 - **Overload can still feed itself.** `disks` passes on the whole machine. On three cores it had no processor to spare from the
-  20th second, and the ledger committed next to nothing from the 44th to the 122nd. The cause was not found.
+  20th second, and the ledger committed next to nothing from the 44th to the 122nd. Two causes are mended, and on three cores it
+  still fails: see [small-machines.md](small-machines.md).
 - **The rule for receipts, at its edge.** An outage that begins 4.98 s before a close excuses nothing, and four ballots sent
   in the 0.4 s before it, which a gateway was still batching, were never acknowledged.
 - **Key windows of 0.5 s** were missed at a load average of 127, and met on the idle machine.
