@@ -24,7 +24,7 @@ The figures in the last three rows are for `rush-20` with a close at 55 s and a 
 
 The leader draws a job only while fewer than 2,000 slices are awaited, which is 33 jobs at 6 of 10. The window grows with the round
 trip between replicas. It uses the least seen, since load lengthens a round trip, and would otherwise open the window just when it
-should not. Waiting costs a job none of its key window, and the beacon is fixed by the request, so it steers nothing. A job goes
+should not. A key window begins at the draw, and the beacon is fixed by the request, so it steers nothing. A job goes
 ahead anyway after half of its draw window, whose default we raised from 30 s to two minutes.
 
 ## What failed on the way
@@ -34,9 +34,13 @@ ahead anyway after half of its draw window, whose default we raised from 30 s to
 - **A paced backlog looks stalled**, since its level does not change. It now counts the undrawn jobs too.
 - **Anchors made the same rush again.** They competed with the keys in short polls, and once told to wait for those, all came together.
   On cold memory that starved the ledger until the close. Each replica now admits 16 at a time, and a member that is still refused
-  shortly before the close does without.
+  shortly before the close does without. The cold run then passed, though slowly: last key 32 s, worst tally 4.6 s, and over 1% of the ballots
+  came too late for a receipt. That is one run.
 
 ## What is left
 
 If a machine cannot make the keys in half of the time to the close, the window opens and the old collapse can return. No tally was
 wrong in any such run, but deadlines were missed by many seconds. `rush` needs more than 8 cores.
+
+Asking for an anchor's turn is not signed, so anyone who can reach a replica can use up its turns. Members then give plain shares,
+which is slower and never wrong.

@@ -21,9 +21,9 @@ const (
 	maxRoomAge = 10 * time.Second
 )
 
-// A Pacer holds draws back while enough dealings are on their way. A job that
-// waits here loses nothing of its key window, which begins at the draw. It is
-// safe for concurrent use.
+// A Pacer holds draws back while enough dealings are on their way. A job's
+// key window begins at its draw, so waiting here shortens it only if the close is
+// near. It is safe for concurrent use.
 type Pacer struct {
 	look     func() View
 	turn     *semaphore.Weighted
