@@ -49,4 +49,5 @@ before this repository and is not in it.
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
+| [last-check](last-check.md) | the promises, checked after the last fixes; two large runs failed |
 | [bugs](bugs.md) | a line for each bug that testing found |
