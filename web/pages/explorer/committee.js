@@ -1,7 +1,7 @@
 // A poll's committee: who has answered, and what each was paid.
 
-import { h } from "../shared/dom.js";
-import { number } from "../shared/format.js";
+import { h } from "../common/dom.js";
+import { number } from "../common/format.js";
 import { card, operatorLink, table } from "./parts.js";
 
 export function committeeCard(job) {

@@ -3,8 +3,8 @@
 // connections to a site.
 
 import { call, pause } from "/module/gateways.js";
-import { h, patch } from "../shared/dom.js";
-import { duration } from "../shared/format.js";
+import { h, patch } from "../common/dom.js";
+import { duration } from "../common/format.js";
 
 let ledgerAheadMs = 0;
 

@@ -1,7 +1,7 @@
 // The network's health, and the rules in its genesis file.
 
-import { digits, facts, fill, h, notice, patch, quoted } from "../shared/dom.js";
-import { count, date, duration, hex, number, percent } from "../shared/format.js";
+import { digits, facts, fill, h, notice, patch, quoted } from "../common/dom.js";
+import { count, date, duration, hex, number, percent } from "../common/format.js";
 import { ask, keepFresh, status } from "./live.js";
 import { card, heading, table, tiles } from "./parts.js";
 

@@ -1,7 +1,7 @@
 // All operators, and one operator's page.
 
-import { digits, facts, fill, h, patch, quoted } from "../shared/dom.js";
-import { base64, hex, number, percent } from "../shared/format.js";
+import { digits, facts, fill, h, patch, quoted } from "../common/dom.js";
+import { base64, hex, number, percent } from "../common/format.js";
 import { ask, keepFresh, listAll, showMissing, status } from "./live.js";
 import { bar, card, heading, operatorLink, paged, searchBox, table, tiles } from "./parts.js";
 import { pollHistory } from "./polls.js";

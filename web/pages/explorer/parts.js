@@ -1,9 +1,9 @@
 // Pieces that several of the explorer's pages use.
 
 import { nameOf } from "/module/records.js";
-import { h, quoted } from "../shared/dom.js";
-import { hex, number } from "../shared/format.js";
-import { titleOf } from "../shared/words.js";
+import { h, quoted } from "../common/dom.js";
+import { hex, number } from "../common/format.js";
+import { titleOf } from "../common/words.js";
 import { since, until } from "./live.js";
 
 export const stages = {

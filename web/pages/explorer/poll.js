@@ -1,9 +1,9 @@
 // One poll's page.
 
 import { nameOf, questionsOf } from "/module/records.js";
-import { facts, h, notice, patch, quoted } from "../shared/dom.js";
-import { count, date, duration, hex, number, percent, timeOfDay } from "../shared/format.js";
-import { explainFailure, instruction, titleOf } from "../shared/words.js";
+import { facts, h, notice, patch, quoted } from "../common/dom.js";
+import { count, date, duration, hex, number, percent, timeOfDay } from "../common/format.js";
+import { explainFailure, instruction, titleOf } from "../common/words.js";
 import { committeeCard } from "./committee.js";
 import { ask, keepFresh, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";

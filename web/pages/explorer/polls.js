@@ -1,8 +1,8 @@
 // The front page: the polls that are live, and those that have ended.
 
 import { nameOf } from "/module/records.js";
-import { fill, h, patch } from "../shared/dom.js";
-import { number } from "../shared/format.js";
+import { fill, h, patch } from "../common/dom.js";
+import { number } from "../common/format.js";
 import { ask, keepFresh, listAll, status } from "./live.js";
 import { heading, paged, pager, pollTable, searchBox, stages, tiles } from "./parts.js";
 

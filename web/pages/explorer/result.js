@@ -1,8 +1,8 @@
 // A complete poll's result: the chart, the files, and the check in the browser.
 
 import { resultOf } from "/module/records.js";
-import { download, h, notice, quoted } from "../shared/dom.js";
-import { count, number, percent } from "../shared/format.js";
+import { download, h, notice, quoted } from "../common/dom.js";
+import { count, number, percent } from "../common/format.js";
 import { bar, card } from "./parts.js";
 
 const verifyTimeoutMs = 120_000;

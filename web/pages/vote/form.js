@@ -1,7 +1,7 @@
 // The questions, as ordinary radio buttons and checkboxes.
 
-import { h, quoted } from "../shared/dom.js";
-import { instruction } from "../shared/words.js";
+import { h, quoted } from "../common/dom.js";
+import { instruction } from "../common/words.js";
 
 /** Returns a form that calls onAnswers(answers) once every question has a legal answer. */
 export function ballotForm(questions, onAnswers) {

@@ -1,8 +1,8 @@
 // Everything that the voting page can show. What comes when is in booth.js.
 
-import { digits, download, facts, fill, h, notice, quoted } from "../shared/dom.js";
-import { date, number } from "../shared/format.js";
-import { explainFailure, titleOf } from "../shared/words.js";
+import { digits, download, facts, fill, h, notice, quoted } from "../common/dom.js";
+import { date, number } from "../common/format.js";
+import { explainFailure, titleOf } from "../common/words.js";
 import { answerList } from "./form.js";
 import { explain, isFinal } from "./refusals.js";
 import { addressOf } from "./storage.js";
