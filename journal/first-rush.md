@@ -18,8 +18,8 @@ turn has come. The next run had all 300 keys in 14 s, and the one after in 11 s.
 been made fair between callers; see [bugs.md](bugs.md).)
 
 We first blamed the starved replicas alone, and meant to lower the operators' priority. That would
-have hidden the bug on one machine and left it for any ledger that is slower than its operators. (Much later, with
-that bug fixed, [the lab](../docs/lab.md) did come to run a crowd of operators at low priority.)
+have hidden the bug on one machine and left it for any ledger that is slower than its operators. (We tried it twice
+later, and [left it out both times](pacing-draws.md).)
 
 ## The baseline
 
