@@ -54,3 +54,12 @@ Made by somebody who wrote none of them, partly by breaking the product and seei
 Two changes to the product were read as well, and no mistake was found. In 03350c6 each h is drawn from its own chain, the cache is keyed by
 profile and network, and the job digest binds both into every proof. In `client.verifyAnchorsFrom`, an anchor counts only once its proof
 holds, and only under its own hash; one that is skipped is fetched with its share, so a liar can cost time and nothing else.
+
+## Verdicts that hung on chance
+
+[ci.md](ci.md) says how these were found. Somebody who did not write them has yet to check them.
+
+| Test, and the change | Was the test wrong? | As strict? |
+|---|---|---|
+| `dishonest-members`: in both polls with false pieces the rogues have the first voter's ballot counted in a batch of their own, signed by all five and one honest member, and the liars are the rogues with the lowest numbers | Yes. It demands that the audit met a false piece, and left that to the draw. A reader asks the three lowest signers, and a gateway takes six members in turn, so members 9 to 11 were never asked (0 of 25 requests in 8 runs). All three liars are there once in 165 draws, and fewer batches make it likelier. | Stricter. `lies > 0` stays, and the batch is a finding of its own. With three liars the audit must now rebuild a batch from the only three sound pieces. With five it now always meets a batch that is lost, and must call that unavailable and not fraud. |
+| `dishonest-members`: the rogues overhear a ballot on its way to the gateway | Yes. They had waited to be asked to sign one. The lonely voter's single batch goes to members 1 to 6, and once in 462 draws none of those is a rogue; the script then waited until the run's end. Found by reading. | Yes. It is the same ballot, and the attacks on it are the same. |

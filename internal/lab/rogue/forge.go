@@ -125,7 +125,7 @@ func (g *gang) attackCertificates(ctx context.Context, t, other *target) error {
 	return nil
 }
 
-// ballotSeen returns a real voter's ciphertext, which a gateway has sent to be signed.
+// ballotSeen returns a real voter's ciphertext.
 func (g *gang) ballotSeen(ctx context.Context, t *target, poll int) (*bfv.Ciphertext, error) {
 	select {
 	case data := <-g.seen[poll]:

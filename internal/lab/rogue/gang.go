@@ -29,9 +29,10 @@ type gang struct {
 	stopServing func()
 	// These are by poll.
 	attempts, falsePieces [len(conducts)]atomic.Int64
-	// pieces holds what the rogues keep, by pieceKey, and targets is by poll.
-	pieces, targets sync.Map
-	// seen has ballots that the gateways sent them.
+	captured              [len(conducts)]atomic.Bool
+	// pieces holds what the rogues keep, by pieceKey, and the others are by poll.
+	pieces, targets, firstVoter sync.Map
+	// seen has a ballot that they overheard.
 	seen [len(conducts) + 1]chan []byte
 }
 

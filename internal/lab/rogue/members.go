@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
@@ -38,13 +39,23 @@ func Members(profile string) *trial.Trial {
 			t.Script.Holds = append(t.Script.Holds, relay.Hold{Job: job + 1, Work: work})
 		}
 	}
-	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
-		g, err := newGang(t, scene)
-		if err != nil {
+	var g *gang
+	formed := make(chan struct{})
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) (err error) {
+		if g, err = newGang(t, scene); err != nil {
 			return err
 		}
+		close(formed)
 		t.Review = g.review
 		return g.play(ctx)
+	}
+	t.Script.Cast = func(ctx context.Context, data []byte) (*api.Receipt, error) {
+		select {
+		case <-formed:
+			return g.overhear(ctx, data)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 	return t
 }
@@ -65,6 +76,61 @@ func (g *gang) play(ctx context.Context) error {
 		}
 	}
 	return g.checkHonestShares(ctx)
+}
+
+// overhear shows the rogues a ballot on its way to the gateways. Whether a
+// gateway would show it to them depends on the draw.
+func (g *gang) overhear(ctx context.Context, data []byte) (*api.Receipt, error) {
+	credential, err := ballot.Peek(data)
+	if err != nil {
+		return nil, err
+	}
+	poll := g.pollOf(credential.Job)
+	select {
+	case g.seen[poll] <- data:
+	default:
+	}
+	first, _ := g.firstVoter.LoadOrStore(poll, credential.Serial)
+	if poll >= len(conducts) || conducts[poll].liars == 0 || credential.Serial != first {
+		return g.scene.Client.Cast(ctx, data)
+	}
+	if err := g.capture(ctx, poll, data); err != nil {
+		return nil, fmt.Errorf("the rogues' own batch: %w", err)
+	}
+	// Sent to a gateway as well, the same batch would be signed again, by members with sound pieces.
+	return g.scene.Client.Receipt(ctx, credential.Job, credential.Serial)
+}
+
+// capture has a ballot counted in a batch that all five rogues have signed, and
+// only one honest member. Two or more of the first three signers that a reader
+// asks are then liars, whatever the draw, and three liars leave no piece to spare.
+func (g *gang) capture(ctx context.Context, poll int, data []byte) error {
+	t, err := g.target(ctx, poll)
+	if err != nil {
+		return err
+	}
+	verified, err := t.Verify(data)
+	if err != nil {
+		return err
+	}
+	batch, sum, err := t.NewBatch([]*ballot.Ballot{verified})
+	if err != nil {
+		return err
+	}
+	for i, identity := range g.identities {
+		if _, _, err := (&member{g, i, identity}).keep(ctx, poll, [][]byte{data}); err != nil {
+			return err
+		}
+	}
+	sixth, err := t.certify(ctx, t.honest()[0], data)
+	if err != nil {
+		return err
+	}
+	if err := t.submit(ctx, batch, sum, append(g.sign(t, batch), sixth)...); err != nil {
+		return err
+	}
+	g.captured[poll].Store(true)
+	return nil
 }
 
 func (g *gang) release(works ...relay.Work) (err error) {
@@ -160,6 +226,7 @@ func (g *gang) review(j *check.Judgement) {
 		seen := fmt.Sprintf("%d times; complete: %v, with %d of %d ballots; audit %s", made, p.Complete(), len(p.Acknowledged), p.Voters, verdict)
 		if lies := g.falsePieces[poll].Load(); conduct.liars > 0 {
 			seen, auditRight = fmt.Sprintf("%s, after %d false pieces", seen, lies), auditRight && lies > 0
+			g.Expect(g.captured[poll].Load(), "a batch of that poll is signed by all five", "and by one honest member")
 		}
 		g.Expect(made > 0 && p.Complete() && auditRight, "asked to sign, they "+conduct.name, "%s", seen)
 	}

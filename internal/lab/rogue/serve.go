@@ -24,7 +24,8 @@ type conduct struct {
 	name string
 	// answer is given the true signature.
 	answer func(ctx context.Context, signature []byte, serials []uint32) ([]byte, error)
-	// liars is how many of them then give out false pieces.
+	// liars is how many of them then give out false pieces: those with the lowest
+	// numbers, whom a reader asks first.
 	liars int
 }
 
@@ -96,10 +97,6 @@ func (m *member) Certify(ctx context.Context, request *api.CertifyRequest) (*api
 	if len(request.GetBallots()) == 0 || poll < 0 {
 		return new(api.CertifyResponse), nil
 	}
-	select {
-	case m.seen[poll] <- request.GetBallots()[0]:
-	default:
-	}
 	signature, serials, err := m.keep(ctx, poll, request.GetBallots())
 	if err == nil && poll < len(conducts) {
 		m.attempts[poll].Add(1)
@@ -138,9 +135,20 @@ func (m *member) GetPiece(_ context.Context, request *api.GetPieceRequest) (*api
 		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "no such piece")
 	}
 	piece := slices.Clone(kept.([]byte))
-	if poll := m.pollOf(request.GetJob()); poll >= 0 && poll < len(conducts) && m.index < conducts[poll].liars {
+	if poll := m.pollOf(request.GetJob()); poll >= 0 && poll < len(conducts) && m.rank(poll) < conducts[poll].liars {
 		m.falsePieces[poll].Add(1)
 		piece[len(piece)/2] ^= 1
 	}
 	return &api.GetPieceResponse{Piece: piece}, nil
+}
+
+// rank returns how many rogues have a lower number than this one in a poll.
+func (m *member) rank(poll int) (lower int) {
+	job := m.scene.Tracker.Job(poll)
+	for _, other := range m.identities {
+		if job.MemberNumber(keyfile.Public(other)) < job.MemberNumber(keyfile.Public(m.identity)) {
+			lower++
+		}
+	}
+	return lower
 }
