@@ -6,8 +6,10 @@ import (
 	"flag"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -156,11 +158,19 @@ func run(t *testing.T, cmd *exec.Cmd) {
 	}
 }
 
+// ports gives each port out once. Asked for any free one, the kernel may name the
+// same twice before a daemon has taken it, or lend it to an outgoing connection.
+var ports = struct {
+	sync.Mutex
+	next func(*devnet.Node) (string, error)
+}{next: devnet.FreePorts("127.0.0.1", 21000+os.Getpid()%200*20)}
+
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	ports.Lock()
+	defer ports.Unlock()
+	address, err := ports.next(nil)
 	check(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return address
 }
 
 func eventually(ctx context.Context, t *testing.T, try func() error) {
