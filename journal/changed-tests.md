@@ -64,3 +64,4 @@ holds, and only under its own hash; one that is skipped is fetched with its shar
 | `dishonest-members`: in both polls with false pieces the rogues have the first voter's ballot counted in a batch of their own, signed by all five and one honest member, and the liars are the rogues with the lowest numbers | Yes. It demands that the audit met a false piece, and left that to the draw. A reader asks the three lowest signers, and a gateway takes six members in turn, so members 9 to 11 were never asked (0 of 25 requests in 8 runs). All three liars are there once in 165 draws, and fewer batches make it likelier. | Stricter. `lies > 0` stays, and the batch is a finding of its own. With three liars the audit must now rebuild a batch from the only three sound pieces. With five it now always meets a batch that is lost, and must call that unavailable and not fraud. |
 | `dishonest-members`: the rogues overhear a ballot on its way to the gateway | Yes. They had waited to be asked to sign one. The lonely voter's single batch goes to members 1 to 6, and once in 462 draws none of those is a rogue; the script then waited until the run's end. Found by reading. | Yes. It is the same ballot, and the attacks on it are the same. |
 | `drand.TestRealChain`: its daemons' ports come from `devnet.FreePorts` | Its set-up was. It asked the kernel for any free port and let go of it, three times for each daemon, two daemons at once. Of six such ports two were the same in 43 of 20,000 tries. Found by reading. | Yes. It is not a fault test, and nothing else changed. |
+| `cli.TestDemo`, and `replica`'s clusters: their ports on 127.0.0.1 are under 16,000 | Their set-up was. On a machine that gives outgoing connections the ports from 16,384, one of those took an operator's port 28,424 before the operator had started. The replicas' ports, which went up to 20,000, were open to the same. | Yes. Only the numbers of the ports changed. |

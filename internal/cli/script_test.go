@@ -118,7 +118,9 @@ func replace(ts *testscript.TestScript, _ bool, args []string) {
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	temp := t.TempDir()
-	demo := exec.CommandContext(t.Context(), devnettest.Binary(t), "demo", "--port", strconv.Itoa(26000+os.Getpid()%50*100))
+	// Some systems give outgoing connections every port from 16,000 up.
+	port := 5000 + os.Getpid()%50*100
+	demo := exec.CommandContext(t.Context(), devnettest.Binary(t), "demo", "--port", strconv.Itoa(port))
 	demo.Env, demo.WaitDelay = append(os.Environ(), "TMPDIR="+temp), time.Second
 	output, err := demo.CombinedOutput()
 	if err != nil {

@@ -163,7 +163,7 @@ func run(t *testing.T, cmd *exec.Cmd) {
 var ports = struct {
 	sync.Mutex
 	next func(*devnet.Node) (string, error)
-}{next: devnet.FreePorts("127.0.0.1", 21000+os.Getpid()%200*20)}
+}{next: devnet.FreePorts("127.0.0.1", 3000+os.Getpid()%100*20)}
 
 func freeAddress(t *testing.T) string {
 	ports.Lock()

@@ -173,9 +173,10 @@ func newCluster(t testing.TB, size int, adjust ...func(*Config)) *cluster {
 
 // freeAddress picks a port below the range that the system gives to outgoing
 // connections, one of which could otherwise take it while its replica is down.
+// On some systems that range begins at 16,000.
 func freeAddress(t testing.TB) string {
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 10_000+nextPort.Add(1)%10_000)
+		address := fmt.Sprintf("127.0.0.1:%d", 10_000+nextPort.Add(1)%6_000)
 		if listener, err := net.Listen("tcp", address); err == nil {
 			listener.Close()
 			return address
