@@ -1,0 +1,42 @@
+// Package lag measures how long this process is kept waiting for a processor,
+// whether by its own goroutines or by other processes on its machine.
+//
+// It is the one sign of overload that distance, a slow disk and a slow operator
+// do not also give. A replica that lags by much loses touch with its peers.
+package lag
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	interval = 20 * time.Millisecond
+	// longest is the most that one sample counts for: after a pause of the whole
+	// process, the machine may well be idle.
+	longest = 250 * time.Millisecond
+	// smoothing is about how many samples the average remembers.
+	smoothing = 4
+)
+
+// A Meter is safe for concurrent use. It reads zero until it is run.
+type Meter struct{ average atomic.Int64 }
+
+// Lag returns the recent average wait.
+func (m *Meter) Lag() time.Duration { return time.Duration(m.average.Load()) }
+
+// Run measures until ctx ends.
+func (m *Meter) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		due := time.Now().Add(interval)
+		time.Sleep(interval)
+		runtime.Gosched() // a goroutine that a timer wakes jumps the queue
+		m.note(time.Since(due))
+	}
+}
+
+func (m *Meter) note(wait time.Duration) {
+	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
+}
