@@ -77,7 +77,7 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 	check := time.NewTimer(patience)
 	defer check.Stop()
 
-	latest := c.launch(ctx)
+	began, latest := time.Now(), c.launch(ctx)
 	down := c.pool.Down(latest)
 	if down == nil {
 		next.Reset(patience)
@@ -104,7 +104,7 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 			// There is no more to learn of a suspect, and waking up is not free.
 			if down != nil {
 				c.pool.Check(latest)
-				check.Reset(patience)
+				check.Reset(min(max(time.Since(began)/2, patience), maxPatience))
 			}
 		case <-down:
 			down = nil

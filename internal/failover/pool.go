@@ -20,12 +20,16 @@ const BaseURL = "http://pool"
 
 const (
 	// patience is how long a server may be silent before it is probed.
-	patience     = 250 * time.Millisecond
+	patience = 250 * time.Millisecond
+	// maxPatience is what that grows to while a call waits on a server that does answer probes.
+	maxPatience = 1500 * time.Millisecond
+	// A server is suspect once a probe has gone unanswered for probeTimeout. The
+	// probe stays out for probeLife, and no other is sent meanwhile: to a server that
+	// is swamped, that would be more to do and no sooner done.
 	probeTimeout = 600 * time.Millisecond
+	probeLife    = 8 * time.Second
 	// reprobeAfter spaces the probes that let suspect servers back in, one at a time.
-	// They may need a new connection, which is three round trips more.
-	reprobeAfter   = 500 * time.Millisecond
-	reprobeTimeout = 2 * time.Second
+	reprobeAfter = 500 * time.Millisecond
 )
 
 // Server is one member of a pool.
@@ -135,9 +139,10 @@ func (p *Pool) Order(ctx context.Context) []int {
 			fit = append(fit, i)
 		}
 	}
-	if len(suspect) > 0 && time.Since(p.reprobed) > reprobeAfter {
+	unprobed := slices.DeleteFunc(slices.Clone(suspect), func(i int) bool { return p.servers[i].probing })
+	if len(unprobed) > 0 && time.Since(p.reprobed) > reprobeAfter*p.strain.stretch() {
 		p.reprobed = time.Now()
-		p.startProbe(slices.MinFunc(suspect, func(a, b int) int { return p.servers[a].probed.Compare(p.servers[b].probed) }))
+		p.startProbe(slices.MinFunc(unprobed, func(a, b int) int { return p.servers[a].probed.Compare(p.servers[b].probed) }))
 	}
 	return append(fit, suspect...)
 }
@@ -201,26 +206,25 @@ func (p *Pool) startProbe(i int) {
 		return
 	}
 	s.probing, s.probed = true, time.Now()
-	suspect := s.suspect
+	timeout := probeTimeout * p.strain.stretch()
 	go func() {
-		ctx, cancel := context.WithCancel(Pin(context.Background(), i))
-		defer cancel()
-		if suspect { // nobody is blamed if this one ends too soon
-			defer time.AfterFunc(reprobeTimeout, cancel).Stop()
-		} else {
-			go Expire(ctx, probeTimeout, cancel)
-		}
-		p.judge(i, p.probe(ctx) == nil)
+		ctx, cancel := context.WithTimeout(Pin(context.Background(), i), probeLife)
+		var timer sync.WaitGroup
+		timer.Go(func() { Expire(ctx, timeout, func() { p.Suspect(i) }) })
+		err := p.probe(ctx)
+		cancel()
+		timer.Wait() // so that the answer has the last word
+		p.judge(i, err == nil)
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		s.probing = false
 	}()
 }
 
-// Expire calls cancel after d, unless ctx ends first. It waits in short steps, so
+// Expire calls expired after d, unless ctx ends first. It waits in short steps, so
 // that time in which this process was paused or starved counts for little: the
 // answer may well have come meanwhile, and the server is not to blame.
-func Expire(ctx context.Context, d time.Duration, cancel func()) {
+func Expire(ctx context.Context, d time.Duration, expired func()) {
 	const step = 50 * time.Millisecond
 	for ; d > 0; d -= step {
 		select {
@@ -229,5 +233,5 @@ func Expire(ctx context.Context, d time.Duration, cancel func()) {
 		case <-time.After(min(d, step)):
 		}
 	}
-	cancel()
+	expired()
 }

@@ -102,7 +102,7 @@ func TestWhoAnswers(t *testing.T) {
 				if calls := fakes[1].calls.Load(); calls != test.calls {
 					t.Errorf("the second server was called %d times, want %d", calls, test.calls)
 				}
-				time.Sleep(probeTimeout) // for probes to end
+				time.Sleep(probeLife) // for probes to end
 			})
 		})
 	}
@@ -194,7 +194,7 @@ func requestsOfOneCall(t *testing.T, queue time.Duration) (requests int32) {
 			pool.Suspect(i)
 		}
 		get(t.Context(), pool, "/call")
-		time.Sleep(reprobeTimeout)
+		time.Sleep(probeLife)
 		for _, f := range fakes {
 			requests += f.requests.Load()
 		}
@@ -230,6 +230,36 @@ func TestServersThatWereSwampedAndDiedAreAskedOftenAgain(t *testing.T) {
 		if wait := pool.Backoff(time.Second); wait > time.Second {
 			t.Errorf("the wait is still %v", wait)
 		}
-		time.Sleep(reprobeTimeout)
+		time.Sleep(probeLife)
+	})
+}
+
+func TestAServerThatAnswersAProbeLateIsNotProbedMeanwhileAndIsTakenBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		const queue = 5 * time.Second
+		fakes[0].queue = queue
+		pool.Check(0)
+		for began := time.Now(); time.Since(began) < queue; time.Sleep(100 * time.Millisecond) {
+			if first := pool.Order(t.Context())[0]; time.Since(began) > probeTimeout && first == 0 {
+				t.Fatalf("it is still first after %v", time.Since(began))
+			}
+		}
+		synctest.Wait()
+		if first, probes := pool.Order(t.Context())[0], fakes[0].requests.Load(); first != 0 || probes != 1 {
+			t.Errorf("after %d probes, server %d is first", probes, first)
+		}
+	})
+}
+
+// A spare's call waits for half a minute, and a rush has a thousand spares.
+func TestALongCallProbesLessAndLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		fakes[0].work = 4900 * time.Millisecond
+		get(t.Context(), pool, "/call")
+		if probes := fakes[0].requests.Load() - 1; probes == 0 || probes > 8 {
+			t.Errorf("%d probes", probes)
+		}
 	})
 }
