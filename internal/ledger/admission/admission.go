@@ -1,6 +1,7 @@
 // Package admission bounds the memory of the requests that a server has under
 // way. Everything that waits inside the ledger belongs to such a request, so
-// this bounds every queue behind it, and is where overload gets its name.
+// this bounds every queue behind it, and is where overload gets its name. It also
+// keeps requests from taking the processors that consensus needs.
 package admission
 
 import (
