@@ -23,7 +23,7 @@ const (
 func (n *node) draw(ctx context.Context) {
 	var drawing sync.Map // of the ids under way
 	pacer := backlog.NewPacer(func() backlog.View {
-		return backlog.View{Open: n.openJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip}
+		return backlog.View{Open: n.openJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.lag.Lag()}
 	})
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -32,6 +32,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/ledger/cache"
+	"github.com/quorumglass/quorumglass/internal/ledger/lag"
 	"github.com/quorumglass/quorumglass/internal/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/ledger/verify"
@@ -100,6 +101,7 @@ type node struct {
 
 	replica  *replica.Replica
 	state    *state.State
+	door     *admission.Door
 	gate     *admission.Gate
 	pool     *workpool.Pool
 	verifier *verify.Verifier
@@ -110,6 +112,8 @@ type node struct {
 	inFlight   singleflight.Group
 	turnstile  turnstile
 	backlog    backlog.Gauge
+	spares     backlog.Bench[round]
+	lag        lag.Meter
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
 }
@@ -134,7 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
-	for _, duty := range []func(context.Context){n.keepInTouch, n.draw, n.prepareCloses, n.tellPeers, n.markAway} {
+	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.tellPeers, n.markAway} {
 		group.Go(func() error {
 			duty(ctx)
 			return nil
@@ -164,6 +168,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 		metrics:    newMetrics(),
 		life:       life,
 		state:      state.New(cfg.Genesis, secrets.log),
+		door:       admission.NewDoor(),
 		gate:       admission.NewGate(smallRequestBudget, largeRequestBudget),
 		pool:       workpool.New(runtime.GOMAXPROCS(0)),
 		presence:   presence.NewTracker(),
@@ -192,22 +197,34 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if n.replica, err = replica.Open(settings); err != nil {
 		return nil, err
 	}
-	n.backlog.Open = n.openJobs
+	n.backlog.Open, n.spares.Need = n.openJobs, n.need
 	n.verifier = verify.New(network, n.pool, n.readBlob)
 	return n, nil
 }
 
 func (n *node) handler() http.Handler {
 	path, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
-	mux := http.NewServeMux()
-	mux.Handle(path, n.gate.Wrap(service))
-	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, n.refuseBulkUnlessServing(n.gate.Wrap(admission.ReadWhole(service))))
+	clients := http.NewServeMux()
+	clients.Handle(path, n.gate.Wrap(service))
+	clients.Handle(apiconnect.LedgerServiceSubmitProcedure, n.refuseBulkUnlessServing(n.gate.Wrap(admission.ReadWhole(service))))
 	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
 	// lasts, is bounded by the hub.
 	watches := fairshare.New(watch.MaxWatchers / 2)
 	light := http.MaxBytesHandler(service, maxLightRequest)
-	mux.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
-	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, watches.Limit(light, fairshare.CallerOf, errWatches))
+	clients.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
+	clients.Handle(apiconnect.LedgerServiceWatchJobsProcedure, watches.Limit(light, fairshare.CallerOf, errWatches))
+
+	inTurn := n.door.Wrap(clients)
+	mux := http.NewServeMux()
+	mux.Handle(path, inTurn)
+	mux.HandleFunc(apiconnect.LedgerServiceGetStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
+		// Good news keeps a caller calm, so it goes first. Bad news only brings it back.
+		if n.inTouch.Load() {
+			light.ServeHTTP(w, r)
+		} else {
+			inTurn.ServeHTTP(w, r)
+		}
+	})
 	mux.Handle(replica.PeerPath, n.replica.Handler())
 	mux.HandleFunc("POST "+presencePath, n.hearNews)
 	return mux

@@ -76,6 +76,8 @@ func (n *node) collectors() []prometheus.Collector {
 		gauge("operators", "Registered operators.", func() int { return summary().Operators }),
 		gauge("operators_away", "Registered operators that are marked away.", func() int { return summary().OperatorsAway }),
 		gauge("watchers", "Open watches.", n.state.Hub().Watchers),
+		gauge("lag_seconds", "How long this process has lately had to wait for a processor.", func() float64 { return n.lag.Lag().Seconds() }),
+		gauge("requests_waiting", "Requests kept at the door because the process is crowded.", n.door.Waiting),
 		gauge("request_bytes", "Memory charged to the requests under way.", n.gate.Used),
 		gauge("cache_bytes", "Memory that holds epoch keys and summed dealings.", n.verifier.CachedBytes),
 		gauge("database_cache_bytes", "Memory that holds the database's cache and memtables.", n.state.DatabaseMemory),

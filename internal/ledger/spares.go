@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
@@ -13,26 +12,26 @@ func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	roundTrip := n.replica.Status().RoundTrip
-	if record.Stage == api.Stage_STAGE_VOTING && request.Stage == record.Stage {
+	if record.Stage != request.Stage {
+		return new(api.AwaitNeedResponse), nil
+	}
+	if record.Stage == api.Stage_STAGE_VOTING {
 		missing := backlog.MissingAnchors(record)
-		later := missing > 0 && !n.backlog.AdmitAnchor(record.Id, request.Member, n.replica.Now(), roundTrip)
+		later := missing > 0 && !n.backlog.AdmitAnchor(record.Id, request.Member, n.replica.Now(), n.replica.Status().RoundTrip, n.lag.Lag())
 		return &api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil
 	}
-	look := time.NewTicker(backlog.Freshness)
-	defer look.Stop()
-	for ; record.GetStage() == request.Stage; record = n.state.Hub().Open(request.Job).Job {
-		missing, now := backlog.Missing(record), n.replica.Now()
-		if missing == 0 || n.backlog.Stuck(record, now) && !backlog.InTransit(record, now, roundTrip) {
-			return &api.AwaitNeedResponse{Missing: uint32(missing)}, nil
-		}
-		select {
-		case <-look.C:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	missing, err := n.spares.Await(ctx, round{record.Id, record.Stage})
+	return &api.AwaitNeedResponse{Missing: uint32(missing)}, err
+}
+
+// need reports whether a round's spares should be answered now, and with what.
+func (n *node) need(r round) (missing int, due bool) {
+	record, now := n.state.Hub().Open(r.job).Job, n.replica.Now()
+	if record.GetStage() != r.stage {
+		return 0, true
 	}
-	return new(api.AwaitNeedResponse), nil
+	missing = backlog.Missing(record)
+	return missing, missing == 0 || n.backlog.Stuck(record, now) && !backlog.InTransit(record, now, n.replica.Status().RoundTrip)
 }
 
 func (n *node) openJobs() (jobs []*api.Job) {

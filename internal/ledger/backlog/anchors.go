@@ -16,6 +16,8 @@ const (
 	rushDealings = 100
 	// anchorWindow is how many anchors one replica lets be made at a time.
 	anchorWindow = 16
+	// laggingAnchorWindow takes its place while the replica lags.
+	laggingAnchorWindow = 2
 	// anchorPatience is how long one that does not come keeps its place.
 	anchorPatience = 5 * time.Second
 )
@@ -31,12 +33,16 @@ func MissingAnchors(job *api.Job) int {
 }
 
 // AdmitAnchor reports whether a member should make its anchor now, and if so expects it.
-func (g *Gauge) AdmitAnchor(job uint64, member uint32, now time.Time, roundTrip time.Duration) bool {
+func (g *Gauge) AdmitAnchor(job uint64, member uint32, now time.Time, roundTrip, lag time.Duration) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.count(now)
 	maps.DeleteFunc(g.anchoring, func(_ seat, admitted time.Time) bool { return now.Sub(admitted) >= anchorPatience })
-	full := int64(len(g.anchoring)) >= g.distance.widen(anchorWindow, roundTrip)
+	width := int64(anchorWindow)
+	if lag >= maxLag {
+		width = laggingAnchorWindow
+	}
+	full := int64(len(g.anchoring)) >= g.distance.widen(width, roundTrip)
 	if full || g.dealings.missing+g.dealings.undrawn >= rushDealings {
 		return false
 	}

@@ -100,7 +100,7 @@ func TestAnchorsGiveWayToARushOfKeys(t *testing.T) {
 		{"jobs that died long ago", slices.Repeat([]*api.Job{dealing(now.Add(-MaxAge), 0)}, 50), false},
 	} {
 		gauge := Gauge{Open: func() []*api.Job { return test.open }}
-		if got := !gauge.AdmitAnchor(1, 1, now, 0); got != test.want {
+		if got := !gauge.AdmitAnchor(1, 1, now, 0, 0); got != test.want {
 			t.Errorf("%s: giving way is %v", test.name, got)
 		}
 	}
@@ -111,12 +111,13 @@ func TestAnchorsAreAdmittedAsOthersArriveOrLapse(t *testing.T) {
 	job := &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING}
 	gauge := Gauge{Open: func() []*api.Job { return []*api.Job{job} }}
 	var member uint32
+	var lag time.Duration
 	expect := func(when string, after time.Duration, want int) {
 		t.Helper()
 		now = now.Add(after)
 		admitted := 0
 		for range 2 * anchorWindow {
-			if member++; gauge.AdmitAnchor(job.Id, member, now, 0) {
+			if member++; gauge.AdmitAnchor(job.Id, member, now, 0, lag) {
 				admitted++
 			}
 		}
@@ -129,4 +130,6 @@ func TestAnchorsAreAdmittedAsOthersArriveOrLapse(t *testing.T) {
 	job.Anchors = []*api.Anchor{{Member: 1}, {Member: 2}}
 	expect("when two have come", time.Second, 2)
 	expect("long after", anchorPatience, anchorWindow)
+	lag = maxLag
+	expect("when the replica lags", anchorPatience, laggingAnchorWindow)
 }

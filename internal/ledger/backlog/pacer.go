@@ -11,24 +11,20 @@ import (
 )
 
 const (
-	// window is how many slices, of 39 KB each, may be on their way in dealings:
-	// those of 33 jobs at 6 of 10. That keeps a ledger and its dealers busy. More
-	// would only wait, and on a machine that runs them all, starve the ledger.
-	window = 2000
-	// The window grows with the round trip beyond this, as TCP's does.
-	windowRoundTrip = 15 * time.Millisecond
 	// A job that has collected dealings for so long is waiting for members, and takes no room.
 	maxRoomAge = 10 * time.Second
+	// A job with no more than shortSpan for its draw has no time to spare.
+	shortSpan = 20 * time.Second
 )
 
 // A Pacer holds draws back while enough dealings are on their way. A job's
 // key window begins at its draw, so waiting here shortens it only if the close is
 // near. It is safe for concurrent use.
 type Pacer struct {
-	look     func() View
-	turn     *semaphore.Weighted
-	drawing  atomic.Int64 // the slices of the jobs that are let through and not yet drawn
-	distance distance     // guarded by turn
+	look    func() View
+	turn    *semaphore.Weighted
+	drawing atomic.Int64 // the slices of the jobs that are let through and not yet drawn
+	window  window       // guarded by turn
 }
 
 // A View is what a Pacer needs to know of the ledger.
@@ -36,6 +32,8 @@ type View struct {
 	Open      []*api.Job
 	Now       time.Time
 	RoundTrip time.Duration
+	// Lag is how long this replica is kept waiting for a processor.
+	Lag time.Duration
 }
 
 // NewPacer returns a pacer that calls look whenever a job is waiting.
@@ -60,9 +58,14 @@ func (p *Pacer) Wait(ctx context.Context, job *api.Job, now time.Time) (done fun
 	return func() { p.drawing.Add(-slices) }
 }
 
-// latestDraw leaves a job half of its draw window, and so at least half of its time to the close.
+// latestDraw is halfway to a job's deadline, which is never after its close. Jobs
+// with time to spare are spread over the next quarter: those of a rush have the
+// same deadline, and if all went at once none would get its key.
 func latestDraw(job *api.Job) time.Time {
-	return time.UnixMilli((job.GetRequested().GetTimeMs() + job.DeadlineMs) / 2)
+	requested := time.UnixMilli(job.GetRequested().GetTimeMs())
+	span := time.UnixMilli(job.DeadlineMs).Sub(requested)
+	spread := max(span-shortSpan, 0) / 4
+	return requested.Add(span/2 + spread*time.Duration(job.Id%100)/100)
 }
 
 func (p *Pacer) hasRoom() bool {
@@ -73,16 +76,5 @@ func (p *Pacer) hasRoom() bool {
 			slices += int64(Missing(job)) * int64(job.Spec().GetCommittee())
 		}
 	}
-	return slices < p.distance.widen(window, view.RoundTrip)
-}
-
-// A distance is the least round trip seen, since load makes them longer.
-type distance struct{ least time.Duration }
-
-// widen notes a round trip, which is zero if unknown, and scales a window to the distance.
-func (d *distance) widen(window int64, roundTrip time.Duration) int64 {
-	if roundTrip > 0 && (d.least == 0 || roundTrip < d.least) {
-		d.least = roundTrip
-	}
-	return window * int64(max(d.least, windowRoundTrip)) / int64(windowRoundTrip)
+	return p.window.admits(slices, view)
 }

@@ -30,16 +30,16 @@ func TestPacer(t *testing.T) {
 		roundTrip, drawWindow time.Duration
 		want                  time.Duration
 	}{
-		{"there is room", 33, 0, 0, time.Minute, 0},
-		{"the others lack little", 150, 5, 0, time.Minute, 0},
-		{"the others are far away", 150, 0, 80 * time.Millisecond, time.Minute, 0},
+		{"there is room", 13, 0, 0, time.Minute, 0},
+		{"the others lack little", 75, 5, 0, time.Minute, 0},
+		{"the others are far away", 70, 0, 80 * time.Millisecond, time.Minute, 0},
 		{"the others never finish", 34, 0, 0, time.Minute, maxRoomAge},
 		{"the close is near", 34, 0, 0, 4 * time.Second, 2 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			open := slices.Repeat([]*api.Job{dealing(began, test.dealings)}, test.others)
-			pacer := NewPacer(func() View { return View{open, time.Now(), test.roundTrip} })
+			pacer := NewPacer(func() View { return View{Open: open, Now: time.Now(), RoundTrip: test.roundTrip} })
 			pacer.Wait(t.Context(), requested(began, test.drawWindow), began)()
 			if got := time.Since(began); got != test.want {
 				t.Errorf("%s: waited %v, want %v", test.name, got, test.want)
@@ -59,12 +59,68 @@ func TestDrawsUnderWayTakeRoomThoughLoadDelaysThePings(t *testing.T) {
 		for range 34 {
 			done = pacer.Wait(t.Context(), requested(began, time.Minute), began)
 		}
+		filled := time.Now()
 		time.AfterFunc(time.Second+Freshness/2, done)
 		pacer.Wait(t.Context(), requested(began, time.Minute), began)
-		if got := time.Since(began); got != time.Second+Freshness {
+		if got := time.Since(filled); got != time.Second+Freshness {
 			t.Errorf("waited %v for a place that came free after a second", got)
 		}
 	})
+}
+
+// rush draws 300 jobs on a machine that makes so many keys a second, and lags once
+// it has a second's work. It returns how long they took, and the most at once after the first seconds.
+func rush(t *testing.T, keysPerSecond int) (took time.Duration, most int) {
+	synctest.Test(t, func(t *testing.T) {
+		began, drawn, keyed, looked := time.Now(), 0, 0.0, time.Now()
+		pacer := NewPacer(func() View {
+			keyed = min(keyed+time.Since(looked).Seconds()*float64(keysPerSecond), float64(drawn))
+			looked = time.Now()
+			view := View{Open: slices.Repeat([]*api.Job{dealing(looked, 0)}, drawn-int(keyed)), Now: looked}
+			if len(view.Open) > keysPerSecond {
+				view.Lag = maxLag
+			}
+			if time.Since(began) > 3*time.Second {
+				most = max(most, len(view.Open))
+			}
+			return view
+		})
+		for ; drawn < 300; drawn++ {
+			pacer.Wait(t.Context(), requested(began, 10*time.Minute), time.Now())()
+		}
+		took = time.Since(began)
+	})
+	return took, most
+}
+
+func TestTheWindowFindsWhatAMachineCanTake(t *testing.T) {
+	for _, keysPerSecond := range []int{5, 10, 20, 75} {
+		took, most := rush(t, keysPerSecond)
+		if busy := 300 * time.Second / time.Duration(keysPerSecond); took > busy || most > keysPerSecond+1 {
+			t.Errorf("at %d keys a second, the draws took %v, and %d jobs were dealt at once", keysPerSecond, took, most)
+		}
+	}
+}
+
+func TestALeaderThatAlwaysLagsStillDraws(t *testing.T) {
+	var w window
+	for now := range 100 {
+		if !w.admits(narrowest-1, View{Now: time.Unix(1e9+int64(now), 0), Lag: time.Second}) {
+			t.Fatalf("the window has shut after %d s", now)
+		}
+	}
+}
+
+func TestJobsThatCanWaitNoLongerDoNotGoTogether(t *testing.T) {
+	began, bySecond := time.UnixMilli(1e12), map[time.Duration]int{}
+	for id := range uint64(300) {
+		job := requested(began, 2*time.Minute)
+		job.Id = id
+		wait := latestDraw(job).Sub(began).Truncate(time.Second)
+		if bySecond[wait]++; wait < time.Minute || wait > 90*time.Second || bySecond[wait] > 15 {
+			t.Fatalf("job %d is the %dth to go after %v", id, bySecond[wait], wait)
+		}
+	}
 }
 
 func TestAPacedRushIsNotTakenForAStalledOne(t *testing.T) {

@@ -1,0 +1,56 @@
+package backlog
+
+import "time"
+
+const (
+	// A window is of the slices, of 39 KB each, that may be on their way in
+	// dealings. The widest is those of 33 jobs at 6 of 10, which keeps a ledger and
+	// its dealers busy on 32 cores. More would only wait.
+	widest, narrowest = 2000, 240
+	// A rush begins at the first width, which grows by so much a second.
+	firstWidth, growth = 800, 600
+	// The widths grow with the round trip beyond this, as TCP's window does.
+	windowRoundTrip = 15 * time.Millisecond
+
+	// A replica that lags by maxLag has more work than processors, or its machine has.
+	maxLag = 15 * time.Millisecond
+	// narrowEvery gives one narrowing the time to show before the next.
+	narrowEvery = 250 * time.Millisecond
+	// forgetAfter is how long without a draw ends a rush.
+	forgetAfter = 10 * time.Second
+)
+
+// A window finds how much a network can take, as TCP's does: it widens slowly
+// while it is full, and narrows sharply when the leader lags.
+type window struct {
+	width            float64
+	looked, narrowed time.Time
+	distance         distance
+}
+
+// admits reports whether there is room beside so many slices.
+func (w *window) admits(slices int64, view View) bool {
+	elapsed := view.Now.Sub(w.looked)
+	if w.looked = view.Now; elapsed.Abs() > forgetAfter {
+		w.width, elapsed = firstWidth, 0
+	}
+	if view.Lag >= maxLag && view.Now.Sub(w.narrowed).Abs() >= narrowEvery {
+		w.width, w.narrowed = max(w.width*2/3, narrowest), view.Now
+	}
+	room := slices < w.distance.widen(int64(w.width), view.RoundTrip)
+	if !room && view.Lag < maxLag {
+		w.width = min(w.width+growth*min(elapsed.Abs(), narrowEvery).Seconds(), widest)
+	}
+	return room
+}
+
+// A distance is the least round trip seen, since load makes them longer.
+type distance struct{ least time.Duration }
+
+// widen notes a round trip, which is zero if unknown, and scales a width to the distance.
+func (d *distance) widen(width int64, roundTrip time.Duration) int64 {
+	if roundTrip > 0 && (d.least == 0 || roundTrip < d.least) {
+		d.least = roundTrip
+	}
+	return width * int64(max(d.least, windowRoundTrip)) / int64(windowRoundTrip)
+}
