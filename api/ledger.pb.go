@@ -278,6 +278,9 @@ type GetStatusResponse struct {
 	OpenJobs      uint32   `protobuf:"varint,11,opt,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty"`
 	Operators     uint32   `protobuf:"varint,12,opt,name=operators,proto3" json:"operators,omitempty"`
 	OperatorsAway uint32   `protobuf:"varint,13,opt,name=operators_away,json=operatorsAway,proto3" json:"operators_away,omitempty"`
+	// The replica has more callers than it has processors for. It is slow and not
+	// dead, so wait longer before asking again or elsewhere.
+	Swamped       bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +404,13 @@ func (x *GetStatusResponse) GetOperatorsAway() uint32 {
 		return x.OperatorsAway
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetSwamped() bool {
+	if x != nil {
+		return x.Swamped
+	}
+	return false
 }
 
 type GetAccountRequest struct {
@@ -1101,9 +1111,11 @@ type WatchJobsResponse struct {
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// False while the jobs that the stream begins with are still coming. They are
 	// a linearizable read.
-	Synced        bool     `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
-	Head          *LogHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
-	TimeMs        int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Synced bool     `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
+	Head   *LogHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
+	TimeMs int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// As in GetStatusResponse.
+	Swamped       bool `protobuf:"varint,6,opt,name=swamped,proto3" json:"swamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1183,13 @@ func (x *WatchJobsResponse) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *WatchJobsResponse) GetSwamped() bool {
+	if x != nil {
+		return x.Swamped
+	}
+	return false
 }
 
 type AwaitNeedRequest struct {
@@ -1955,7 +1974,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\"E\n" +
 	"\x13SubmitBatchResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x12\n" +
-	"\x10GetStatusRequest\"\xfd\x02\n" +
+	"\x10GetStatusRequest\"\x97\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
@@ -1970,7 +1989,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	" \x01(\x04R\x04jobs\x12\x1b\n" +
 	"\topen_jobs\x18\v \x01(\rR\bopenJobs\x12\x1c\n" +
 	"\toperators\x18\f \x01(\rR\toperators\x12%\n" +
-	"\x0eoperators_away\x18\r \x01(\rR\roperatorsAway\"-\n" +
+	"\x0eoperators_away\x18\r \x01(\rR\roperatorsAway\x12\x18\n" +
+	"\aswamped\x18\x0e \x01(\bR\aswamped\"-\n" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\".\n" +
 	"\x12GetAccountResponse\x12\x18\n" +
@@ -2018,13 +2038,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\bR\x06detail\x12\x1d\n" +
 	"\n" +
 	"with_total\x18\x05 \x01(\bR\twithTotal\x12!\n" +
-	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\"\x98\x02\n" +
+	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\"\xb2\x02\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06synced\x18\x03 \x01(\bR\x06synced\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x17.quorumglass.v1.LogHeadR\x04head\x12\x17\n" +
-	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x1aE\n" +
+	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\aswamped\x18\x06 \x01(\bR\aswamped\x1aE\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\fR\x05total\"i\n" +

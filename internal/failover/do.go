@@ -71,14 +71,14 @@ type answer struct {
 }
 
 func (c *call) run(ctx context.Context) (*http.Response, error) {
-	lastErr := errors.New("no answer")
+	began, lastErr := time.Now(), errors.New("no answer")
 	next := time.NewTimer(c.pool.hedgeAfter)
 	defer next.Stop()
 	check := time.NewTimer(patience)
 	defer check.Stop()
 
-	began, latest := time.Now(), c.launch(ctx)
-	down := c.pool.Down(latest)
+	latest := c.launch(ctx)
+	launched, down := began, c.pool.Down(latest)
 	if down == nil {
 		next.Reset(patience)
 	}
@@ -110,9 +110,13 @@ func (c *call) run(ctx context.Context) (*http.Response, error) {
 			down = nil
 			next.Reset(c.backoff())
 		case <-next.C:
+			if down != nil && time.Since(launched) < c.pool.Allow(c.pool.hedgeAfter) {
+				next.Reset(maxPatience) // it is swamped, so look again later
+				continue
+			}
 			back = nil
 			if i := c.launch(ctx); i >= 0 {
-				latest = i
+				latest, launched = i, time.Now()
 				if down = c.pool.Down(i); down == nil {
 					// A suspect gets a chance, but holds nobody up. Nor must one that is
 					// slow to refuse bring the next attempt sooner than one that is quick.

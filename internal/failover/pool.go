@@ -194,7 +194,7 @@ func (p *Pool) judge(i int, fit bool) {
 func (p *Pool) Check(i int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if time.Since(p.servers[i].heard) >= patience {
+	if time.Since(p.servers[i].heard) >= patience*p.strain.leniency() {
 		p.startProbe(i)
 	}
 }
@@ -206,7 +206,7 @@ func (p *Pool) startProbe(i int) {
 		return
 	}
 	s.probing, s.probed = true, time.Now()
-	timeout := probeTimeout * p.strain.stretch()
+	timeout := probeTimeout * p.strain.leniency()
 	go func() {
 		ctx, cancel := context.WithTimeout(Pin(context.Background(), i), probeLife)
 		var timer sync.WaitGroup

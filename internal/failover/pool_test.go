@@ -263,3 +263,32 @@ func TestALongCallProbesLessAndLess(t *testing.T) {
 		}
 	})
 }
+
+func TestASwampedServerIsBorneWithButNotForGood(t *testing.T) {
+	for _, test := range []struct {
+		name   string
+		warned bool
+		harm   func(*fake)
+		want   string
+		within time.Duration
+	}{
+		{"slow, without warning", false, func(f *fake) { f.queue = 3 * time.Second }, "1", patience + probeTimeout},
+		{"slow", true, func(f *fake) { f.queue = 3 * time.Second }, "0", 3 * time.Second},
+		{"paused", true, func(f *fake) { f.paused.Store(true) }, "1", warningLife},
+		{"dead", true, func(f *fake) { f.dead.Store(true) }, "1", 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, fakes := newPool()
+			test.harm(fakes[0])
+			pool.Warn(test.warned)
+			start := time.Now()
+			if got, _ := get(t.Context(), pool, "/call"); got != test.want || time.Since(start) > test.within {
+				t.Errorf("%s: got %q after %v; want %q within %v", test.name, got, time.Since(start), test.want, test.within)
+			}
+			time.Sleep(probeLife)
+			if got := pool.Allow(time.Second); got != time.Second {
+				t.Errorf("%s: long after the warning, a second is %v", test.name, got)
+			}
+		})
+	}
+}

@@ -197,7 +197,8 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if n.replica, err = replica.Open(settings); err != nil {
 		return nil, err
 	}
-	n.backlog.Open, n.spares.Need = n.openJobs, n.need
+	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
+	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
 	return n, nil
 }
@@ -219,7 +220,7 @@ func (n *node) handler() http.Handler {
 	mux.Handle(path, inTurn)
 	mux.HandleFunc(apiconnect.LedgerServiceGetStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
 		// Good news keeps a caller calm, so it goes first. Bad news only brings it back.
-		if n.inTouch.Load() {
+		if n.replica.Status().Leader >= 0 {
 			light.ServeHTTP(w, r)
 		} else {
 			inTurn.ServeHTTP(w, r)

@@ -21,9 +21,10 @@ const (
 
 	// A replica that takes longer than touchTimeout to catch up is out of touch.
 	// That is more than an election takes, so watches last through one.
-	touchTimeout  = 2 * time.Second
-	touchInterval = 250 * time.Millisecond
-	touchRetry    = 20 * time.Millisecond
+	touchTimeout        = 2 * time.Second
+	swampedTouchTimeout = 8 * time.Second
+	touchInterval       = 250 * time.Millisecond
+	touchRetry          = 20 * time.Millisecond
 )
 
 var errOutOfTouch = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is out of touch with a quorum")
@@ -86,9 +87,7 @@ func (n *node) leads() bool {
 // would otherwise go on getting keepalives, and no news.
 func (n *node) keepInTouch(ctx context.Context) {
 	for ctx.Err() == nil {
-		attempt, cancel := context.WithTimeout(ctx, touchTimeout)
-		err := n.replica.Barrier(attempt)
-		cancel()
+		err := n.touch(ctx)
 		n.inTouch.Store(err == nil)
 		pause := touchInterval
 		if err != nil {
@@ -100,6 +99,19 @@ func (n *node) keepInTouch(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
+}
+
+// touch is a barrier that a swamped replica is given longer to pass. To end its
+// watches would bring their thousands of readers straight back.
+func (n *node) touch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, swampedTouchTimeout)
+	defer cancel()
+	defer time.AfterFunc(touchTimeout, func() {
+		if !n.lag.Swamped() {
+			cancel()
+		}
+	}).Stop()
+	return n.replica.Barrier(ctx)
 }
 
 // refuseBulkUnlessServing turns a dealing away unread during an outage. Its sender

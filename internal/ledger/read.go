@@ -70,6 +70,7 @@ func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatus
 		OpenJobs:      uint32(summary.OpenJobs),
 		Operators:     uint32(summary.Operators),
 		OperatorsAway: uint32(summary.OperatorsAway),
+		Swamped:       n.lag.Swamped(),
 	}
 	for _, member := range status.Members {
 		response.Addresses = append(response.Addresses, member.Address)

@@ -139,6 +139,7 @@ func (s *watchStream) flush() error {
 		Synced:   s.synced,
 		Head:     s.position.Head,
 		TimeMs:   s.node.replica.Now().UnixMilli(),
+		Swamped:  s.node.lag.Swamped(),
 	}
 	s.chunk, s.chunkSize = nil, 0
 	return s.stream.Send(response)

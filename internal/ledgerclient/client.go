@@ -148,6 +148,7 @@ func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, error) {
 		return nil, api.Refuse(api.Reason_REASON_WRONG_NETWORK,
 			"the server is on network %x, and the genesis file is of %x", status.Network, c.network)
 	}
+	c.noteLoad(status.Swamped)
 	if !Serving(status) {
 		return status, nil
 	}
@@ -163,6 +164,13 @@ func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, error) {
 		c.Pool.SetHome(int(status.Leader) - 1)
 	}
 	return status, nil
+}
+
+// noteLoad believes only a replica: a gateway could hold its callers up by saying so.
+func (c *Client) noteLoad(swamped bool) {
+	if c.direct {
+		c.Pool.Warn(swamped)
+	}
 }
 
 // noteTime takes a reading of ledger time. Delay only ever makes a reading look

@@ -24,12 +24,13 @@ var network = genesis.New("test", "toy")
 type fake struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 	replica, leader uint32
+	swamped         bool
 	watches         atomic.Int32
 }
 
 func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	id := network.ID()
-	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true}, nil
+	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true, Swamped: f.swamped}, nil
 }
 
 func (f *fake) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
@@ -119,5 +120,18 @@ func TestCheckMovesAWatchOffAPausedReplica(t *testing.T) {
 	})
 	if err != errMoved {
 		t.Errorf("the watch stayed where it was: %v", err)
+	}
+}
+
+func TestOnlyAReplicaIsBelievedToBeSwamped(t *testing.T) {
+	for _, direct := range []bool{true, false} {
+		c := clientOf(t, &fake{replica: 1, leader: 1, swamped: true})
+		c.direct = direct
+		if _, err := c.Status(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if lenient := c.Pool.Allow(time.Second) > time.Second; lenient != direct {
+			t.Errorf("direct is %v, and lenient is %v", direct, lenient)
+		}
 	}
 }

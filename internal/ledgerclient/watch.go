@@ -87,7 +87,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 	}(w.client.Pool.Down(server))
 
 	silence := w.keepalive() + keepaliveSlack/2
-	overdue := func() { failover.Expire(ctx, keepaliveSlack/2, cancel) }
+	overdue := func() { failover.Expire(ctx, w.client.Pool.Allow(keepaliveSlack/2), cancel) }
 	watchdog := time.AfterFunc(silence, overdue)
 	defer func() { watchdog.Stop() }()
 
@@ -102,6 +102,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 		watchdog.Stop() // a slow handler is not the server's fault
 		response := stream.Msg()
 		w.client.noteTime(response.TimeMs)
+		w.client.noteLoad(response.Swamped)
 		held = append(held, response)
 		// With no revision to resume from, a watch that broke would never tell
 		// how the jobs that it had shown ended. So it shows none until it has one.

@@ -40,12 +40,17 @@ type Door struct {
 
 // NewDoor returns a door to this process.
 func NewDoor() *Door {
-	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	return &Door{room: func() int {
-		metrics.Read(sample)
-		return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - int(sample[0].Value.Uint64())
-	}}
+	return &Door{room: func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - runnable() }}
 }
+
+func runnable() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
+
+// Crowd counts all that wait for a processor, at the door and inside.
+func (d *Door) Crowd() int { return d.Waiting() + runnable() }
 
 // Wrap lets requests through to next in the order that they came.
 func (d *Door) Wrap(next http.Handler) http.Handler {

@@ -22,6 +22,8 @@ const (
 	// spares are called when about a tenth of it is left.
 	perDealing = 15 * time.Millisecond
 	perShare   = 4 * time.Millisecond
+	// A swamped replica takes so many times as long.
+	swampedSlowdown = 10
 
 	// A backlog has stalled if it changes by less than stallChange in the time given
 	// for stallMessages. A small machine may drain one at little more than that.
@@ -67,6 +69,9 @@ func InTransit(job *api.Job, now time.Time, roundTrip time.Duration) bool {
 type Gauge struct {
 	// Open returns the jobs that are not final.
 	Open func() []*api.Job
+	// Swamped, if set, reports whether the replica is too busy to keep up. What is
+	// lacking may then be at its door, and spares would only join the queue.
+	Swamped func() bool
 
 	mu               sync.Mutex
 	counted          time.Time
@@ -91,6 +96,9 @@ func (g *Gauge) Stuck(job *api.Job, now time.Time) bool {
 	defer g.mu.Unlock()
 	g.count(now)
 	q, each := g.queueOf(job)
+	if g.Swamped != nil && g.Swamped() {
+		each *= swampedSlowdown
+	}
 	// Before a quarter has come, silence only means that everyone is still proving.
 	stalled := now.Sub(q.levelSince) >= stallMessages*each && 4*q.missing <= 3*q.wanted
 	return stalled || age(job, now) >= min(time.Duration(q.missing+q.undrawn)*each, MaxAge)

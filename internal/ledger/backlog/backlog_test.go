@@ -43,6 +43,17 @@ func TestStuck(t *testing.T) {
 	}
 }
 
+func TestASwampedReplicaCallsSparesLater(t *testing.T) {
+	now := time.UnixMilli(1e12)
+	for _, swamped := range []bool{false, true} {
+		open := slices.Repeat([]*api.Job{decrypting(now.Add(-3*time.Second), 4)}, 300)
+		gauge := Gauge{Open: func() []*api.Job { return open }, Swamped: func() bool { return swamped }}
+		if stuck := gauge.Stuck(open[0], now); stuck == swamped {
+			t.Errorf("swamped is %v, and stuck is %v", swamped, stuck)
+		}
+	}
+}
+
 func TestInTransit(t *testing.T) {
 	drawn := time.UnixMilli(1e12)
 	dealing := &api.Job{Stage: api.Stage_STAGE_KEYGEN, Drawn: &api.Drawn{TimeMs: drawn.UnixMilli()}}

@@ -19,13 +19,30 @@ const (
 	longest = 250 * time.Millisecond
 	// smoothing is about how many samples the average remembers.
 	smoothing = 4
+
+	// A process is swamped when it lags by swampedLag with swampedCrowd waiting,
+	// and for swampedLingers after. A few callers on a slow machine do not swamp
+	// it: their retries would do no harm.
+	swampedLag     = 40 * time.Millisecond
+	swampedCrowd   = 200
+	swampedLingers = 2 * time.Second
 )
 
 // A Meter is safe for concurrent use. It reads zero until it is run.
-type Meter struct{ average atomic.Int64 }
+type Meter struct {
+	// Crowd counts the goroutines and requests that are waiting for a processor.
+	Crowd func() int
+
+	average atomic.Int64
+	// lingering is how many more samples the process counts as swamped for.
+	lingering atomic.Int64
+}
 
 // Lag returns the recent average wait.
 func (m *Meter) Lag() time.Duration { return time.Duration(m.average.Load()) }
+
+// Swamped reports whether the process is slow because of the crowd that it serves.
+func (m *Meter) Swamped() bool { return m.lingering.Load() > 0 }
 
 // Run measures until ctx ends.
 func (m *Meter) Run(ctx context.Context) {
@@ -39,4 +56,9 @@ func (m *Meter) Run(ctx context.Context) {
 
 func (m *Meter) note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
+	if m.Lag() >= swampedLag && m.Crowd() >= swampedCrowd {
+		m.lingering.Store(int64(swampedLingers / interval))
+	} else if m.Swamped() {
+		m.lingering.Add(-1)
+	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAPauseIsSoonForgotten(t *testing.T) {
-	var m Meter
+	m := Meter{Crowd: func() int { return 0 }}
 	if m.note(time.Minute); m.Lag() < 50*time.Millisecond {
 		t.Errorf("after a pause the lag is %v", m.Lag())
 	}
@@ -19,11 +19,37 @@ func TestAPauseIsSoonForgotten(t *testing.T) {
 }
 
 func TestASteadyWaitIsReported(t *testing.T) {
-	var m Meter
+	m := Meter{Crowd: func() int { return 0 }}
 	for range 50 {
 		m.note(30 * time.Millisecond)
 	}
 	if got := m.Lag().Round(time.Millisecond); got != 30*time.Millisecond {
 		t.Errorf("the lag is %v", got)
+	}
+}
+
+func TestItTakesBothLagAndACrowdToSwamp(t *testing.T) {
+	for _, test := range []struct {
+		wait  time.Duration
+		crowd int
+		want  bool
+	}{
+		{time.Second, 20, false},
+		{5 * time.Millisecond, 5000, false},
+		{100 * time.Millisecond, 500, true},
+	} {
+		m := Meter{Crowd: func() int { return test.crowd }}
+		for range 20 {
+			m.note(test.wait)
+		}
+		if m.note(0); m.Swamped() != test.want {
+			t.Errorf("with a wait of %v and a crowd of %d, swamped is %v", test.wait, test.crowd, m.Swamped())
+		}
+		for range 2 * swampedLingers / interval {
+			m.note(0)
+		}
+		if m.Swamped() {
+			t.Error("it is swamped for good")
+		}
 	}
 }
