@@ -65,3 +65,5 @@ holds, and only under its own hash; one that is skipped is fetched with its shar
 | `dishonest-members`: the rogues overhear a ballot on its way to the gateway | Yes. They had waited to be asked to sign one. The lonely voter's single batch goes to members 1 to 6, and once in 462 draws none of those is a rogue; the script then waited until the run's end. Found by reading. | Yes. It is the same ballot, and the attacks on it are the same. |
 | `drand.TestRealChain`: its daemons' ports come from `devnet.FreePorts` | Its set-up was. It asked the kernel for any free port and let go of it, three times for each daemon, two daemons at once. Of six such ports two were the same in 43 of 20,000 tries. Found by reading. | Yes. It is not a fault test, and nothing else changed. |
 | `cli.TestDemo`, and `replica`'s clusters: their ports on 127.0.0.1 are under 16,000 | Their set-up was. On a machine that gives outgoing connections the ports from 16,384, one of those took an operator's port 28,424 before the operator had started. The replicas' ports, which went up to 20,000, were open to the same. | Yes. Only the numbers of the ports changed. |
+| `secrecy`: the thief lists a member's keys a second time if a file has gone | Yes. It reads the folder of a running operator, whose epochs last 5 s, and once the operator erased a key that no job had pinned between the listing and the reading. | Yes. A pinned key that is missing still fails the trial, and the thefts are the same. |
+| `ledger.TestCatchingUpFromASnapshot`: waits for all three replicas to open before it stops one | Yes. It restarts all three, and took one write as proof that they were back; but two are enough for that. Once, under the race detector, it stopped one of those two, and the third went on "waiting for replicas [3]", as docs/promises.md says that it must. | Yes. The replica misses the same 200 batches, and the checks are the same. `replica.TestBadDiskWaitsForTheOnlyCopy` covers the wait. |

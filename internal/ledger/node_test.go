@@ -94,6 +94,7 @@ func TestCatchingUpFromASnapshot(t *testing.T) {
 		c.start(i)
 	}
 	c.register(3)
+	c.settle() // a replica that has just restarted needs both of the others to open
 	c.replicas[2].stop()
 	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
 	first, proof := p.vote([]uint64{1, 0, 0, 0}, 0)

@@ -176,7 +176,11 @@ func PinnedKey(scene *lab.Scene, m *api.Member) (*bfv.OperatorSecret, error) {
 	if err != nil {
 		return nil, err
 	}
-	ring, err := keyring.Open(scene.Network.Operator(m.GetOperator()).KeysDir, network.Profile, network.ID)
+	dir := scene.Network.Operator(m.GetOperator()).KeysDir
+	ring, err := keyring.Open(dir, network.Profile, network.ID)
+	if errors.Is(err, fs.ErrNotExist) { // the member erased another epoch's key between the listing and the reading
+		ring, err = keyring.Open(dir, network.Profile, network.ID)
+	}
 	if err != nil {
 		return nil, err
 	}
