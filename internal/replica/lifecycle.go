@@ -122,11 +122,13 @@ func (r *Replica) networkConfig() peer.Config {
 	cfg := peer.Config{
 		Network:      r.cfg.Network,
 		Self:         r.self,
+		Boot:         r.loop.node.Boot(),
 		Saved:        r.store.Addresses(),
 		NewClient:    r.cfg.NewClient,
 		Logger:       r.cfg.Logger,
 		Save:         r.store.SaveAddresses,
 		Receive:      func(m core.Message) { r.loop.report(func(n *core.Node) { n.Receive(m) }) },
+		Connected:    func(peer int, boot uint64) { r.loop.report(func(n *core.Node) { n.Connected(peer, boot) }) },
 		Disconnected: func(peer int) { r.loop.report(func(n *core.Node) { n.Disconnected(peer) }) },
 	}
 	for _, member := range r.cfg.Members {

@@ -50,6 +50,9 @@ type Status struct {
 	Applied   uint64
 	Elections uint64   // leaders seen since this process started, the first included
 	Members   []Member // with their current addresses
+	// Recovering is set for the first moments after a start or a partition, while
+	// a leader is expected. It is not if other replicas were found to be open.
+	Recovering bool
 	// ClockError is how far this machine's clock is ahead of ledger time.
 	ClockError time.Duration
 	// RoundTrip is that to the nearest peer, or zero if none is heard.
@@ -125,6 +128,7 @@ func (r *Replica) Status() Status {
 		Self:         r.self,
 		Leader:       view.Leader,
 		Waiting:      view.Waiting,
+		Recovering:   view.Recovering,
 		Term:         view.Term,
 		Committed:    view.Committed,
 		Applied:      view.Applied,
@@ -134,7 +138,7 @@ func (r *Replica) Status() Status {
 		MissingBlobs: r.blobs.Missing(),
 	}
 	if r.ctx.Err() != nil {
-		status.Leader, status.Waiting = -1, "stopped"
+		status.Leader, status.Waiting, status.Recovering = -1, "stopped", false
 	}
 	status.Open = status.Waiting == ""
 	for i, address := range r.network.Addresses() {

@@ -66,11 +66,12 @@ func (r *Replica) execute(entries []Entry, through core.Progress) ([]any, error)
 
 func (l *loop) fetchBlobs(from []int) event {
 	start := time.Now()
-	if err := l.r.blobs.CopyFrom(l.r.ctx, from); err != nil {
+	boots, err := l.r.network.Throughout(from, func() error { return l.r.blobs.CopyFrom(l.r.ctx, from) })
+	if err != nil {
 		return l.fetchFailed(err)
 	}
 	l.r.cfg.Logger.Info("holds every blob that its peers do", "took", time.Since(start).Round(time.Millisecond))
-	return (*core.Node).BlobsCopied
+	return func(n *core.Node) { n.BlobsCopied(boots) }
 }
 
 func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {

@@ -89,10 +89,14 @@ func (n *Node) tickClock() {
 func (n *Node) ping() {
 	n.clock.nextPing = n.now.Mono + pingInterval
 	n.clock.update(n.now, n.majority())
-	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}
 	for peer := range n.peers {
-		n.send(peer, &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: ping}})
+		n.pingPeer(peer)
 	}
+}
+
+func (n *Node) pingPeer(peer int) {
+	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}
+	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: ping}})
 }
 
 func (n *Node) answerPing(from int, ping *peerpb.Ping) {
@@ -110,5 +114,6 @@ func (n *Node) receivePong(from int, pong *peerpb.Pong) {
 		high:    pong.GetWall() - sent,
 		expires: n.now.Mono + readingLife,
 	}
+	n.distance = min(n.clock.roundTrip(n.now), maxDistance)
 	n.clock.update(n.now, n.majority())
 }

@@ -17,16 +17,6 @@ const (
 	answerTimeout = 3 * time.Second
 )
 
-func (n *Node) startCopy() {
-	g := n.gate
-	for peer := range n.peers {
-		if g.answers[peer] != nil {
-			g.witnesses = append(g.witnesses, peer)
-		}
-	}
-	n.copyFrom(n.log.last.Index)
-}
-
 func (n *Node) copyFrom(index uint64) {
 	n.enter(copyingLog)
 	n.gate.copyAfter = index
@@ -40,7 +30,8 @@ func (n *Node) copyLog() {
 	case len(n.writes) > 0: // one chunk at a time
 		g.since = n.now.Mono
 	case !n.log.last.behind(g.target):
-		n.copyBlobs()
+		n.enter(awaitingBlobs)
+		n.awaitBlobs()
 	case n.now.Mono-g.since > answerTimeout:
 		n.startGate()
 	case n.now.Mono >= g.retryAt:
@@ -50,51 +41,50 @@ func (n *Node) copyLog() {
 	}
 }
 
-// copyBlobs restores this replica's share of every blob's majority. Without it,
-// one lost disk after another would wear the copies away.
-func (n *Node) copyBlobs() {
-	g := n.gate
-	if len(g.witnesses) == 0 {
-		n.spendVote()
+// copyBlobs restores this replica's share of every blob's majority, from the
+// processes that gave these answers. Without it, one lost disk after another
+// would wear the copies away. It does nothing while a copy is under way.
+func (n *Node) copyBlobs(answers []*peerpb.Status) {
+	if n.blobsFor != nil {
 		return
 	}
-	n.enter(fetchingBlobs)
-	g.waiting = fmt.Sprintf("copying blobs from replicas %v", fromOne(g.witnesses))
-	n.out.BlobsFrom = slices.Clone(g.witnesses)
-}
-
-// BlobsCopied reports that Output.BlobsFrom was carried out.
-func (n *Node) BlobsCopied() {
-	n.enter(checkingWitnesses)
-	n.checkWitnesses()
-}
-
-// checkWitnesses makes sure that the blobs were listed by the processes that
-// answered the poll. One that restarted in between may have listed an empty disk.
-func (n *Node) checkWitnesses() {
 	g := n.gate
-	switch {
-	case len(g.witnesses) == 0:
-		n.spendVote()
-	case n.now.Mono-g.since > answerTimeout:
-		n.startGate()
-	case n.now.Mono >= g.retryAt:
-		g.retryAt = n.now.Mono + pollInterval
-		for _, peer := range g.witnesses {
-			n.askStatus(peer)
+	g.listers, g.witnesses = answers, nil
+	for peer := range n.peers {
+		if answers[peer] != nil {
+			g.witnesses = append(g.witnesses, peer)
 		}
+	}
+	if g.hasBlobs = len(g.witnesses) == 0; !g.hasBlobs {
+		n.blobsFor, n.out.BlobsFrom = g, slices.Clone(g.witnesses)
 	}
 }
 
-func (n *Node) receiveWitness(from int, status *peerpb.Status) {
+func (n *Node) awaitBlobs() {
 	g := n.gate
+	if !g.hasBlobs {
+		n.copyBlobs(g.answers)
+		g.waiting = fmt.Sprintf("copying blobs from replicas %v", fromOne(g.witnesses))
+	}
+	if g.hasBlobs {
+		n.spendVote()
+	}
+}
+
+// BlobsCopied reports that Output.BlobsFrom was carried out, and for each of
+// those peers the one process that answered throughout. It must be the one that
+// was polled: a successor may have listed an empty disk.
+func (n *Node) BlobsCopied(boots map[int]uint64) {
+	g := n.blobsFor
+	n.blobsFor = nil
+	replaced := func(peer int) bool { return boots[peer] != g.listers[peer].GetBoot() }
 	switch {
-	case status.GetId() != g.request:
-	case status.GetBoot() != g.answers[from].GetBoot():
+	case g != n.gate: // that attempt has been given up
+	case slices.ContainsFunc(g.witnesses, replaced):
 		n.startGate()
 	default:
-		g.witnesses = slices.DeleteFunc(g.witnesses, func(peer int) bool { return peer == from })
-		n.checkWitnesses()
+		g.hasBlobs = true
+		n.tickGate()
 	}
 }
 
@@ -212,9 +202,14 @@ func (n *Node) SnapshotInstalled(at Progress, deadline time.Time) {
 // FetchFailed reports that Output.Snapshot left the disk as it was, or that
 // Output.BlobsFrom was not completed.
 func (n *Node) FetchFailed(err error) {
-	if n.gate.lagging {
+	asker := n.blobsFor
+	n.blobsFor = nil
+	switch {
+	case n.gate.lagging:
 		n.spendVote()
-	} else {
+	case asker == nil:
 		n.restartGate(fmt.Sprintf("%s failed: %v", n.gate.waiting, err))
+	case asker == n.gate:
+		n.restartGate(fmt.Sprintf("copying blobs failed: %v", err))
 	}
 }

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
 
 // Raft's own election timer draws from crypto/rand, which no seed can replay,
 // and it counts time in which this process was not running against the leader.
@@ -13,11 +17,16 @@ const (
 	// turn, it asks for votes itself.
 	loyalty  = 700 * time.Millisecond
 	patience = 800 * time.Millisecond
-	// turn separates the followers' campaigns by more than a round trip.
-	turn   = 120 * time.Millisecond
-	jitter = 30 * time.Millisecond
+	// turn separates the followers' campaigns, so that each hears of the one
+	// before. It grows with the round trip, as far as maxDistance.
+	maxDistance = 300 * time.Millisecond
+	turn        = 120 * time.Millisecond
+	jitter      = 30 * time.Millisecond
 	// giveUp is when callers are told that there is no leader.
 	giveUp = 2 * time.Second
+	// recoveryTime is how long after a start, or the end of a partition, a
+	// leader is expected.
+	recoveryTime = 2500 * time.Millisecond
 
 	// maxStep is the most silence that one Advance can add. A follower that is
 	// starved of CPU has likely not read its messages, and its leader may be
@@ -29,17 +38,19 @@ type electionTimer struct {
 	silence       time.Duration // since a leader was last heard
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
+	withdrawn     bool // from its latest campaign, in favour of a rival
 }
 
-func (n *Node) startElectionTimer() {
+// startElectionTimer gives the first turn to the given member.
+func (n *Node) startElectionTimer(first int) {
 	// If there is a leader, an early pre-vote does not disturb it.
-	n.election = electionTimer{campaignAt: n.turnAfter(-1)}
+	n.election = electionTimer{campaignAt: n.turnAfter(first - 1)}
 }
 
 // turnAfter orders the members in a ring, starting after the given one.
 func (n *Node) turnAfter(member int) time.Duration {
 	rank := (n.cfg.Self - member - 1 + n.cfg.Members) % n.cfg.Members
-	return time.Duration(rank)*turn + n.upTo(jitter)
+	return time.Duration(rank)*max(turn, n.distance*3/4) + n.upTo(jitter)
 }
 
 func (n *Node) upTo(d time.Duration) time.Duration {
@@ -67,8 +78,13 @@ func (n *Node) heardFrom(peer int) {
 	n.heardAt[peer] = n.now.Mono
 	if e := &n.election; wasCutOff && n.hearsMajority() && e.silence >= loyalty {
 		e.campaignAt = min(e.campaignAt, e.silence+n.turnAfter(-1))
+		if n.now.Mono > n.recoversBy+recoveryTime { // or a flapping link would keep callers waiting for ever
+			n.recoversBy = n.now.Mono + recoveryTime
+		}
 	}
 }
+
+func (n *Node) recovering() bool { return n.now.Mono < n.recoversBy }
 
 func (n *Node) hearsMajority() bool {
 	heard := 1
@@ -85,7 +101,18 @@ func (n *Node) hearsMajority() bool {
 func (n *Node) postponeCampaign() {
 	e := &n.election
 	wait := min(turn+e.silence/8, patience)
-	e.campaignAt = max(e.campaignAt, e.silence+wait+n.upTo(wait))
+	e.campaignAt = max(e.campaignAt, e.silence+n.distance+wait+n.upTo(wait))
+}
+
+// awaitCandidate gives one who has been granted a pre-vote the time to ask for
+// the vote. It is less than postponeCampaign's, so nobody can be held back for good.
+// Of two who canvass at once, the later in number withdraws, or they might split the vote.
+func (n *Node) awaitCandidate(candidate int) {
+	e := &n.election
+	if candidate < n.cfg.Self && n.raft.BasicStatus().RaftState == raft.StatePreCandidate {
+		e.withdrawn = true
+	}
+	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn/2)
 }
 
 func (n *Node) tickElection(elapsed time.Duration) {
@@ -105,6 +132,7 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	}
 	if e.silence >= e.campaignAt && !n.diskStuck() {
 		n.postponeCampaign()
+		e.withdrawn = false
 		_ = n.raft.Campaign()
 	}
 }
@@ -114,7 +142,7 @@ func (n *Node) unavailable() error {
 	switch {
 	case n.gate != nil:
 		return ErrNotReady
-	case n.election.silence >= giveUp:
+	case n.election.silence >= giveUp && !n.recovering():
 		return ErrNoLeader
 	}
 	return nil

@@ -72,8 +72,13 @@ func (n *Node) startEngine() {
 		n.fail(err)
 		return
 	}
+	// After a power cut, the replica whose log was copied is the first to open.
+	n.startElectionTimer(n.gate.source)
 	n.gate, n.raft = nil, engine
-	n.startElectionTimer()
+	if n.canvass != nil {
+		n.step(n.canvass) // to raft it is only a message that came late
+		n.canvass = nil
+	}
 	n.cfg.Logger.Info("replica is open", "term", n.vote.Term, "last", n.log.last.Index, "applied", n.applied.Index)
 }
 
@@ -86,10 +91,19 @@ func (n *Node) step(m *raftpb.Message) {
 }
 
 func (n *Node) receiveRaft(from int, m *raftpb.Message) {
-	if n.raft == nil || m.GetFrom() != raftID(from) {
+	if m.GetFrom() != raftID(from) {
 		return
 	}
 	kind := m.GetType()
+	if n.raft == nil {
+		if kind == raftpb.MsgPreVote {
+			n.canvass = m
+		}
+		return
+	}
+	if kind == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn {
+		return
+	}
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if !fromLeader {
 		n.step(m)
@@ -157,6 +171,9 @@ func (n *Node) persist(m *raftpb.Message) {
 		n.write(w)
 	}
 	for _, response := range m.Responses {
+		if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
+			n.awaitCandidate(memberOf(response.GetTo()))
+		}
 		n.whenDurable(Message{From: n.cfg.Self, To: memberOf(response.GetTo()), Raft: response})
 	}
 }

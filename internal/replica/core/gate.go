@@ -28,8 +28,7 @@ const (
 	copyingLog
 	needingSnapshot // until the outstanding Writes and Applies are done
 	fetchingSnapshot
-	fetchingBlobs
-	checkingWitnesses
+	awaitingBlobs
 	spendingVote
 )
 
@@ -44,10 +43,13 @@ type gate struct {
 	first, answers []*peerpb.Status // the first poll's and the current one's, by member
 
 	// What the gate has learned.
-	term      uint64
-	target    Position // the log must be at least this up to date
-	source    int      // who has such a log
-	witnesses []int    // whose blobs must be copied
+	term   uint64
+	target Position // the log must be at least this up to date
+	source int      // who has such a log
+
+	witnesses []int            // whose blobs are being copied
+	listers   []*peerpb.Status // by member: the processes that must list them
+	hasBlobs  bool
 
 	copyAfter  uint64
 	snapshotAt uint64
@@ -91,12 +93,12 @@ func (n *Node) tickGate() {
 	case copyingLog:
 		n.copyLog()
 	case needingSnapshot:
-		if len(n.writes) == 0 && len(n.applies) == 0 {
+		if len(n.writes) == 0 && len(n.applies) == 0 && n.blobsFor == nil {
 			g.stage = fetchingSnapshot
 			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
 		}
-	case checkingWitnesses:
-		n.checkWitnesses()
+	case awaitingBlobs:
+		n.awaitBlobs()
 	case spendingVote:
 		if len(n.writes) == 0 {
 			n.startEngine()
@@ -179,22 +181,38 @@ func (n *Node) sendStatus(to int, id uint64) {
 func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 	g := n.gate
 	switch {
-	case g != nil && g.stage == checkingWitnesses:
-		n.receiveWitness(from, status)
 	case g == nil || g.stage > secondPoll:
 	case status.GetId() == g.marker:
 		// A majority without us stored an entry made after we started, so the
 		// leader's term and log cover whatever we forgot.
 		if n.openAnswers() >= n.majority() {
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
-			n.startCopy()
+			n.copyFrom(n.log.last.Index)
 		}
 	case status.GetId() != g.request:
 	case g.stage == secondPoll && status.GetBoot() != g.first[from].GetBoot():
 		n.startGate()
 	default:
 		g.answers[from] = status
+		if status.GetOpen() {
+			n.recoversBy = 0 // others may be serving, so nobody should wait for this one
+		}
 		n.concludePoll()
+	}
+}
+
+// Connected reports that a process of a peer has accepted this one's stream, so
+// that messages to it are no longer dropped. That answers the first poll, which
+// asks no more than which process is running.
+func (n *Node) Connected(peer int, boot uint64) {
+	n.pingPeer(peer)
+	switch g := n.gate; {
+	case g == nil || g.stage > secondPoll:
+	case g.stage == firstPoll && g.answers[peer] == nil:
+		g.answers[peer] = &peerpb.Status{Boot: boot}
+		n.concludePoll()
+	default:
+		n.askStatus(peer)
 	}
 }
 
@@ -209,6 +227,11 @@ func (n *Node) concludePoll() {
 	}
 	if g.stage == firstPoll {
 		n.startPoll(secondPoll)
+		// A list of blobs is an answer like the second poll's, and need not wait for
+		// it. A blank disk gains little by that, and may be polling for a long time.
+		if !n.blank {
+			n.copyBlobs(g.first)
+		}
 		n.tickGate()
 		return
 	}
@@ -227,7 +250,7 @@ func (n *Node) concludePoll() {
 		n.restartGate(fmt.Sprintf("%d of %d disks are blank, so confirmed entries may be lost", blank, n.cfg.Members))
 		return
 	}
-	n.startCopy()
+	n.copyFrom(n.log.last.Index)
 }
 
 // spendVote records a vote for itself in any term in which this replica may

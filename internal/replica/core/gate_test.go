@@ -35,6 +35,11 @@ func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
 					t.Errorf("seed %d, the real gate: %v", seed, err)
 				}
 				w := newWorld(seed, weak.members)
+				w.handshakes = true
+				if err := w.play(weak.script); err != nil {
+					t.Errorf("seed %d, the real gate, with handshakes: %v", seed, err)
+				}
+				w = newWorld(seed, weak.members)
 				w.tamper, w.logOnly = weak.tamper, true
 				if err := w.play(weak.script); err == nil {
 					t.Errorf("seed %d: the weakened gate was not caught", seed)
@@ -201,7 +206,7 @@ func (s *director) release(match func(Message) bool) {
 func (s *director) finish() {
 	s.free, s.hold = true, nil
 	for _, m := range s.machines {
-		m.step(func(n *Node) { n.startElectionTimer() })
+		m.step(func(n *Node) { n.startElectionTimer(a) })
 	}
 	s.run(3 * time.Second)
 	s.heal()
@@ -244,6 +249,8 @@ func forgottenVoteThenVote(w *world) {
 	w.machines[a].boot()
 	w.run(moment)
 	s.hold = func(m Message) bool { return is(m, raftpb.MsgVote) || is(m, raftpb.MsgVoteResp) }
+	// Or the first to win its pre-vote could refuse the other's, and have no rival.
+	s.drop = func(m Message) bool { return is(m, raftpb.MsgPreVote) && between(m, a, c) }
 	s.campaign(a, c)
 	w.run(moment)
 	s.release(func(m Message) bool { return m.From == a && m.To == b })

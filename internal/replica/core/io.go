@@ -119,7 +119,7 @@ type Output struct {
 	// reported with SnapshotInstalled or FetchFailed.
 	Snapshot *SnapshotFetch
 	// BlobsFrom names peers all of whose blobs are to be made durable here. It
-	// is reported with BlobsCopied or FetchFailed.
+	// is reported with BlobsCopied or FetchFailed, before any further fetch.
 	BlobsFrom []int
 	Failed    []Outcome // proposals that will not be seen in an Apply
 	Reads     []Outcome
@@ -129,12 +129,14 @@ type Output struct {
 
 // Status is a Node's own view.
 type Status struct {
-	Refusal   error  // what a proposal would get for now, or nil
-	Waiting   string // why it is at the gate, or empty
-	Leader    int    // -1 if none is known
-	Term      uint64
-	Committed uint64
-	Applied   uint64
-	Elections uint64
-	RoundTrip time.Duration // to the nearest peer, or zero if none is heard
+	Refusal error  // what a proposal would get for now, or nil
+	Waiting string // why it is at the gate, or empty
+	// Recovering is set for a moment after an outage, while a leader is expected.
+	Recovering bool
+	Leader     int // -1 if none is known
+	Term       uint64
+	Committed  uint64
+	Applied    uint64
+	Elections  uint64
+	RoundTrip  time.Duration // to the nearest peer, or zero if none is heard
 }

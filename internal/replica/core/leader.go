@@ -28,6 +28,7 @@ type leadership struct {
 	queuedBytes int
 	proposers   map[uint64]*proposer // by boot id
 
+	begun     bool // it has stamped an entry
 	lastStamp int64
 	nextTick  time.Duration
 	// The probe is the oldest uncommitted entry that the leader is timing.
@@ -124,4 +125,17 @@ func (n *Node) appendQueued() {
 		l.probeIndex, l.probeAt = n.log.last.Index+1, n.now.Mono
 	}
 	n.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(n.cfg.Self)), Entries: entries})
+	if !l.begun {
+		l.begun = true
+		n.resendAppends()
+	}
+}
+
+// resendAppends gets a new leader's first stamp out a round trip sooner. Raft has
+// just sent its own empty entry, and would send no more until that was answered.
+// An answer to a heartbeat lifts that pause, and acknowledges no entry and no read.
+func (n *Node) resendAppends() {
+	for peer := range n.peers {
+		n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raftID(peer)), Term: new(n.leading.term)})
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
 )
@@ -49,13 +50,19 @@ type Node struct {
 	// Exactly one of these is set: the engine does not exist until the gate opens.
 	gate *gate
 	raft *raft.RawNode
+	// blobsFor is the attempt at the gate whose copy of blobs is under way.
+	blobsFor *gate
+	// canvass is the latest request for a pre-vote that came while at the gate.
+	canvass *raftpb.Message
 
-	leader    int
-	leading   *leadership // set while this node leads
-	election  electionTimer
-	heardAt   []time.Duration // when each member last sent anything
-	elections uint64
-	lastLed   uint64 // the last term in which a leader was seen
+	leader     int
+	leading    *leadership // set while this node leads
+	election   electionTimer
+	heardAt    []time.Duration // when each member last sent anything
+	recoversBy time.Duration   // until then, an outage is thought to be ending
+	distance   time.Duration   // the last round trip known, which outlasts a partition
+	elections  uint64
+	lastLed    uint64 // the last term in which a leader was seen
 
 	clock     clock
 	deadline  time.Time
@@ -79,10 +86,15 @@ func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 		heardAt:  make([]time.Duration, cfg.Members),
 		clock:    newClock(cfg.Members, disk.Applied.Time, now),
 		deadline: deadline,
+
+		recoversBy: now.Mono + recoveryTime,
 	}
 	n.startGate()
 	return n
 }
+
+// Boot is the random number that tells this Node from every other run of its replica.
+func (n *Node) Boot() uint64 { return n.boot }
 
 // Advance tells the Node the time, and runs its timers.
 func (n *Node) Advance(now Instant) {
@@ -167,13 +179,14 @@ func (n *Node) Output() Output {
 // Status reports on the Node as of the last Output.
 func (n *Node) Status() Status {
 	status := Status{
-		Refusal:   n.unavailable(),
-		Leader:    n.leader,
-		Term:      n.vote.Term,
-		Committed: n.handed.Index,
-		Applied:   n.applied.Index,
-		Elections: n.elections,
-		RoundTrip: n.clock.roundTrip(n.now),
+		Refusal:    n.unavailable(),
+		Recovering: n.recovering(),
+		Leader:     n.leader,
+		Term:       n.vote.Term,
+		Committed:  n.handed.Index,
+		Applied:    n.applied.Index,
+		Elections:  n.elections,
+		RoundTrip:  n.clock.roundTrip(n.now),
 	}
 	if n.gate != nil {
 		status.Waiting = n.gate.waiting

@@ -162,6 +162,51 @@ func TestFailover(t *testing.T) {
 	}
 }
 
+// A failing poll must be seen within 2 s of the ledger's return, from however far.
+func TestRoundTripsFromAPowerCutToTheFirstStamp(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	// The handshake, the second poll, the log, the pre-vote, the vote and the commit.
+	// The pre-vote begins while the others copy the log, which saves half of one.
+	const limit = 11*roundTrip/2 + roundTrip/3
+	for _, members := range []int{3, 5} {
+		scenario(t, members, func(w *world) {
+			w.weather.distance, w.handshakes = roundTrip/2, true
+			w.leader().propose()
+			w.run(moment) // only the leader has it
+			for _, m := range w.machines {
+				m.crash()
+			}
+			w.run(2 * time.Second)
+			// As on real connections, nothing can be sent before the handshake.
+			connected := w.now + roundTrip
+			w.intercept = func(Message) bool { return w.now < connected }
+			w.bootAll()
+			if !w.runUntil(limit, func() bool { return w.judge.entries[len(w.judge.entries)-1].Outage > 0 }) {
+				violated("no new stamp was applied within %v", limit)
+			}
+		})
+	}
+}
+
+func TestDistantReplicasElectAtTheFirstAttemptAfterAPartition(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		scenario(t, members, func(w *world) {
+			w.weather.distance = 100 * time.Millisecond
+			w.run(3 * time.Second)
+			term := w.leader().node.vote.Term
+			for _, m := range w.machines {
+				w.isolate(m.id)
+			}
+			w.run(8 * time.Second)
+			w.cut = [5][5]bool{}
+			w.run(3 * time.Second)
+			if now := w.leader().node.vote.Term; now != term+1 {
+				violated("it took %d terms", now-term)
+			}
+		})
+	}
+}
+
 func TestElectionFollowsSoonOnTheEndOfAPartition(t *testing.T) {
 	for _, members := range []int{3, 5} {
 		scenario(t, members, func(w *world) {

@@ -65,6 +65,26 @@ func (m *machine) boot() {
 		MessageBytes: 200,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
 	m.step(func(*Node) {})
+	for _, other := range w.machines {
+		if w.handshakes && other != m {
+			m.connect(other)
+			other.connect(m)
+		}
+	}
+}
+
+// connect tells this machine which process runs on another. That one may have
+// died by the time it is told.
+func (m *machine) connect(other *machine) {
+	if m.node == nil {
+		return
+	}
+	m.later(m.w.oneWay(), func(*Node) {
+		if m.reaches(other.id) {
+			boot := other.node.boot
+			m.later(m.w.oneWay(), func(n *Node) { n.Connected(other.id, boot) })
+		}
+	})
 }
 
 func (m *machine) crash() {
@@ -189,9 +209,9 @@ func (m *machine) reaches(id int) bool {
 
 // fetch reads from peers at one moment, and finishes at a later one.
 func (m *machine) fetch(read func() bool, finish func(*Node)) {
-	m.later(m.w.delay(m.w.weather.delay), func(n *Node) {
+	m.later(m.w.oneWay(), func(n *Node) {
 		if read() {
-			m.later(m.w.delay(m.w.weather.delay), finish)
+			m.later(m.w.oneWay(), finish)
 		} else {
 			n.FetchFailed(errFetch)
 		}
@@ -215,17 +235,19 @@ func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
 
 func (m *machine) fetchBlobs(from []int) {
 	var blobs uint64
+	boots := map[int]uint64{}
 	m.fetch(func() bool {
 		for _, id := range from {
 			if !m.reaches(id) {
 				return false
 			}
 			blobs |= m.w.machines[id].disk.blobs
+			boots[id] = m.w.machines[id].node.boot
 		}
 		return true
 	}, func(n *Node) {
 		m.disk.changeAndSync(func(im *image) { im.blobs |= blobs })
-		n.BlobsCopied()
+		n.BlobsCopied(boots)
 	})
 }
 

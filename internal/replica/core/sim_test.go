@@ -54,6 +54,7 @@ func randomSchedule(w *world) {
 		}
 	}
 	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
+	w.handshakes = w.chance(0.7)
 	w.bootAll()
 	s.every(pick(w, 20*ms, 200*ms), func(m *machine) { m.propose() })
 	s.every(100*ms, (*machine).read)

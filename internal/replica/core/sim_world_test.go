@@ -19,6 +19,7 @@ var genesisTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 // weather is how the network and the disks behave.
 type weather struct {
 	delay, diskDelay time.Duration // the usual most
+	distance         time.Duration // added to every delay on the network
 	loss, duplicate  float64
 	straggle         float64 // the chance that anything takes up to two seconds
 }
@@ -39,6 +40,8 @@ type world struct {
 	logAge   time.Duration
 
 	cut [5][5]bool // from, to
+	// handshakes tells each process of its peers' as it starts, as well as polls do.
+	handshakes bool
 	// intercept sees each message as it is sent, and may take it.
 	intercept func(Message) (taken bool)
 	// tamper runs before each Output; see the weakenings.
@@ -134,6 +137,8 @@ func (w *world) delay(usual time.Duration) time.Duration {
 	return w.upTo(usual)
 }
 
+func (w *world) oneWay() time.Duration { return w.weather.distance + w.delay(w.weather.delay) }
+
 func (w *world) send(m Message) {
 	if w.intercept != nil && w.intercept(m) || w.cut[m.From][m.To] || w.chance(w.weather.loss) {
 		return
@@ -148,7 +153,7 @@ func (w *world) send(m Message) {
 // carry delivers to whichever process runs on the machine by then, even if the
 // sender has since died.
 func (w *world) carry(m Message) {
-	w.after(w.delay(w.weather.delay), func() {
+	w.after(w.oneWay(), func() {
 		w.machines[m.To].step(func(n *Node) { n.Receive(m) })
 	})
 }

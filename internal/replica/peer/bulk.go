@@ -2,7 +2,9 @@ package peer
 
 import (
 	"context"
+	"fmt"
 	"io"
+	"net/http"
 	"time"
 )
 
@@ -38,12 +40,46 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 		release()
 		return nil, err
 	}
-	response, err := do(s.bulk, request)
+	response, err := s.do(request)
 	if err != nil {
 		release()
 		return nil, err
 	}
 	return &Body{Size: response.ContentLength, body: response.Body, watchdog: watchdog, release: release}, nil
+}
+
+// do takes an answer only from the session's own process. The connection for
+// bulky data is dialled again if it breaks, and may then reach a successor.
+func (s *session) do(request *http.Request) (*http.Response, error) {
+	response, err := s.bulk.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if boot, err := bootOf(response.Header); err != nil || boot != s.boot {
+		response.Body.Close()
+		return nil, errRestarted
+	}
+	return response, refusal(response)
+}
+
+// Throughout runs work, and returns for each of the given peers the process that
+// gave every answer to Do meanwhile. It fails if there may have been more than one.
+func (n *Network) Throughout(members []int, work func() error) (boots map[int]uint64, err error) {
+	sessions := map[int]*session{}
+	for _, member := range members {
+		sessions[member] = n.links[member].session.Load()
+	}
+	if err := work(); err != nil {
+		return nil, err
+	}
+	boots = map[int]uint64{}
+	for member, s := range sessions {
+		if s == nil || s != n.links[member].session.Load() {
+			return nil, fmt.Errorf("replica %d: %w", member+1, ErrUnreachable)
+		}
+		boots[member] = s.boot
+	}
+	return boots, nil
 }
 
 func (b *Body) Read(p []byte) (int, error) {

@@ -86,7 +86,8 @@ func (in *inbound) leave(stream io.Closer) bool {
 func (n *Network) serveStream(w http.ResponseWriter, r *http.Request) {
 	from, boot, addresses := n.caller(r), r.Header.Get(bootHeader), r.Header.Values(addressesHeader)
 	in := n.callers[from]
-	if boot == "" || len(addresses) != len(n.links) {
+	process, err := bootOf(r.Header)
+	if err != nil || len(addresses) != len(n.links) {
 		http.Error(w, "a stream must name its process and the members' addresses", http.StatusBadRequest)
 		return
 	}
@@ -112,7 +113,7 @@ func (n *Network) serveStream(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	n.book.learn(from, addresses)
-	n.links[from].called(boot, addresses[from])
+	n.links[from].called(process, addresses[from])
 
 	frames := frameReader{r: body}
 	var receiptAt time.Time

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,10 @@ const (
 	maxRedial = 250 * time.Millisecond
 )
 
-var errSilent = errors.New("no answer for " + deadAfter.String())
+var (
+	errSilent    = errors.New("no answer for " + deadAfter.String())
+	errRestarted = errors.New("it has restarted")
+)
 
 // A link is the outbound side of the connection to one peer.
 type link struct {
@@ -40,7 +44,7 @@ type session struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	address string
-	boot    string
+	boot    uint64
 	outbox  *outbox
 	bulk    *http.Client
 	conns   sync.Map // the connections in use, as a set
@@ -94,12 +98,12 @@ func (l *link) run(fail func(error)) {
 }
 
 // called drops any session that is not with the process that has just called.
-func (l *link) called(boot, address string) {
+func (l *link) called(boot uint64, address string) {
 	if s := l.session.Load(); s != nil {
 		if s.boot == boot {
 			return
 		}
-		s.end(errors.New("it has restarted"))
+		s.end(errRestarted)
 	} else if s := l.dialing.Load(); s != nil && s.address != address {
 		s.end(errors.New("it has moved"))
 	}
@@ -110,11 +114,12 @@ func (l *link) called(boot, address string) {
 func (l *link) stream(address string) (accepted bool, err error) {
 	identity := l.n.cfg.Identities[l.member]
 	client := l.n.cfg.NewClient(identity)
-	s := &session{address: address}
+	s := &session{address: address, bulk: l.n.cfg.NewClient(identity)}
 	s.ctx, s.end = context.WithCancelCause(l.n.ctx)
 	s.outbox = newOutbox(s.ctx)
 	l.dialing.Store(s)
 	defer client.CloseIdleConnections()
+	defer s.bulk.CloseIdleConnections()
 	defer s.end(nil)
 	watchdog := time.AfterFunc(deadAfter, func() { s.end(errSilent) })
 	defer watchdog.Stop()
@@ -124,17 +129,22 @@ func (l *link) stream(address string) (accepted bool, err error) {
 		return false, err
 	}
 	l.n.introduce(request.Header)
-	response, err := do(client, request)
+	go l.connectBulk(s)
+	response, err := client.Do(request)
+	if err == nil {
+		err = refusal(response)
+	}
 	if err != nil {
 		return false, err
 	}
 	defer response.Body.Close()
+	if s.boot, err = bootOf(response.Header); err != nil {
+		return false, err
+	}
 	l.n.book.learn(l.member, response.Header.Values(addressesHeader))
-	s.boot, s.bulk = response.Header.Get(bootHeader), l.n.cfg.NewClient(identity)
-	defer s.bulk.CloseIdleConnections()
 	l.session.Store(s)
 	defer l.session.Store(nil)
-	go l.connectBulk(s)
+	l.n.cfg.Connected(l.member, s.boot)
 
 	// The peer answers with a byte now and then, for as long as it is reading.
 	for receipts := make([]byte, 64); err == nil; watchdog.Reset(deadAfter) {
@@ -146,9 +156,17 @@ func (l *link) stream(address string) (accepted bool, err error) {
 
 // connectBulk gets the second connection's handshakes done before the gate needs it.
 func (l *link) connectBulk(s *session) {
-	if body, err := l.n.Do(s.ctx, l.member, "GET", "nothing", nil); err == nil {
-		body.Close()
+	request, err := l.n.request(s.ctx, s, "GET", "nothing", nil)
+	if err != nil {
+		return
 	}
+	if response, err := s.bulk.Do(request); err == nil {
+		response.Body.Close()
+	}
+}
+
+func bootOf(header http.Header) (uint64, error) {
+	return strconv.ParseUint(header.Get(bootHeader), 16, 64)
 }
 
 func (n *Network) request(ctx context.Context, s *session, method, name string, body io.Reader) (*http.Request, error) {
@@ -164,19 +182,18 @@ func (n *Network) request(ctx context.Context, s *session, method, name string, 
 // ErrNotFound is a peer's answer that it does not have what was asked for.
 var ErrNotFound = errors.New("not found")
 
-// do turns any answer but 200 into an error.
-func do(client *http.Client, request *http.Request) (*http.Response, error) {
-	response, err := client.Do(request)
-	if err != nil || response.StatusCode == http.StatusOK {
-		return response, err
+// refusal turns any answer but 200 into an error, and closes it.
+func refusal(response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
 	}
 	defer response.Body.Close()
 	switch response.StatusCode {
 	case http.StatusNotFound:
-		return nil, ErrNotFound
+		return ErrNotFound
 	case http.StatusConflict:
-		return nil, ErrSuperseded
+		return ErrSuperseded
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-	return nil, fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+	return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
 }

@@ -9,12 +9,12 @@ package peer
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -42,6 +42,7 @@ var (
 type Config struct {
 	Network    [32]byte
 	Self       int
+	Boot       uint64 // random for each process
 	Identities []ed25519.PublicKey
 	Configured []string // the addresses in the settings; Self's is announced
 	Saved      []string // the addresses that Save was last given, if any
@@ -52,6 +53,8 @@ type Config struct {
 	Save func(addresses []string)
 	// Receive is given each peer's messages. It may block to slow them down.
 	Receive func(core.Message)
+	// Connected is told when a process of a peer accepts this one's stream.
+	Connected func(peer int, boot uint64)
 	// Disconnected is told when a peer's stream ends.
 	Disconnected func(peer int)
 }
@@ -73,7 +76,7 @@ func New(ctx context.Context, cfg Config) *Network {
 	n := &Network{
 		cfg:     cfg,
 		id:      hex.EncodeToString(cfg.Network[:]),
-		boot:    rand.Text(),
+		boot:    strconv.FormatUint(cfg.Boot, 16),
 		book:    newBook(cfg),
 		links:   make([]*link, len(cfg.Identities)),
 		callers: make([]*inbound, len(cfg.Identities)),
@@ -133,6 +136,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this replica belongs to network "+n.id, http.StatusMisdirectedRequest)
 		return
 	}
+	w.Header().Set(bootHeader, n.boot)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	interrupted := make(chan struct{})

@@ -2,6 +2,8 @@ package peer
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -74,4 +76,41 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("%v became %v (%v)", m, again, err)
 		}
 	})
+}
+
+type answering func(*http.Request) *http.Response
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) { return a(r), nil }
+
+// The gate takes a blob that is not found for one that is no longer wanted. It must
+// not hear that from a process that has started since, on an empty disk.
+func TestBulkAnswersComeFromOneProcess(t *testing.T) {
+	n := New(t.Context(), Config{Identities: make([]ed25519.PublicKey, 2), Configured: []string{"here:1", "there:1"}})
+	answerer := "a"
+	connect := func(boot uint64) {
+		n.links[1].session.Store(&session{ctx: t.Context(), address: "there:1", boot: boot, bulk: &http.Client{
+			Transport: answering(func(*http.Request) *http.Response {
+				return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{bootHeader: {answerer}}, Body: http.NoBody}
+			}),
+		}})
+	}
+	copyWhile := func(meanwhile func()) (map[int]uint64, error) {
+		return n.Throughout([]int{1}, func() error {
+			meanwhile()
+			if _, err := n.Do(t.Context(), 1, "GET", "blobs/00", nil); !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	connect(0xa)
+	if boots, err := copyWhile(func() {}); err != nil || boots[1] != 0xa {
+		t.Errorf("got %v, %v", boots, err)
+	}
+	if _, err := copyWhile(func() { answerer = "b" }); err == nil {
+		t.Error("a successor answered in its predecessor's session")
+	}
+	if _, err := copyWhile(func() { connect(0xb) }); err == nil {
+		t.Error("a new session went unnoticed")
+	}
 }
