@@ -1110,7 +1110,7 @@ type WatchJobsResponse struct {
 	// Every change up to this revision has been sent: resume after it.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// False while the jobs that the stream begins with are still coming. They are
-	// a linearizable read.
+	// a linearizable read. A resumed stream may send news before it is synced.
 	Synced bool     `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
 	Head   *LogHead `protobuf:"bytes,4,opt,name=head,proto3" json:"head,omitempty"`
 	TimeMs int64    `protobuf:"varint,5,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`

@@ -83,6 +83,12 @@ func (n *node) leads() bool {
 	return status.Open && status.Leader == status.Self
 }
 
+// recovering reports whether the replica is open, and expects a leader any moment.
+func (n *node) recovering() bool {
+	status := n.replica.Status()
+	return status.Open && status.Recovering
+}
+
 // keepInTouch ends the watches of a replica that is cut off or far behind. They
 // would otherwise go on getting keepalives, and no news.
 func (n *node) keepInTouch(ctx context.Context) {
@@ -91,7 +97,9 @@ func (n *node) keepInTouch(ctx context.Context) {
 		n.inTouch.Store(err == nil)
 		pause := touchInterval
 		if err != nil {
-			n.state.Hub().EndAll(errOutOfTouch)
+			if !n.recovering() {
+				n.state.Hub().EndAll(errOutOfTouch)
+			}
 			pause = touchRetry
 		}
 		select {

@@ -140,3 +140,50 @@ func TestWatchDetailAndTotal(t *testing.T) {
 		t.Error("the total did not go to exactly those who asked for it")
 	}
 }
+
+// After a power cut a reader once went round the replicas until one could pass a barrier.
+func TestAResumedWatchWaitsForAStartingLedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	from := c.watch(t, 0, new(api.WatchJobsRequest)).revision
+	p := c.request(c.spec(time.Now().Add(time.Hour)))
+	c.accept(p.cancel(c.treasury))
+	for _, r := range c.replicas {
+		r.stop()
+	}
+
+	// It waits only for a moment, which a slow machine may miss.
+	var r *reader
+	eventually(t, "a word from a replica that is at the gate", func() bool {
+		c.replicas[0].stop()
+		c.start(0)
+		stream, err := c.client.WatchJobs(failover.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: from, KeepaliveMs: 200})
+		r = &reader{t: t, stream: stream, latest: map[uint64]*api.WatchJobsResponse_Update{}}
+		return err == nil && stream.Receive()
+	})
+	for more := true; more; more = r.stream.Receive() {
+		if said := r.stream.Msg(); said.Synced || len(said.Updates) > 0 || said.Revision != from || said.Head != nil || said.TimeMs != 0 {
+			t.Fatalf("a replica at the gate said %v", said)
+		}
+	}
+	wantRefusal(t, "a watch whose wait was in vain", rpc.Refusal(r.stream.Err()), api.Reason_REASON_UNAVAILABLE)
+
+	c.start(1)
+	c.start(2)
+	c.settle()
+	c.watch(t, 0, &api.WatchJobsRequest{AfterRevision: from}).want("a resumed watch", map[uint64]api.Stage{p.job.Id: api.Stage_STAGE_FAILED})
+}
+
+func TestAWatchResumedBeyondTheLogStillGetsNews(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	request := &api.WatchJobsRequest{AfterRevision: 1 << 60, KeepaliveMs: 200}
+	stream := must(c.client.WatchJobs(failover.Pin(c.ctx, 0), request))
+	for stream.Receive() && !stream.Msg().Synced {
+	}
+	id := c.request(c.spec(time.Now().Add(time.Hour))).job.Id
+	r := &reader{t: t, stream: stream, latest: map[uint64]*api.WatchJobsResponse_Update{}}
+	r.until(func() bool { return r.latest[id] != nil })
+}
