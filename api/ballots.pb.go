@@ -26,7 +26,9 @@ type CastRequest struct {
 	Ballot []byte                 `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// Set while another gateway has the same ballot and has yet to answer. A gateway
 	// that is slow itself then leaves the ballot to that one for a while.
-	Hedged        bool `protobuf:"varint,2,opt,name=hedged,proto3" json:"hedged,omitempty"`
+	Hedged bool `protobuf:"varint,2,opt,name=hedged,proto3" json:"hedged,omitempty"`
+	// Set if that gateway still answers probes. The ballot is then left to it for longer.
+	OtherAlive    bool `protobuf:"varint,3,opt,name=other_alive,json=otherAlive,proto3" json:"other_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -71,6 +73,13 @@ func (x *CastRequest) GetBallot() []byte {
 func (x *CastRequest) GetHedged() bool {
 	if x != nil {
 		return x.Hedged
+	}
+	return false
+}
+
+func (x *CastRequest) GetOtherAlive() bool {
+	if x != nil {
+		return x.OtherAlive
 	}
 	return false
 }
@@ -494,10 +503,12 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"=\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"^\n" +
 	"\vCastRequest\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\fR\x06ballot\x12\x16\n" +
-	"\x06hedged\x18\x02 \x01(\bR\x06hedged\"A\n" +
+	"\x06hedged\x18\x02 \x01(\bR\x06hedged\x12\x1f\n" +
+	"\vother_alive\x18\x03 \x01(\bR\n" +
+	"otherAlive\"A\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\";\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +

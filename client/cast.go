@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -29,13 +29,19 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	digest := ballot.Digest(data)
 	ours := func(receipt *api.Receipt) bool { return bytes.Equal(receipt.GetBallotDigest(), digest[:]) }
 
-	var asked atomic.Int32
+	var holders sync.Map // the gateways that have the ballot, and have yet to answer
 	receipt, err := ask(ctx, c, question[*api.Receipt]{
 		first:    credential.Job + uint64(credential.Serial/serialsPerGateway),
 		patience: castPatience,
 		put: func(ctx context.Context, g *gateway) (*api.Receipt, error) {
-			defer asked.Add(-1)
-			response, err := g.ballots.Cast(ctx, &api.CastRequest{Ballot: data, Hedged: asked.Add(1) > 1})
+			request := &api.CastRequest{Ballot: data}
+			for other := range holders.Range {
+				request.Hedged = true
+				request.OtherAlive = request.OtherAlive || other.(*gateway).alive()
+			}
+			holders.Store(g, nil)
+			defer holders.Delete(g)
+			response, err := g.ballots.Cast(ctx, request)
 			if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 				return c.earlierReceipt(ctx, g, credential)
 			}

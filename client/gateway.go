@@ -75,6 +75,9 @@ func (g *gateway) vanished() <-chan struct{} {
 
 func (g *gateway) gone() bool { return g.pulse.Down(g.number) == nil }
 
+// alive is more than not gone: a gateway that has never answered is not probed.
+func (g *gateway) alive() bool { return g.heardAt.Load() != nil && !g.gone() }
+
 func (g *gateway) silent() bool {
 	heard := g.heardAt.Load()
 	return heard == nil || time.Since(*heard) >= urgentSilence

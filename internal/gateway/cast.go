@@ -18,7 +18,10 @@ const (
 	maxStandby  = 10 * time.Second
 	standbyStep = 100 * time.Millisecond
 	// lastChance is how long before the close it goes ahead whatever the congestion.
+	// If the other gateway is alive it waits until lastResort, which still leaves time
+	// for one batch: after an outage, the last seconds are needed for the backlog.
 	lastChance = 2 * time.Second
+	lastResort = time.Second
 )
 
 // Cast implements GatewayService.
@@ -26,7 +29,7 @@ func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.Cast
 	ctx, cancel := context.WithTimeout(ctx, castTimeout)
 	defer cancel()
 	start := time.Now()
-	receipt, err := g.cast(ctx, request.Ballot, request.Hedged)
+	receipt, err := g.cast(ctx, request)
 	if err != nil {
 		if api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
 			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot has no receipt yet; send it again (%v)", err)
@@ -39,7 +42,8 @@ func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.Cast
 	return &api.CastResponse{Receipt: receipt}, nil
 }
 
-func (g *gateway) cast(ctx context.Context, data []byte, hedged bool) (*api.Receipt, error) {
+func (g *gateway) cast(ctx context.Context, request *api.CastRequest) (*api.Receipt, error) {
+	data := request.Ballot
 	credential, err := ballot.Peek(data)
 	if err != nil {
 		return nil, poll.Refusal(err)
@@ -52,8 +56,8 @@ func (g *gateway) cast(ctx context.Context, data []byte, hedged bool) (*api.Rece
 	if err != nil {
 		return nil, err
 	}
-	if hedged {
-		if err := l.standBy(ctx); err != nil {
+	if request.Hedged {
+		if err := l.standBy(ctx, request.OtherAlive); err != nil {
 			return nil, err
 		}
 	}
@@ -77,13 +81,17 @@ func (g *gateway) cast(ctx context.Context, data []byte, hedged bool) (*api.Rece
 // congested. The other is then most likely slow for the same reason, and not dead.
 // If both went on they would spoil each other's batches, and double the work when
 // there is already too much. The voter hangs up once either has answered.
-func (l *lane) standBy(ctx context.Context) error {
+func (l *lane) standBy(ctx context.Context, otherAlive bool) error {
 	g := l.gateway
 	if !g.standing.try() {
 		return api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway holds too many ballots that others have too")
 	}
 	defer g.standing.release()
-	until := time.Now().Add(min(l.remaining()-lastChance, maxStandby))
+	reserve := lastChance
+	if otherAlive {
+		reserve = lastResort
+	}
+	until := time.Now().Add(min(l.remaining()-reserve, maxStandby))
 	for (g.congestion.present() || l.committee.congestion.present()) && time.Now().Before(until) {
 		if err := sleep(ctx, standbyStep); err != nil {
 			return err

@@ -77,7 +77,9 @@ func (c *committee) certify(ctx context.Context, ballots [][]byte, batch bfv.Dig
 			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "only %d of the %d members needed have signed the ballot (%v)",
 				len(x.signatures), c.threshold, x.lastErr)
 		}
-		x.askMore(ctx)
+		if !x.gateway.priority.givesWay(time.Since(start), time.Until(deadline), x.congested()) {
+			x.askMore(ctx)
+		}
 		select {
 		case r := <-x.replies:
 			x.receive(ctx, r)
@@ -89,6 +91,9 @@ func (c *committee) certify(ctx context.Context, ballots [][]byte, batch bfv.Dig
 	slices.SortFunc(x.signatures, func(a, b ballot.Signature) int { return a.Member - b.Member })
 	return x.signatures, nil
 }
+
+// congested is true of an outage, and of the backlog after it, but not of one poll's troubles.
+func (c *committee) congested() bool { return c.congestion.present() && c.gateway.congestion.present() }
 
 func (x *certification) askMore(ctx context.Context) {
 	wanted := x.threshold - len(x.signatures) - len(x.awaited)

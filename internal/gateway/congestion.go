@@ -51,6 +51,9 @@ func (c *congestion) change(do func()) {
 	do()
 }
 
+// foresee takes other evidence that a batch would be overdue.
+func (c *congestion) foresee() { c.change(func() { c.lastSeen = time.Now() }) }
+
 func (c *congestion) mostOverdue() bool { return 2*c.overdue > c.underWay }
 
 func (c *congestion) present() bool {

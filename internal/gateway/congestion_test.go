@@ -55,7 +55,23 @@ func TestBacklogGoesBeforeItsHedgedCopies(t *testing.T) {
 		if wait := l.untilDue(); wait > 0 {
 			t.Errorf("the backlog must wait another %v", wait)
 		}
-		if err := l.standBy(t.Context()); err != nil || l.remaining() != lastChance {
+		if err := l.standBy(t.Context(), false); err != nil || l.remaining() != lastChance {
+			t.Errorf("a hedged ballot went ahead %v before the close (%v)", l.remaining(), err)
+		}
+	})
+}
+
+// Copies from three gateways once spoiled each other's batches all through the two
+// seconds between the ledger's return and the close.
+func TestACopyLeavesTheLastSecondsToALiveGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &lane{
+			gateway:   &gateway{ledger: new(ledgerclient.Client), standing: make(slots, 1)},
+			committee: new(committee),
+			closes:    time.Now().Add(lastResort + congestionLingers - standbyStep),
+		}
+		l.gateway.congestion.foresee() // the ledger is out, and this gateway has no batch to show it
+		if err := l.standBy(t.Context(), true); err != nil || l.remaining() != lastResort {
 			t.Errorf("a hedged ballot went ahead %v before the close (%v)", l.remaining(), err)
 		}
 	})

@@ -64,6 +64,7 @@ type gateway struct {
 
 	lanes      *lanes
 	congestion congestion
+	priority   priority
 	operators  *operators
 
 	verifying, held, standing, queued, gathering slots
@@ -157,6 +158,9 @@ func (g *gateway) checkReplicas() {
 	for sleep(g.ctx, checkEvery) == nil {
 		for i := range g.relayed.Pool.Len() {
 			g.relayed.Pool.Check(i)
+		}
+		if g.ledger.Pool.Down(g.ledger.Pool.Order(g.ctx)[0]) == nil {
+			g.congestion.foresee() // even a gateway with no batches of its own knows that others' are stuck
 		}
 		g.ledger.Check()
 		g.watched.Check()
