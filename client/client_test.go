@@ -131,6 +131,10 @@ func TestClient(t *testing.T) {
 		"false word of anchors": w.testFalseWordOfAnchors,
 		"anchors of a result":   w.testAnchorsOfAResult,
 		"invented anchor":       w.testInventedAnchor,
+
+		"distant observer": w.testDistantObserverIsReadyByTheClose,
+		"recheck":          w.testTheFirstShareAlonePutsOffTheRecheck,
+		"marks on a copy":  w.testACopySaysWhetherTheFirstGatewayIsAlive,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -19,3 +19,8 @@ func (c *Client) PrepareApart(ctx context.Context, id uint64) error {
 	}
 	return verifyAnchorsFrom(ctx, c.gateways[1], check, job.Record)
 }
+
+// Hint is what the observer's watch does with an update.
+func (o *Observer) Hint(update *api.WatchJobsResponse_Update) {
+	o.dispatch(&api.WatchJobsResponse{Updates: []*api.WatchJobsResponse_Update{update}})
+}
