@@ -59,10 +59,14 @@ func (w *world) testDistantObserverIsReadyByTheClose(t *testing.T) {
 		const polls = 300
 		var prepared atomic.Int32
 		sleepUntilClose(poll, -time.Minute)
-		observer := w.simulated(func(call string, _ *http.Request) {
-			if call == "GetSlices" {
-				time.Sleep(time.Second)
+		observer := w.simulated(func(call string, r *http.Request) {
+			if call != "GetSlices" {
+				return
+			}
+			select {
+			case <-time.After(time.Second):
 				prepared.Add(1)
+			case <-r.Context().Done():
 			}
 		}, "http://far").NewObserver()
 		defer observer.Close()
@@ -82,7 +86,7 @@ func (w *world) testTheFirstShareAlonePutsOffTheRecheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int32
 		sleepUntilClose(poll, -40*time.Second)
-		observer := w.simulated(func(call string, r *http.Request) {
+		observer := w.simulated(func(call string, _ *http.Request) {
 			if call == "GetJob" {
 				reads.Add(1)
 			}
