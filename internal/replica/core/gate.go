@@ -170,6 +170,11 @@ func (n *Node) status(id uint64) *peerpb.Status {
 	}
 }
 
+func (n *Node) answerPoll(peer int) {
+	n.drainEngine()
+	n.sendStatus(peer, n.polledBy[peer])
+}
+
 // sendStatus reports the log with its pending writes, once those are durable.
 // The disk's log at the time of asking would not do: a leader sends entries
 // before it has written them, and the asker may have acknowledged those.
@@ -206,6 +211,9 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 // asks no more than which process is running.
 func (n *Node) Connected(peer int, boot uint64) {
 	n.pingPeer(peer)
+	if n.polledBy[peer] != 0 {
+		n.answerPoll(peer) // its stream may have been ready before ours
+	}
 	switch g := n.gate; {
 	case g == nil || g.stage > secondPoll:
 	case g.stage == firstPoll && g.answers[peer] == nil:

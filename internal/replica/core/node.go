@@ -52,6 +52,8 @@ type Node struct {
 	raft *raft.RawNode
 	// blobsFor is the attempt at the gate whose copy of blobs is under way.
 	blobsFor *gate
+	// polledBy is the latest poll from each member, or zero.
+	polledBy []uint64
 	// canvass is the latest request for a pre-vote that came while at the gate.
 	canvass *raftpb.Message
 
@@ -83,6 +85,7 @@ func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 		handed:   disk.Applied,
 		applied:  disk.Applied,
 		leader:   -1,
+		polledBy: make([]uint64, cfg.Members),
 		heardAt:  make([]time.Duration, cfg.Members),
 		clock:    newClock(cfg.Members, disk.Applied.Time, now),
 		deadline: deadline,
@@ -145,8 +148,8 @@ func (n *Node) Receive(m Message) {
 	}
 	switch kind := m.Control.GetKind().(type) {
 	case *peerpb.Control_StatusRequest:
-		n.drainEngine()
-		n.sendStatus(m.From, kind.StatusRequest.GetId())
+		n.polledBy[m.From] = kind.StatusRequest.GetId()
+		n.answerPoll(m.From)
 	case *peerpb.Control_MarkerRequest:
 		n.acceptMarker(m.From, kind.MarkerRequest.GetId())
 	case *peerpb.Control_Status:
