@@ -199,6 +199,20 @@ func (p *Pool) Check(i int) {
 	}
 }
 
+// Out reports whether every server is suspect, and if so probes them all, so that
+// calls go on as soon as one is back. It is only for callers that are few.
+func (p *Pool) Out() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if slices.ContainsFunc(p.servers, func(s *server) bool { return !s.suspect }) {
+		return false
+	}
+	for i := range p.servers {
+		p.startProbe(i)
+	}
+	return true
+}
+
 // startProbe needs p.mu held.
 func (p *Pool) startProbe(i int) {
 	s := p.servers[i]

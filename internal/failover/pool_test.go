@@ -292,3 +292,28 @@ func TestASwampedServerIsBorneWithButNotForGood(t *testing.T) {
 		})
 	}
 }
+
+// A gateway's backlog once waited a second after the ledger's return, for its turn to probe.
+func TestOutWakesWaitingCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		if pool.Suspect(0); pool.Out() || fakes[0].requests.Load() > 0 {
+			t.Error("a pool with fit servers is out")
+		}
+		for _, f := range fakes {
+			f.dead.Store(true)
+		}
+		var answered atomic.Bool
+		go func() {
+			get(t.Context(), pool, "/call")
+			answered.Store(true)
+		}()
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		fakes[2].dead.Store(false)
+		out := pool.Out()
+		if synctest.Wait(); !out || !answered.Load() || pool.Out() {
+			t.Errorf("out was %v, and the call answered %v", out, answered.Load())
+		}
+	})
+}

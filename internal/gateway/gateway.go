@@ -153,13 +153,14 @@ func (g *gateway) trackLedger(client *ledgerclient.Client) {
 }
 
 // checkReplicas finds a paused replica before a request has to. Relayed calls go
-// to every replica in turn, so there all are checked.
+// to every replica in turn, so there all are checked. In an outage it watches for
+// the first to return, for which a backlog of batches is waiting.
 func (g *gateway) checkReplicas() {
 	for sleep(g.ctx, checkEvery) == nil {
 		for i := range g.relayed.Pool.Len() {
 			g.relayed.Pool.Check(i)
 		}
-		if g.ledger.Pool.Down(g.ledger.Pool.Order(g.ctx)[0]) == nil {
+		if g.ledger.Pool.Out() {
 			g.congestion.foresee() // even a gateway with no batches of its own knows that others' are stuck
 		}
 		g.ledger.Check()
