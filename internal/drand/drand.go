@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/beacon"
 	"github.com/quorumglass/quorumglass/internal/genesis"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -79,7 +80,7 @@ func NewFetcher(g *genesis.Genesis, client *http.Client) (*Fetcher, error) {
 // time so that this machine's clock does not matter.
 func (f *Fetcher) Beacon(ctx context.Context, requested *api.Requested, now time.Time) (*api.Beacon, error) {
 	round, due := f.source.Round(requested)
-	if err := sleep(ctx, due.Sub(now)); err != nil {
+	if err := sleep.For(ctx, due.Sub(now)); err != nil {
 		return nil, err
 	}
 	fetched, err, _ := f.rounds.Do(strconv.FormatUint(round, 10), func() (any, error) {
@@ -129,7 +130,7 @@ func (f *Fetcher) insist(ctx context.Context, relay string, requested *api.Reque
 		if failure == nil || ctx.Err() == nil {
 			failure = err
 		}
-		if sleep(ctx, retryPause) != nil {
+		if sleep.For(ctx, retryPause) != nil {
 			return nil, failure
 		}
 	}
@@ -172,13 +173,4 @@ func get(ctx context.Context, client *http.Client, relay, path string, into any)
 		return fmt.Errorf("%s: %w", address, err)
 	}
 	return nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/bfv"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -93,7 +94,7 @@ func (l *lane) standBy(ctx context.Context, otherAlive bool) error {
 	}
 	until := time.Now().Add(min(l.remaining()-reserve, maxStandby))
 	for (g.congestion.present() || l.committee.congestion.present()) && time.Now().Before(until) {
-		if err := sleep(ctx, standbyStep); err != nil {
+		if err := sleep.For(ctx, standbyStep); err != nil {
 			return err
 		}
 	}

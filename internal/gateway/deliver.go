@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ballot"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -121,7 +122,7 @@ func (l *lane) certify(ctx context.Context, entries []*entry) (*api.SubmitBatchR
 }
 
 func (l *lane) cancelWhenClosed(ctx context.Context, cancel func()) {
-	for ; ctx.Err() == nil; sleep(ctx, stuckAfter) {
+	for ; ctx.Err() == nil; sleep.For(ctx, stuckAfter) {
 		l.refresh(ctx)
 		if _, closed := l.known(0); closed {
 			cancel()

@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
@@ -146,7 +147,7 @@ func (g *gateway) trackLedger(client *ledgerclient.Client) {
 		} else if err != nil && g.ctx.Err() == nil {
 			g.log.Warn("cannot reach the ledger", "err", err)
 		}
-		if sleep(g.ctx, statusEvery) != nil {
+		if sleep.For(g.ctx, statusEvery) != nil {
 			return
 		}
 	}
@@ -156,7 +157,7 @@ func (g *gateway) trackLedger(client *ledgerclient.Client) {
 // to every replica in turn, so there all are checked. In an outage it watches for
 // the first to return, for which a backlog of batches is waiting.
 func (g *gateway) checkReplicas() {
-	for sleep(g.ctx, checkEvery) == nil {
+	for sleep.For(g.ctx, checkEvery) == nil {
 		for i := range g.relayed.Pool.Len() {
 			g.relayed.Pool.Check(i)
 		}
@@ -190,12 +191,3 @@ func (s slots) try() bool {
 func (s slots) wait() { s <- struct{}{} }
 
 func (s slots) release() { <-s }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

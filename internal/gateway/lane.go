@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ballot"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -122,7 +123,7 @@ func (l *lane) awaitClosedUnlessVoted(ctx context.Context, serial uint32) error 
 		if voted, closed := l.known(serial); voted || closed {
 			return nil
 		}
-		if err := sleep(ctx, wait); err != nil {
+		if err := sleep.For(ctx, wait); err != nil {
 			return err
 		}
 		l.refresh(ctx)

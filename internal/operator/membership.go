@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -37,16 +38,8 @@ func newMembership(n *node) *membership {
 	return &membership{node: n, wake: make(chan struct{}, 1), pulse: make(chan struct{}, 1)}
 }
 
-// signal wakes whoever waits on c, and never waits itself.
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 // jobEnded asks for a round, since the job may have been an old key's last.
-func (m *membership) jobEnded() { signal(m.wake) }
+func (m *membership) jobEnded() { sleep.Wake(m.wake) }
 
 func (m *membership) run(ctx context.Context) error {
 	recheck := minRecheck
@@ -74,7 +67,7 @@ func (m *membership) run(ctx context.Context) error {
 			recheck = min(2*recheck, maxRecheck)
 		case <-m.wake:
 			// Other jobs may be closing at this moment, and need the ledger more.
-			sleep(ctx, between(minRecheck, 3*minRecheck))
+			sleep.For(ctx, between(minRecheck, 3*minRecheck))
 		}
 	}
 }
@@ -95,7 +88,7 @@ func (m *membership) reconcile(ctx context.Context) (time.Duration, error) {
 		}
 		wait, err := m.step(ctx, state.GetOperator())
 		if api.ReasonOf(err) == api.Reason_REASON_DUPLICATE {
-			err = sleep(ctx, retryPause) // an earlier try got through
+			err = sleep.For(ctx, retryPause) // an earlier try got through
 		}
 		if wait > 0 || err != nil {
 			return wait, err
@@ -133,7 +126,7 @@ func (m *membership) step(ctx context.Context, me *api.Operator) (time.Duration,
 func (m *membership) markRegistered(me *api.Operator) {
 	if !m.registered.Swap(true) {
 		m.log.Info("registered", "operator", fmt.Sprintf("%x", m.public), "address", me.Address, "stake", me.Stake, "epoch", me.Key.GetEpoch())
-		signal(m.pulse)
+		sleep.Wake(m.pulse)
 	}
 }
 
@@ -205,10 +198,10 @@ func (m *membership) heartbeat(ctx context.Context) error {
 	for wait := between(0, interval); ctx.Err() == nil; wait = interval {
 		_, err := m.write(ctx, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
 		if err != nil {
-			signal(m.wake) // it may have left
+			sleep.Wake(m.wake) // it may have left
 		}
 		m.saveHead()
-		sleep(ctx, wait)
+		sleep.For(ctx, wait)
 		// A ledger that has lost its history may never reach the watch's revision.
 		if !m.following() {
 			if err := m.checkLedger(ctx); err != nil {

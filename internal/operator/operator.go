@@ -29,6 +29,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/operator/schedule"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
@@ -173,7 +174,7 @@ func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for {
 		result, err := call()
 		reason := api.ReasonOf(err)
-		if !reason.Retryable() && reason != api.Reason_REASON_EXPIRED || sleep(ctx, retryPause) != nil {
+		if !reason.Retryable() && reason != api.Reason_REASON_EXPIRED || sleep.For(ctx, retryPause) != nil {
 			return result, err
 		}
 	}
@@ -181,16 +182,6 @@ func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
 
 // until returns the time left before a moment of ledger time.
 func (n *node) until(ms int64) time.Duration { return time.UnixMilli(ms).Sub(n.ledger.Now()) }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	if d > 0 {
-		select {
-		case <-time.After(d):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err()
-}
 
 // between returns a random duration, to keep thousands of operators out of step.
 func between(low, high time.Duration) time.Duration { return low + rand.N(max(high-low, 0)+1) }

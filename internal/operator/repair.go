@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -75,7 +76,7 @@ func (r *repairer) plan(job uint64, within time.Duration) {
 	}
 	if due := time.Now().Add(within); kept.due.IsZero() || due.Before(kept.due) {
 		kept.due = due
-		signal(r.wake)
+		sleep.Wake(r.wake)
 	}
 }
 
@@ -86,7 +87,7 @@ func (r *repairer) run(ctx context.Context) error {
 	// earlier ones only once.
 	for pause := minRepairRetry; r.discover(ctx) != nil; pause = min(2*pause, r.config.RepairEvery) {
 		r.metrics.failures.WithLabelValues("Repair").Inc()
-		if err := sleep(ctx, pause); err != nil {
+		if err := sleep.For(ctx, pause); err != nil {
 			return err
 		}
 	}
@@ -170,7 +171,7 @@ func (r *repairer) check(ctx context.Context, job uint64, last findings) {
 		r.metrics.failures.WithLabelValues("Repair").Inc()
 		r.log.Warn("cannot yet repair this member's pieces", "job", job, "missing", found.missing, "error", err)
 	}
-	defer signal(r.wake)
+	defer sleep.Wake(r.wake)
 
 	r.mu.Lock()
 	kept := r.jobs[job]

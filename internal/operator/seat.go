@@ -15,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/operator/schedule"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -106,7 +107,7 @@ func (s *seat) serve(now stage) {
 		}
 		s.metrics.failures.WithLabelValues(now.Stage.Name()).Inc()
 		s.log.Error("cannot do this member's part", "stage", now.Stage.Name(), "error", err)
-		if errors.Is(err, errKeyLost) || errors.Is(err, keyring.ErrOtherTotal) || sleep(now.ctx, pause) != nil {
+		if errors.Is(err, errKeyLost) || errors.Is(err, keyring.ErrOtherTotal) || sleep.For(now.ctx, pause) != nil {
 			return
 		}
 	}
@@ -134,11 +135,11 @@ func (s *seat) work(now stage) (err error) {
 // awaitEnd waits for the stage to end. The replica being watched may be paused
 // or cut off, and a missed keepalive would show that only seconds after a close.
 func (s *seat) awaitEnd(now stage) {
-	if sleep(now.ctx, s.until(now.DeadlineMs)-between(checkUntil, checkFrom)) == nil {
+	if sleep.For(now.ctx, s.until(now.DeadlineMs)-between(checkUntil, checkFrom)) == nil {
 		s.ledger.Check()
 	}
 	wait := s.until(now.DeadlineMs) + overdueAfter
-	for again := overdueAfter; sleep(now.ctx, wait) == nil; wait = again {
+	for again := overdueAfter; sleep.For(now.ctx, wait) == nil; wait = again {
 		s.ledger.Check()
 		again = min(2*again, watchKeepalive)
 	}
@@ -209,7 +210,7 @@ func (s *seat) committeeKeys(now stage) ([]*bfv.OperatorKey, error) {
 func (s *seat) publish(now stage) error {
 	s.dropPrepared()
 	delay := time.Duration(publishingRank(now.Job, s.member)) * s.config.BackupDelay
-	if err := sleep(now.ctx, delay-time.Since(now.began)); err != nil {
+	if err := sleep.For(now.ctx, delay-time.Since(now.began)); err != nil {
 		return err
 	}
 	counts, err := poll.Tally(s.job.Params(), now.Closed, now.Shares)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -40,7 +41,7 @@ func (s *seat) awaitAnchoringTurn(now stage) (wanted bool, err error) {
 	}
 	lead := poll.AnchorLead(now.Job)
 	for pause := time.Duration(0); ; pause = time.Second {
-		if err := sleep(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, lead)); err != nil {
+		if err := sleep.For(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, lead)); err != nil {
 			return false, err
 		}
 		need, err := persist(now.ctx, func() (*api.AwaitNeedResponse, error) {
@@ -67,7 +68,7 @@ func (s *seat) awaitTurn(now stage) error {
 	window := time.Duration(now.DeadlineMs-opened) * time.Millisecond
 	delay := min(s.config.SpareDelay, window/sparesPerWindow)
 	// A spare that heard of the stage late has already done some of its waiting.
-	if err := sleep(now.ctx, delay-max(time.Since(now.began), -s.until(opened))); err != nil {
+	if err := sleep.For(now.ctx, delay-max(time.Since(now.began), -s.until(opened))); err != nil {
 		return err
 	}
 
@@ -76,7 +77,7 @@ func (s *seat) awaitTurn(now stage) error {
 	defer cancel()
 	need, err := s.ledger.AwaitNeed(ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage})
 	if err == nil && (need.Missing == 0 || spare > int(need.Missing)) {
-		sleep(now.ctx, delay)
+		sleep.For(now.ctx, delay)
 	}
 	return now.ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 // MaxWatchers bounds the watchers of one hub.
@@ -191,5 +192,5 @@ func (h *Hub) end(w *Watcher, err error) {
 		h.byID.remove(id, w)
 	}
 	w.unsent, w.err = nil, err
-	signal(w.now)
+	sleep.Wake(w.now)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -98,18 +99,11 @@ func (w *Watcher) offer(update Update, change change) bool {
 	}
 	w.unsent[update.Job.Id] = update
 	if change == ofTurnout {
-		signal(w.soon)
+		sleep.Wake(w.soon)
 	} else {
-		signal(w.now)
+		sleep.Wake(w.now)
 	}
 	return len(w.unsent) <= maxUnsent
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }
 
 func drain(c chan struct{}) {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -71,7 +73,7 @@ func (f *files) flush() <-chan struct{} {
 func (f *files) groupFor(size uint32) *group {
 	if n := len(f.unwritten); n == 0 || f.unwritten[n-1].size+size > groupBytes {
 		f.unwritten = append(f.unwritten, &group{durable: make(chan struct{})})
-		signal(f.kick)
+		sleep.Wake(f.kick)
 	}
 	return f.unwritten[len(f.unwritten)-1]
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/replica/core"
 	"github.com/quorumglass/quorumglass/internal/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/replica/store"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 // A Hash is the SHA-256 of a blob.
@@ -142,7 +143,7 @@ func (s *Store) sweepLoop(ctx context.Context) {
 	for {
 		// Many short waits, so that time spent paused counts for little.
 		for range 16 {
-			if sleep(ctx, s.cfg.Grace/16) != nil {
+			if sleep.For(ctx, s.cfg.Grace/16) != nil {
 				return
 			}
 		}
@@ -151,14 +152,5 @@ func (s *Store) sweepLoop(ctx context.Context) {
 			s.files.sweep(ctx, s.cfg.Keeps)
 			s.Rescan()
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

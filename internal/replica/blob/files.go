@@ -158,11 +158,3 @@ func (f *files) forget(hash Hash, at location) {
 		f.disk.Check(f.db.Delete(indexKey(hash), pebble.NoSync))
 	}
 }
-
-// signal wakes whoever waits, or next waits, on a channel of capacity one.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -52,7 +54,7 @@ func (s *Store) Missing() int { return int(s.repairs.missing.Load()) }
 func (s *Store) repairLoop(ctx context.Context) {
 	r := &s.repairs
 	var due []Hash
-	for sleep(ctx, repairInterval) == nil {
+	for sleep.For(ctx, repairInterval) == nil {
 		if !s.cfg.Open() {
 			continue // the gate is copying blobs itself
 		}
@@ -93,7 +95,7 @@ func (s *Store) repair(ctx context.Context, missing map[Hash]bool) (failed []Has
 	fetches.SetLimit(repairsInFlight)
 	var yielded time.Duration
 	for hash := range missing {
-		for s.burst.bursting(time.Now()) && yielded < maxYield && sleep(ctx, burstLead) == nil {
+		for s.burst.bursting(time.Now()) && yielded < maxYield && sleep.For(ctx, burstLead) == nil {
 			yielded += burstLead
 		}
 		fetches.Go(func() error {
@@ -123,6 +125,6 @@ func (s *Store) obtain(ctx context.Context, hash Hash) error {
 	if err := s.files.save(ctx, hash, data); err != nil {
 		return err
 	}
-	sleep(ctx, time.Duration(len(data))*repairsInFlight*time.Second/repairRate)
+	sleep.For(ctx, time.Duration(len(data))*repairsInFlight*time.Second/repairRate)
 	return nil
 }

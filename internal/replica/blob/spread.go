@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -62,7 +64,7 @@ func (s *spreader) run(ctx context.Context) {
 			running.Go(func() {
 				for await(ctx, l.offered) == nil {
 					if batch := s.take(l); len(batch) > 0 && s.push(ctx, l, batch) != nil {
-						sleep(ctx, pushRetry)
+						sleep.For(ctx, pushRetry)
 					}
 				}
 			})
@@ -87,7 +89,7 @@ func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll boo
 	for i := range s.lanes {
 		l := s.lanes[(s.turn+i)%len(s.lanes)]
 		l.queue = append(l.queue, p)
-		signal(l.offered)
+		sleep.Wake(l.offered)
 	}
 	s.mu.Unlock()
 
@@ -127,7 +129,7 @@ func (s *spreader) take(l *lane) (batch []*put) {
 		}
 	}
 	if len(l.queue) > 0 {
-		signal(l.offered)
+		sleep.Wake(l.offered)
 	}
 	return batch
 }
@@ -189,6 +191,6 @@ func (s *spreader) offerAgain(batch []*put, more int) {
 	}
 	for _, l := range s.lanes {
 		l.queue = slices.Insert(l.queue, 0, awaited...)
-		signal(l.offered)
+		sleep.Wake(l.offered)
 	}
 }

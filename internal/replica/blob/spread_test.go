@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 // A fakePeer answers every push after a delay, on the test's own clock.
@@ -43,7 +45,7 @@ func (s *spreading) receive(ctx context.Context, member int, batch []*put) error
 	s.mu.Lock()
 	peer := s.peers[member]
 	s.mu.Unlock()
-	if err := errors.Join(sleep(ctx, peer.delay), peer.err); err != nil {
+	if err := errors.Join(sleep.For(ctx, peer.delay), peer.err); err != nil {
 		return err
 	}
 	s.mu.Lock()

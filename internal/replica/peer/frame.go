@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/replica/core"
 	"github.com/quorumglass/quorumglass/internal/replica/peerpb"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 // A stream is a run of frames: a kind, a 32-bit length and a protobuf message.
@@ -119,7 +120,7 @@ func (o *outbox) add(m core.Message) {
 		o.bytes += size + messageOverhead
 	}
 	o.mu.Unlock()
-	signal(o.added)
+	sleep.Wake(o.added)
 }
 
 func (o *outbox) take() (m core.Message, ok bool) {
@@ -169,12 +170,4 @@ func (o *outbox) encode() (err error) {
 func (o *outbox) Close() error {
 	o.close()
 	return nil
-}
-
-// signal wakes whoever waits, or next waits, on a channel of capacity one.
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
 }

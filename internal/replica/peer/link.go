@@ -13,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
@@ -107,7 +109,7 @@ func (l *link) called(boot uint64, address string) {
 	} else if s := l.dialing.Load(); s != nil && s.address != address {
 		s.end(errors.New("it has moved"))
 	}
-	signal(l.heard)
+	sleep.Wake(l.heard)
 }
 
 // stream runs one session to its end.
