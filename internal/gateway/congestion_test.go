@@ -76,3 +76,20 @@ func TestACopyLeavesTheLastSecondsToALiveGateway(t *testing.T) {
 		}
 	})
 }
+
+// Ballots from the end of an outage once sat out the congested spacing after it was over.
+func TestTheLongSpacingEndsWithTheCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := stuckLane(time.Hour)
+		time.Sleep(overdueAfter + time.Millisecond)
+		l.lastSent = time.Now()
+		if wait := l.untilRipe(); wait > maxSpacing {
+			t.Errorf("a ballot is left unverified for %v", wait)
+		}
+		l.queue, l.timer = []*entry{nil}, time.NewTimer(l.untilDue())
+		l.dispatchAfter(func() { l.inFlight-- })
+		if <-l.timer.C; time.Since(l.lastSent) != maxSpacing {
+			t.Errorf("the next batch went after %v", time.Since(l.lastSent))
+		}
+	})
+}

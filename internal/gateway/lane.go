@@ -170,6 +170,8 @@ func (l *lane) dispatch() {
 		if wait := l.untilDue(); wait > 0 && len(l.queue) < ballot.MaxBatch {
 			if l.timer == nil {
 				l.timer = time.AfterFunc(wait, func() { l.dispatchAfter(func() { l.timer = nil }) })
+			} else {
+				l.timer.Reset(wait) // the spacing may have shrunk
 			}
 			return
 		}

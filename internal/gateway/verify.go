@@ -58,7 +58,7 @@ func (l *lane) join(data []byte) (g *group, place int, ripe bool) {
 	}
 	g, place = l.group, len(l.group.ballots)
 	g.ballots = append(g.ballots, data)
-	wait := l.untilDue() - groupLead
+	wait := l.untilRipe()
 	if ripe = wait <= 0 || len(g.ballots) == maxGroup; ripe {
 		l.group = nil
 	} else if place == 0 {
@@ -66,6 +66,10 @@ func (l *lane) join(data []byte) (g *group, place int, ripe bool) {
 	}
 	return g, place, ripe
 }
+
+// untilRipe does not follow a congested lane's long spacing, which may end at any
+// moment. It needs l.mu held.
+func (l *lane) untilRipe() time.Duration { return min(l.untilDue(), maxSpacing) - groupLead }
 
 func (l *lane) verifyIfOpen(g *group) {
 	l.mu.Lock()
