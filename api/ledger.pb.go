@@ -1196,8 +1196,10 @@ type AwaitNeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Stage Stage                  `protobuf:"varint,2,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
-	// Who would set the anchor, in the voting stage.
+	// Who would set the anchor, in the voting stage, and that member's signature on
+	// "quorumglass anchor turn v1\n", the network's id and the job's, in 8 big-endian bytes.
 	Member        uint32 `protobuf:"varint,3,opt,name=member,proto3" json:"member,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1253,13 @@ func (x *AwaitNeedRequest) GetMember() uint32 {
 		return x.Member
 	}
 	return 0
+}
+
+func (x *AwaitNeedRequest) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 type AwaitNeedResponse struct {
@@ -2048,11 +2057,12 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aswamped\x18\x06 \x01(\bR\aswamped\x1aE\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\fR\x05total\"i\n" +
+	"\x05total\x18\x02 \x01(\fR\x05total\"\x87\x01\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x16\n" +
-	"\x06member\x18\x03 \x01(\rR\x06member\"C\n" +
+	"\x06member\x18\x03 \x01(\rR\x06member\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"C\n" +
 	"\x11AwaitNeedResponse\x12\x18\n" +
 	"\amissing\x18\x01 \x01(\rR\amissing\x12\x14\n" +
 	"\x05later\x18\x02 \x01(\bR\x05later\"o\n" +

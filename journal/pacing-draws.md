@@ -37,10 +37,9 @@ ahead anyway after half of its draw window, whose default we raised from 30 s to
   shortly before the close does without. The cold run then passed, though slowly: last key 32 s, worst tally 4.6 s, and over 1% of the ballots
   came too late for a receipt. That is one run.
 
-## What is left
+## Since then
 
-If a machine cannot make the keys in half of the time to the close, the window opens and the old collapse can return. No tally was
-wrong in any such run, but deadlines were missed by many seconds. `rush` needs more than 8 cores.
+This window was fixed, and a slow machine still collapsed under it. It now [follows the leader's lag](overload.md).
 
-Asking for an anchor's turn is not signed, so anyone who can reach a replica can use up its turns. Members then give plain shares,
-which is slower and never wrong.
+Asking for an anchor's turn was at first not signed, so anyone who could reach a replica could use up its turns. Now only a member
+can, and only one turn for each of its seats.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/write"
 )
 
 func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error) {
@@ -16,12 +17,23 @@ func (n *node) AwaitNeed(ctx context.Context, request *api.AwaitNeedRequest) (*a
 		return new(api.AwaitNeedResponse), nil
 	}
 	if record.Stage == api.Stage_STAGE_VOTING {
-		missing := backlog.MissingAnchors(record)
-		later := missing > 0 && !n.backlog.AdmitAnchor(record.Id, request.Member, n.replica.Now(), n.replica.Status().RoundTrip, n.lag.Lag())
-		return &api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil
+		return n.anchorTurn(record, request)
 	}
 	missing, err := n.spares.Await(ctx, round{record.Id, record.Stage})
 	return &api.AwaitNeedResponse{Missing: uint32(missing)}, err
+}
+
+func (n *node) anchorTurn(record *api.Job, request *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error) {
+	committee, member := record.Drawn.Committee, int(request.Member)
+	if member < 1 || member > len(committee) {
+		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "job %d has no member %d", record.Id, member)
+	}
+	if !write.VerifyTurn(committee[member-1].Operator, n.network.ID, record.Id, request.Signature) {
+		return nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "member %d of job %d did not ask for this turn", member, record.Id)
+	}
+	missing := backlog.MissingAnchors(record)
+	later := missing > 0 && !n.backlog.AdmitAnchor(record.Id, request.Member, n.replica.Now(), n.replica.Status().RoundTrip, n.lag.Lag())
+	return &api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil
 }
 
 // need reports whether a round's spares should be answered now, and with what.

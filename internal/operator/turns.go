@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/poll"
 	"github.com/quorumglass/quorumglass/internal/sleep"
+	"github.com/quorumglass/quorumglass/internal/write"
 )
 
 const (
@@ -40,12 +41,15 @@ func (s *seat) awaitAnchoringTurn(now stage) (wanted bool, err error) {
 		return false, nil
 	}
 	lead := poll.AnchorLead(now.Job)
+	request := &api.AwaitNeedRequest{
+		Job: now.Id, Stage: now.Stage, Member: uint32(s.member), Signature: write.SignTurn(s.identity, s.network.ID, now.Id),
+	}
 	for pause := time.Duration(0); ; pause = time.Second {
 		if err := sleep.For(now.ctx, pause+anchoringDelay(s.until(now.DeadlineMs)-pause, lead)); err != nil {
 			return false, err
 		}
 		need, err := persist(now.ctx, func() (*api.AwaitNeedResponse, error) {
-			return s.ledger.AwaitNeed(now.ctx, &api.AwaitNeedRequest{Job: now.Id, Stage: now.Stage, Member: uint32(s.member)})
+			return s.ledger.AwaitNeed(now.ctx, request)
 		})
 		// A network that is still busy so near the close is better left alone.
 		if !need.GetLater() || s.until(now.DeadlineMs) < lead/4 {
