@@ -340,7 +340,8 @@ func TestReplacingAReplicaAtANewAddress(t *testing.T) {
 		r.check(node.Start())
 		eventually(t, "the others tell clients of the new address", func() bool {
 			status := w.status((node.Index + 1) % 3)
-			return status != nil && status.Addresses[node.Index] == node.Address
+			// A client takes addresses only from a replica that has a quorum.
+			return status != nil && ledgerclient.Serving(status) && status.Addresses[node.Index] == node.Address
 		})
 		w.settle()
 		w.accept(w.signed(w.treasury, transfer(m.key, 1), nil))

@@ -98,12 +98,12 @@ func (w *world) settle() (leader int) {
 	w.t.Helper()
 	eventually(w.t, "every replica follows one leader", func() bool {
 		leader = int(w.status(0).GetLeader()) - 1
-		for i := range w.genesis.Replicas {
-			if status := w.status(i); !status.GetOpen() || int(status.Leader)-1 != leader {
-				return false
-			}
+		agreed := leader >= 0
+		for i := range w.genesis.Replicas { // all are asked, since they tell the client where the others are
+			status := w.status(i)
+			agreed = agreed && status.GetOpen() && int(status.Leader)-1 == leader
 		}
-		return leader >= 0
+		return agreed
 	})
 	return leader
 }
