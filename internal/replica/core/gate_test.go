@@ -25,6 +25,7 @@ var weakenings = []struct {
 	{"do not spend the vote", 3, keepVote, forgottenVoteThenVote},
 	{"ask a majority of open peers, with no marker", 5, skipMarker, forgottenVoteForAnAbsentee},
 	{"poll once", 5, pollOnce, commitBetweenAnswers},
+	{"take a successor's answer in the second poll", 5, ignoreRestarts, commitAfterHandshakes},
 }
 
 func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
@@ -135,6 +136,17 @@ func pollOnce(m *machine) {
 	if n := m.node; n.gate != nil && n.gate.stage == secondPoll {
 		n.gate.answers = n.gate.first
 		n.concludePoll()
+	}
+	spareAbsentees(m)
+}
+
+func ignoreRestarts(m *machine) {
+	if n := m.node; n.gate != nil && n.gate.stage == secondPoll {
+		for peer := range n.peers {
+			if running := m.w.machines[peer].node; running != nil {
+				n.gate.first[peer] = &peerpb.Status{Boot: running.boot}
+			}
+		}
 	}
 	spareAbsentees(m)
 }
@@ -296,6 +308,12 @@ func commitBetweenAnswers(w *world) {
 	w.isolate(e)
 	w.run(200 * time.Millisecond)
 	s.finish()
+}
+
+// The same, but handshakes answer the first poll, so it all happens in the second.
+func commitAfterHandshakes(w *world) {
+	w.handshakes = true
+	commitBetweenAnswers(w)
 }
 
 // a, b and c hold a blob. b loses its disk and cannot reach c. a answers b's poll,

@@ -233,22 +233,32 @@ func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
 	})
 }
 
+// fetchBlobs reads each peer's list at a moment of its own, as the real one does.
 func (m *machine) fetchBlobs(from []int) {
 	var blobs uint64
-	boots := map[int]uint64{}
-	m.fetch(func() bool {
-		for _, id := range from {
-			if !m.reaches(id) {
-				return false
-			}
-			blobs |= m.w.machines[id].disk.blobs
-			boots[id] = m.w.machines[id].node.boot
-		}
-		return true
-	}, func(n *Node) {
+	boots, unread := map[int]uint64{}, len(from)
+	finish := func(n *Node) {
 		m.disk.changeAndSync(func(im *image) { im.blobs |= blobs })
-		n.BlobsCopied(boots)
-	})
+		if len(boots) < len(from) {
+			n.FetchFailed(errFetch)
+		} else {
+			n.BlobsCopied(boots)
+		}
+	}
+	if unread == 0 {
+		m.later(m.w.oneWay(), finish)
+	}
+	for _, id := range from {
+		m.later(m.w.oneWay(), func(*Node) {
+			if m.reaches(id) {
+				blobs |= m.w.machines[id].disk.blobs
+				boots[id] = m.w.machines[id].node.boot
+			}
+			if unread--; unread == 0 {
+				m.later(m.w.oneWay(), finish)
+			}
+		})
+	}
 }
 
 // propose returns the proposal's id, or zero if it was not taken at once.

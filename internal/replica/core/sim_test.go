@@ -57,6 +57,9 @@ func randomSchedule(w *world) {
 	w.handshakes = w.chance(0.7)
 	w.bootAll()
 	s.every(pick(w, 20*ms, 200*ms), func(m *machine) { m.propose() })
+	if w.handshakes {
+		s.every(200*ms, s.redial)
+	}
 	s.every(100*ms, (*machine).read)
 	s.every(400*ms, (*machine).putBlob)
 	s.every(400*ms, func(m *machine) { m.backups = append(m.backups, m.disk.versions[0]) })
@@ -174,6 +177,13 @@ func (s *storm) hangUp(m *machine) {
 		if other != m {
 			other.step(func(n *Node) { n.Disconnected(m.id) })
 		}
+	}
+}
+
+// redial renews one of m's streams, which a real replica may do at any stage of the gate.
+func (s *storm) redial(m *machine) {
+	if other := pick(s.world, s.machines...); other != m {
+		m.connect(other)
 	}
 }
 
