@@ -17,6 +17,7 @@ before this repository and is not in it.
 | [rules-state-machine](rules-state-machine.md) | what the rules keep, and how they are checked |
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
+| [coming-back](coming-back.md) | how soon the network serves again after an outage |
 | [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |
 | [blobs](blobs.md) | keeping bulky data out of the log |
 | [ledger-node](ledger-node.md) | where a replica's work goes |

@@ -43,3 +43,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - failover, ledger: with 300 operators on two cores, the ledger never came back from a restart of all its replicas. Every call went round every replica three times a second, every suspect was probed twice a second, and a replica at the gate read each 530 KB dealing before refusing it, so the replicas never heard one another. Retries now slow as an outage lasts, and a dealing is refused unread. Found by `deadlines-80` with more operators. Tests: `failover.TestAnOutageIsNotMadeWorse`, `ledger.TestWithoutAQuorum`.
 - failover: an overloaded ledger was asked more often than an idle one. A call gave a suspect replica 250 ms and then tried the next, so once refusals took longer than that it skipped its backoff. It now keeps to it, and calls and watches wait up to six times as long while even refusals are slow. Found by `disks` on three cores. Test: `TestSwampedServersAreAskedLessOften`.
 - gateway: through an outage, every ballot that a voter sent again had its proof checked again, though the same bytes were waiting in the lane. Found by the same run. Test: `TestABallotOnItsWayIsNotVerifiedAgain`.
+- replica, ledger: at 200 ms round trips a failing poll was seen 3.1 s after all replicas restarted, and candidates spoiled each other's elections. Found by `deadlines-200`. Tests: `core.TestRoundTripsFromAPowerCutToTheFirstStamp`, `TestDistantReplicasElectAtTheFirstAttemptAfterAPartition`, `ledger.TestAResumedWatchWaitsForAStartingLedger`.
+- gateway: after a power cut, ballots that were owed a receipt got none, for [four reasons](coming-back.md#where-the-seconds-went-in-outages). Found by `outages` and `power-cuts`. Tests: `failover.TestOutWakesWaitingCalls`, `gateway.TestACopyLeavesTheLastSecondsToALiveGateway`, `TestOnlyABacklogWithTimeToSpareGivesWay`, `TestTheLongSpacingEndsWithTheCongestion`.
+- client: a distant observer was not ready for 300 polls by their close, and its recheck held up their last shares. Found by `nationwide`. Tests: `TestClient/distant_observer`, `TestClient/recheck`.

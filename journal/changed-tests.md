@@ -68,3 +68,12 @@ holds, and only under its own hash; one that is skipped is fetched with its shar
 | `secrecy`: the thief lists a member's keys a second time if a file has gone | Yes. It reads the folder of a running operator, whose epochs last 5 s, and once the operator erased a key that no job had pinned between the listing and the reading. | Yes. A pinned key that is missing still fails the trial, and the thefts are the same. |
 | `ledger.TestCatchingUpFromASnapshot`: waits for all three replicas to open before it stops one | Yes. It restarts all three, and took one write as proof that they were back; but two are enough for that. Once, under the race detector, it stopped one of those two, and the third went on "waiting for replicas [3]", as docs/promises.md says that it must. | Yes. The replica misses the same 200 batches, and the checks are the same. `replica.TestBadDiskWaitsForTheOnlyCopy` covers the wait. |
 | `ledger.TestReplacingAReplicaAtANewAddress`: the new address must be told by a replica that has a quorum; and `settle` asks every replica in each round | Yes. A client takes addresses only from such a replica. The test accepted the word of one that was between leaders, and then asked only the old address, for a minute. A replacement now often calls before the election is over. In 24 runs it hung exactly in the 4 in which the first word came without a quorum. | Stricter. The first wait asks for more, and `settle`'s condition is the same. |
+
+## With the shorter gate (f2bce21)
+
+Somebody who did not write these has yet to check them.
+
+| Test, and the change | Was the test wrong? | As strict? |
+|---|---|---|
+| `core`, the script `forgottenVoteThenVote`: the two rivals do not hear each other's pre-votes | Yes. One could refuse the other's and so have no rival. Before any change to the gate it missed the weakened one on 25 seeds of 300; afterward one of its own ten was such a seed. | Stricter: it misses on none of the 300. |
+| `core.TestSimulation`: seven schedules in ten have handshakes | No, and it had not failed. The gate has a new input. | The seeds, faults and floors are the same, but the extra draws make each schedule another one. The scripts run the real gate both ways. |

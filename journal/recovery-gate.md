@@ -15,6 +15,7 @@ of the gate, and had built neither blobs nor snapshots.
 - **A third poll, after the blobs.** We had thought that listing blobs needed no such care as the log, since
   blobs never change. Five of the first 100,000 schedules said otherwise: a peer answered the poll, lost its
   disk, and listed nothing. All five were with five replicas; the worst left a blob on one disk.
+  (That check has since been [folded into the listing](coming-back.md).)
 - **One process for each identity.** A lock on the folder does not cover a replacement machine whose
   predecessor was only paused, so peers also refuse a process that has been replaced.
 

@@ -1,0 +1,72 @@
+# How soon the network serves again
+
+Two promises were missed after outages. A failing poll was seen too late at 200 ms round trips, and `outages` lost ballots
+that were owed a receipt. Every figure here is from one run on five to eight cores of a busy machine, before at ab734c1 and after at 2225ee2 or just before it.
+
+## From a start to the first stamp
+
+| Round trips, after all replicas restart | Before | After | How |
+|---|---|---|---|
+| TCP, TLS, and the stream's answer | 3, and up to 100 ms | 3 | the gate asks as soon as a stream is up |
+| first poll | 1 | 0 | it only learns which process is running, and the stream's answer says that |
+| second poll | 1 | 1 | |
+| copying the log | 0 or 1 | 0 or ½ | the replica with the best log canvasses meanwhile, and a pre-vote waits for the gate |
+| listing blobs | 1 | 0 | beside the second poll |
+| third poll | 1 | 0 | each answer about blobs names its process |
+| pre-vote and vote | 2 | 2 | |
+| committing a stamp | 2 | 1 | raft held it back until its own empty entry had been answered |
+| the watch: retrying, a barrier, the news | 3 or 4 | ½ or 1 | it waits at a starting replica, and is sent news during its barrier |
+
+The gate's argument is as it was. It needs a moment, after the asker's start, such that every process that answers was running
+before it and is asked after it. How the asker learned of those processes does not matter. A list of blobs is such an answer too.
+
+Elections had turns of 120 ms, less than a round trip of 200, so candidates spoiled each other's votes. Turns now follow the
+round trip. That alone left the worst of 100 simulated partitions at 2.3 s; with the later of two canvassers withdrawing it is 1.3 s.
+
+| Seconds until a poll is seen to fail; the limit is 2 | `deadlines-80`, before | after | `deadlines-200`, before | after |
+|---|---|---|---|---|
+| all replicas killed | 1.52 | 0.96 | **3.13** | 1.90 |
+| all paused | 0.91 | 0.63 | 1.40 | 1.50 |
+| all cut off | 1.28 | 0.60 | **2.95** | 1.56 |
+| the leader paused | 1.22 | 1.22 | 1.90 | 1.58 |
+| the leader cut off | 1.16 | 1.04 | 1.67 | 1.47 |
+
+**At 200 ms there is no slack.** Four runs gave 2.11, 1.95, 1.94 and 1.90 s for the first row. The one that failed took 0.3 s to read
+its folders, on a machine under heavy load. Missing blobs would cost a round trip more.
+
+Two more savings were weighed and not built. Dialling while the folder is read would save up to 0.2 s, but the addresses are in the folder.
+Skipping the pre-vote would save a round trip, but a replica that polled the candidate afterward would spend its vote in the new term.
+
+20,000 schedules of the simulation pass, and every weakened gate is caught by its script.
+
+## Where the seconds went in `outages`
+
+We had guessed at connections that died silently. The fourth run's history says otherwise: those machines answered with resets.
+
+**All replicas came back at 49.0 s, for a close at 52.** There was a leader at 50.4, and the first receipts came at 51.25: a gateway probed one
+suspect replica every half second. By then, 2 s before the close, the hedged copies had left their standby. So three gateways held each
+ballot, and batches were refused and certified again until the close.
+
+**All operators came back at 72.0 s, for a close at 77.** Their machines had next to no idle time from 72 to 78, and spent over half of it in the kernel.
+Most of the backlog was for polls with 25 s or more left, and from 75 s the copies tripled the part that mattered.
+
+| Change | |
+|---|---|
+| A gateway probes every replica while all are out | Operators are thousands, and retry no more often than they did |
+| A copy stands by until 1 s before the close, not 2, if the first gateway still answers probes | A dead gateway's ballots have their 2 s as before. A liar's have 1 |
+| A gateway counts itself congested while the ledger is out | One with no batches of its own had let its first copies go |
+| In a backlog, polls that close within 6 s go to the members first | It costs the others about 0.6 s below, and at most 10 |
+| A congested lane's long spacing ends with the congestion | Found in a trace: ballots had been waiting up to 2 s, unverified, in a lane that was free |
+
+`power-cuts` has the same two outages on one machine, with the toy profile, since at the standard one its members' work is the limit.
+
+| Seconds from the processes' start, for the closing polls' ballots that were sent in the outage | Before | After |
+|---|---|---|
+| all replicas: first receipt, median, last | 2.01, 2.46, 3.19 | 1.03, 1.07, 1.21 |
+| all operators: the same | 1.19, 1.30, 1.57 | 0.79, 0.91, 1.22 |
+| owed ballots lost | **4** | 0 |
+
+At the standard profile it passed twice at 46fed12, though once with the last receipt at 3.3 s. Earlier tries at that profile, with the old code and the
+new, failed while the machine was overloaded: in most the lab itself was seconds late. A first version with over twice the ballots was too much for six cores.
+
+`outages` itself has not been run again. An outage that ends within about a second of a close can still lose ballots that are owed a receipt.
