@@ -41,6 +41,11 @@ func TestEveryPartOfTheGateIsNeeded(t *testing.T) {
 					t.Errorf("seed %d, the real gate, with handshakes: %v", seed, err)
 				}
 				w = newWorld(seed, weak.members)
+				w.tamper, w.logOnly = spareAbsentees, true
+				if err := w.play(weak.script); err != nil {
+					t.Errorf("seed %d, the real gate, with no help from the copying of blobs: %v", seed, err)
+				}
+				w = newWorld(seed, weak.members)
 				w.tamper, w.logOnly = weak.tamper, true
 				if err := w.play(weak.script); err == nil {
 					t.Errorf("seed %d: the weakened gate was not caught", seed)
