@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -72,6 +73,40 @@ func TestAWatchThatBreaksAsItBeginsLeavesNoJobOpen(t *testing.T) {
 	})
 	if err != errSynced || last != nil && !last.Stage.Final() {
 		t.Errorf("the watch ended with %v, and its last word on a final job was %v", err, last)
+	}
+}
+
+// A replica that is catching up sends what it has, and then fails its barrier.
+type catchingUp struct {
+	fake
+	has *api.Job
+}
+
+func (r *catchingUp) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	response := &api.WatchJobsResponse{Revision: max(request.AfterRevision, r.has.Revision)}
+	if r.has.Revision > request.AfterRevision {
+		response.Updates = []*api.WatchJobsResponse_Update{{Job: r.has}}
+	}
+	return stream.Send(response)
+}
+
+func TestAWatchDoesNotGoBackAtAReplicaThatLags(t *testing.T) {
+	c := clientOf(t,
+		&catchingUp{has: &api.Job{Id: 1, Revision: 20, Stage: api.Stage_STAGE_COMPLETE}},
+		&catchingUp{has: &api.Job{Id: 1, Revision: 15, Stage: api.Stage_STAGE_VOTING}})
+	var stages []api.Stage
+	responses, errEnough := 0, errors.New("enough")
+	err := c.Watch(t.Context(), &api.WatchJobsRequest{AfterRevision: 10}, func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			stages = append(stages, update.Job.Stage)
+		}
+		if responses++; responses == 4 {
+			return errEnough
+		}
+		return nil
+	})
+	if err != errEnough || len(stages) == 0 || !slices.IsSorted(stages) {
+		t.Errorf("the watch ended with %v, after the stages %v", err, stages)
 	}
 }
 

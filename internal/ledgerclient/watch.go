@@ -27,7 +27,8 @@ const (
 
 // Watch calls handle with every response of a watch, keepalives included, and
 // resumes at another server when its own fails or falls silent. A job may then
-// be repeated. It returns when ctx ends, handle fails, or the request is refused.
+// be repeated, and if a stream broke halfway through sending much, as it was earlier:
+// its Revision tells. It returns when ctx ends, handle fails, or the request is refused.
 func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
 	return c.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, _ bool) error { return handle(response) })
 }
@@ -127,9 +128,8 @@ func (w *watch) deliver(responses []*api.WatchJobsResponse) error {
 		if err := w.handle(response, first); err != nil {
 			return err
 		}
-		if response.Synced {
-			w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
-		}
+		// Also before it is synced: the next server may lag, and would show older records.
+		w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
 	}
 	return nil
 }
