@@ -36,6 +36,7 @@ before this repository and is not in it.
 |---|---|
 | [first-rush](first-rush.md) | the first rush collapsed; the baseline |
 | [pacing-draws](pacing-draws.md) | holding draws back in a rush |
+| [overload](overload.md) | why a starved network never recovered, and how it does now |
 | [the-close](the-close.md) | from the close to a verified tally |
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |

@@ -46,3 +46,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - replica, ledger: at 200 ms round trips a failing poll was seen 3.1 s after all replicas restarted, and candidates spoiled each other's elections. Found by `deadlines-200`. Tests: `core.TestRoundTripsFromAPowerCutToTheFirstStamp`, `TestDistantReplicasElectAtTheFirstAttemptAfterAPartition`, `ledger.TestAResumedWatchWaitsForAStartingLedger`.
 - gateway: after a power cut, ballots that were owed a receipt got none, for [four reasons](coming-back.md#where-the-seconds-went-in-outages). Found by `outages` and `power-cuts`. Tests: `failover.TestOutWakesWaitingCalls`, `gateway.TestACopyLeavesTheLastSecondsToALiveGateway`, `TestOnlyABacklogWithTimeToSpareGivesWay`, `TestTheLongSpacingEndsWithTheCongestion`.
 - client: a distant observer was not ready for 300 polls by their close, and its recheck held up their last shares. Found by `nationwide`. Tests: `TestClient/distant_observer`, `TestClient/recheck`.
+- ledger, failover: a network that fell short of CPU lost its quorum and [never got it back](overload.md). Found by `whale` and `rush-20` on a busy host. Tests: `TestTheWindowFindsWhatAMachineCanTake`, `TestACrowdedDoorLetsRequestsInOneByOneInOrder`, `TestASwampedServerIsBorneWithButNotForGood`.
+- ledger: anybody could use up a replica's turns for anchors, and so slow every tally. Test: `TestOnlyAMemberGetsATurnToAnchor`.

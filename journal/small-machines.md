@@ -43,4 +43,4 @@ ballots against 2,809, and a lighter one 2,562 against 3,911. That is no evidenc
 
 A replica does not serve its peers ahead of its clients. Once starved, it misses its 2 s check on the quorum and ends its watches,
 which all come back; leaders change every few seconds; and a gateway offers each stuck batch to every replica, each of which verifies
-it. A bound on a gateway's batches at the ledger is what we would try next.
+it. A bound on a gateway's batches at the ledger is what we would try next. (What we did next is in [overload.md](overload.md).)

@@ -1,0 +1,62 @@
+# Overload should cost only the excess
+
+All figures are ours, from the workstation with AVX-512 off and the whole network held to a few cores by `taskset`. Other work ran on
+its other cores, and its speed varied by about two from one quarter of an hour to the next. So they are single runs, and only
+those side by side in a row compare well.
+
+## The problem
+
+In [an independent check](last-check.md), `whale` and `rush-20` failed on a busy host: polls ended as `LedgerUnavailable` with no replica
+under a fault. We had blamed a change to the backoff. That was a wrong guess. A busy host is a small machine, and `whale` on five cores
+fails in just that way. `rush` on eight stopped at the 18th second with 130 polls unkeyed, and had not moved 100 s later.
+
+We logged each replica twice a second: how late a sleeping goroutine ran (its *lag*), how many goroutines were ready to run, and the
+round trip to its peers. The collapse had three steps.
+
+1. **The fixed window of draws was sized for 32 cores.** Its 200 dealers on eight cores left each replica a third of a core for a second or two at a time.
+2. **A replica treated its peers like anyone else.** A heartbeat passes through a dozen goroutines, and waited behind 300 to 1,200 at each.
+   Round trips on loopback reached 700 ms, and the quorum was lost.
+3. **Everybody took slow for dead.** Probes timed out and were sent again, calls went to all three replicas, and the replicas ended 2,000 watches,
+   which all came back. That load alone was enough to keep the quorum lost, so it outlasted its cause.
+
+## What we did
+
+| Step | Change |
+|---|---|
+| 1 | The window follows the leader's lag, as TCP's follows loss. Anchors give way to lag too. Jobs that can wait no longer are spread out. |
+| 2 | A door keeps clients' requests waiting while the run queue is long. One goroutine looks after all waiting spares, where each had woken 50 times a second. |
+| 3 | A late probe stays out and is not repeated. A *swamped* replica says so, and its callers then wait six times as long before they go elsewhere. It keeps its watches, and calls spares later. |
+
+| | Before (`ab734c1`) | Steps 1 and 2, and the probes (`e59b001`) | With "swamped" (`9eeff78`) |
+|---|---|---|---|
+| `whale`, 5 cores, at the same time | 99 of 150 polls get no key | | all keyed in 15 s; fails on its last ballots |
+| `whale`, 7 cores | | | passes; worst key 6.5 s |
+| `rush`, 8 cores, host slow | never finishes, twice | all 300 end; 5 have too few ballots | |
+| `rush`, 8 cores, host quick | worst tally 23.9 s; breaks promise 4 | | 9.5 s; breaks only the rule on receipts |
+| `rush`, 10 cores | | | passes; worst tally 2.0 s |
+| `rush-20`, 15 cores | | keys in 60 s, but the close collapses: 33.5 s | |
+| two thirds of `rush-20`, 10 cores | | | 9.0 s, and no election |
+
+It costs nothing when there is CPU to spare. In the quiet sandbox, on 32 cores, `rush` alternately:
+
+| | `ab734c1` | `9eeff78` |
+|---|---|---|
+| worst tally, s | 0.75, 0.81, 0.80 | 0.73, 0.89, 0.75 |
+| worst key, s | 7.4, 4.4, 4.6 | 4.3, 4.4, 4.0 |
+| CPU a poll, s | 2.39, 1.96, 1.96 | 1.84, 1.96, 1.81 |
+
+The price is that a replica that is paused just after saying that it is swamped is left after 5 s and not 1.
+
+## Options that we did not take
+
+- **Other signs of overload.** A job's time to its key, or a commit's, also grows with distance and slow disks, and would shut the window on a
+  network whose operators are merely far away. Lag means one thing only.
+- **Lag alone as the sign of being swamped.** A small network on a busy laptop lags as much, and would fail over slowly for nothing. It takes 200 waiting as well.
+- **A door on connections, not requests**, would save the HTTP/2 work too. But a gateway's one connection would get the same turns as an idle
+  operator's, and a peer could not be told from a client until its handshake was done.
+- **Giving the replicas a higher priority** in the lab [works](pacing-draws.md), but mends the test and not the product.
+
+## What is left
+
+Voters do not slow down. Half of `rush`'s ballots come in its last 11 s, and with fewer than about ten cores some of them are too late.
+While every replica is down, 2,000 operators spend four cores or more on trying to connect.
