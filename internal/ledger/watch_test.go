@@ -187,3 +187,20 @@ func TestAWatchResumedBeyondTheLogStillGetsNews(t *testing.T) {
 	r := &reader{t: t, stream: stream, latest: map[uint64]*api.WatchJobsResponse_Update{}}
 	r.until(func() bool { return r.latest[id] != nil })
 }
+
+// Until it notices, such a replica sends news. It must not say that there is no more.
+func TestAResumedWatchIsNotSyncedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	from := c.watch(t, 0, new(api.WatchJobsRequest)).revision
+	c.replicas[1].stop()
+	c.replicas[2].stop()
+	stream := must(c.client.WatchJobs(failover.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: from, KeepaliveMs: 200}))
+	for stream.Receive() {
+		if stream.Msg().Synced {
+			t.Fatalf("a replica that is alone said %v", stream.Msg())
+		}
+	}
+	wantRefusal(t, "a watch with no quorum", rpc.Refusal(stream.Err()), api.Reason_REASON_UNAVAILABLE)
+}
