@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"container/list"
 	"context"
 	"net/http"
 	"runtime"
@@ -9,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 	"github.com/quorumglass/quorumglass/internal/rpc"
 )
 
@@ -18,7 +18,8 @@ const (
 	crowdPerProcessor, leastCrowd = 4, 32
 	// lookEvery is how often a door with a queue looks whether the crowd has thinned.
 	lookEvery = 500 * time.Microsecond
-	// maxQueue is a few requests from each of 10,000 operators.
+	// maxQueue is what one address may have waiting: a few requests from each of
+	// 10,000 operators. All addresses together may have nearly twice as many.
 	maxQueue = 1 << 15
 )
 
@@ -30,18 +31,21 @@ const (
 // here costs no processor time, and neither does its caller.
 type Door struct {
 	// room is how many more goroutines the process could take now.
-	room func() int
+	room    func() int
+	waiting *fairshare.Budget
 
 	mu      sync.Mutex
-	places  int       // what is left of the last look
-	queue   list.List // of chan struct{}, closed to let one in
+	places  int // what is left of the last look
+	queue   queue
 	keeping bool
 }
 
 // NewDoor returns a door to this process.
 func NewDoor() *Door {
-	return &Door{room: func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - runnable() }}
+	return newDoor(func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - runnable() })
 }
+
+func newDoor(room func() int) *Door { return &Door{room: room, waiting: fairshare.New(maxQueue)} }
 
 func runnable() int {
 	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
@@ -52,10 +56,11 @@ func runnable() int {
 // Crowd counts all that wait for a processor, at the door and inside.
 func (d *Door) Crowd() int { return d.Waiting() + runnable() }
 
-// Wrap lets requests through to next in the order that they came.
+// Wrap lets requests through to next. Addresses take turns, and the requests of
+// each go in the order that they came.
 func (d *Door) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !d.enter(r.Context()) {
+		if !d.enter(r.Context(), fairshare.CallerOf(r)) {
 			rpc.Refuse(w, r, errOverloaded)
 			return
 		}
@@ -64,30 +69,28 @@ func (d *Door) Wrap(next http.Handler) http.Handler {
 }
 
 // Waiting counts the requests at the door.
-func (d *Door) Waiting() int {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.queue.Len()
-}
+func (d *Door) Waiting() int { return int(d.waiting.Used()) }
 
-func (d *Door) enter(ctx context.Context) bool {
-	place, admitted := d.join()
+func (d *Door) enter(ctx context.Context, caller fairshare.Caller) bool {
+	place, admitted := d.join(caller)
 	if place == nil {
 		return admitted
 	}
 	select {
-	case <-place.Value.(chan struct{}):
+	case <-place.called:
 		return true
 	case <-ctx.Done():
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.queue.Remove(place)
+		if d.queue.remove(place) {
+			d.waiting.Give(caller, 1)
+		}
 		return false
 	}
 }
 
 // join returns a place in the queue, or else the verdict.
-func (d *Door) join() (place *list.Element, admitted bool) {
+func (d *Door) join(caller fairshare.Caller) (_ *place, admitted bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.keeping {
@@ -100,10 +103,10 @@ func (d *Door) join() (place *list.Element, admitted bool) {
 		d.keeping = true
 		go d.keep()
 	}
-	if d.queue.Len() >= maxQueue {
+	if !d.waiting.Take(caller, 1) {
 		return nil, false
 	}
-	return d.queue.PushBack(make(chan struct{})), false
+	return d.queue.push(caller), false
 }
 
 func (d *Door) keep() {
@@ -111,10 +114,12 @@ func (d *Door) keep() {
 		time.Sleep(lookEvery)
 		d.mu.Lock()
 		// At least one, so that a crowd of the process's own shuts nobody out for good.
-		for d.places = max(d.room(), 1); d.places > 0 && d.queue.Len() > 0; d.places-- {
-			close(d.queue.Remove(d.queue.Front()).(chan struct{}))
+		for d.places = max(d.room(), 1); d.places > 0 && !d.queue.empty(); d.places-- {
+			next := d.queue.pop()
+			d.waiting.Give(next.party.caller, 1)
+			close(next.called)
 		}
-		keeping = d.queue.Len() > 0
+		keeping = !d.queue.empty()
 		d.keeping = keeping
 		d.mu.Unlock()
 	}

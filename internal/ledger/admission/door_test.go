@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/fairshare"
 )
 
 // knock sends a request through a door, and calls entered if it gets in.
@@ -25,7 +28,7 @@ func TestACrowdedDoorLetsRequestsInOneByOneInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var room atomic.Int64
 		room.Store(-100)
-		d := &Door{room: func() int { return int(room.Load()) }}
+		d := newDoor(func() int { return int(room.Load()) })
 		entered := make(chan int, 10)
 		for i := range 10 {
 			go knock(t.Context(), d, func() { entered <- i })
@@ -50,7 +53,7 @@ func TestACrowdedDoorLetsRequestsInOneByOneInOrder(t *testing.T) {
 
 func TestARequestThatIsGivenUpAtTheDoorCostsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &Door{room: func() int { return 0 }}
+		d := newDoor(func() int { return 0 })
 		ctx, cancel := context.WithTimeout(t.Context(), lookEvery/2)
 		defer cancel()
 		if knock(ctx, d, func() { t.Error("it was served") }); d.Waiting() != 0 {
@@ -63,14 +66,33 @@ func TestARequestThatIsGivenUpAtTheDoorCostsNothing(t *testing.T) {
 func TestTheQueueAtTheDoorIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		d := &Door{room: func() int { return int(time.Since(began)) }}
+		d := newDoor(func() int { return int(time.Since(began)) })
 		for range maxQueue {
-			d.join()
+			d.join(fairshare.CallerOf(httptest.NewRequest("POST", "/", nil)))
 		}
 		if status := knock(t.Context(), d, func() { t.Error("it was served") }); status != http.StatusTooManyRequests {
 			t.Errorf("one more got status %d", status)
 		}
 		time.Sleep(lookEvery)
+	})
+}
+
+// One address once filled the queue, and everybody else was refused or waited behind it.
+func TestAFloodAtTheDoorHoldsOthersUpForOneTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var room atomic.Int64
+		d := newDoor(func() int { return int(room.Load()) })
+		for range 2 * maxQueue {
+			d.join(fairshare.CallerAt(netip.MustParseAddr("203.0.113.1")))
+		}
+		began := time.Now()
+		if status := knock(t.Context(), d, func() {}); status != http.StatusOK || time.Since(began) > (turnLength+1)*lookEvery {
+			t.Errorf("another address got status %d after %v", status, time.Since(began))
+		}
+		room.Store(maxQueue)
+		if time.Sleep(2 * lookEvery); d.Waiting() != 0 {
+			t.Errorf("%d of the flood are never let in", d.Waiting())
+		}
 	})
 }
 
