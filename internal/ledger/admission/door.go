@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"runtime"
@@ -61,7 +62,8 @@ func (d *Door) Crowd() int { return d.Waiting() + runnable() }
 func (d *Door) Wrap(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !d.enter(r.Context(), fairshare.CallerOf(r)) {
-			rpc.Refuse(w, r, errOverloaded)
+			// A request also ends when the replica stops, and that is Unavailable.
+			rpc.Refuse(w, r, cmp.Or[error](r.Context().Err(), errOverloaded))
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -63,6 +63,17 @@ func TestARequestThatIsGivenUpAtTheDoorCostsNothing(t *testing.T) {
 	})
 }
 
+func TestARequestAtTheDoorOfAStoppingReplicaIsToldUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithCancel(t.Context())
+		stop()
+		if status := knock(ctx, newDoor(func() int { return 0 }), func() {}); status != http.StatusServiceUnavailable {
+			t.Errorf("it got status %d", status)
+		}
+		time.Sleep(lookEvery)
+	})
+}
+
 func TestTheQueueAtTheDoorIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
