@@ -31,13 +31,15 @@ round trip. That alone left the worst of 100 simulated partitions at 2.3 s; with
 | the leader paused | 1.22 | 1.22 | 1.90 | 1.58 |
 | the leader cut off | 1.16 | 1.04 | 1.67 | 1.47 |
 
-**At 200 ms there is no slack.** Four runs gave 2.11, 1.95, 1.94 and 1.90 s for the first row. The one that failed took 0.3 s to read
-its folders, on a machine under heavy load. Missing blobs would cost a round trip more.
+**At 200 ms it is still a miss: two runs in five failed.** The first row was 2.11, 1.95, 1.94, 1.90 and, last, at ea80060, 2.12 s. It turns on how
+long the folders take to read, and on whether the watch is at the leader; missing blobs would cost a round trip more. The last run also took 2.15 s
+after the partition, though the poll had ended at 1.14 s. We have not traced that. `deadlines-80` gave 0.96 s again at that commit.
 
 Two more savings were weighed and not built. Dialling while the folder is read would save up to 0.2 s, but the addresses are in the folder.
 Skipping the pre-vote would save a round trip, but a replica that polled the candidate afterward would spend its vote in the new term.
 
-20,000 schedules of the simulation pass, and every weakened gate is caught by its script.
+20,000 schedules of the simulation pass, and every weakened gate is caught by its script. Random schedules alone, 3,000 of them,
+caught three of the six; the three that forget a vote or a term went uncaught.
 
 ## Where the seconds went in `outages`
 
@@ -68,5 +70,8 @@ Most of the backlog was for polls with 25 s or more left, and from 75 s the copi
 
 At the standard profile it passed twice at 46fed12, though once with the last receipt at 3.3 s. Earlier tries at that profile, with the old code and the
 new, failed while the machine was overloaded: in most the lab itself was seconds late. A first version with over twice the ballots was too much for six cores.
+
+**The last run, at ea80060, failed**, after six that passed at the toy profile. All five replicas took over 6 s to read their folders, and used next to no
+processor meanwhile. The disk was shared with a run of thousands of processes, which is our guess; we did not measure it. The ledger had a leader 0.7 s later, long after the close.
 
 `outages` itself has not been run again. An outage that ends within about a second of a close can still lose ballots that are owed a receipt.
