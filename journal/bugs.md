@@ -51,3 +51,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledger: one address could fill the new door's queue, and everybody else was refused or waited behind it. Under 45,600 reads at a time from one address, a replica on one core answered 0 of 40 reads from another; before the door, all 40 in a median of 3.1 s. Addresses now take turns: 40, in 0.23 s (single runs). Found by review. Test: `admission.TestAFloodAtTheDoorHoldsOthersUpForOneTurn`.
 - ledgerclient: a watch that had been sent news before it was synced resumed from before that news, so a replica that lagged could show a complete poll as voting again. Found by review. Test: `TestAWatchDoesNotGoBackAtAReplicaThatLags`.
 - ledger: a request that was at the door when its replica stopped was told `Overloaded`, not `Unavailable`. Found by the test of a failed fsync, under the race detector. Test: `TestARequestAtTheDoorOfAStoppingReplicaIsToldUnavailable`.
+- ledger: an operator that came back through a follower just after it was marked away could be marked away again at once, since the leader still had its old note of it. It would then miss draws until its next heartbeat. Found by `TestPresence`, once in 100 runs under the race detector. Test: `TestAnOperatorThatReturnsAtOnceStaysBack`, which failed 4 times in 16 before.

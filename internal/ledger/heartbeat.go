@@ -127,6 +127,7 @@ func (n *node) markAway(ctx context.Context) {
 		defer cancel()
 		presence := &jobpb.Presence{Away: silent[:min(len(silent), maxAwayAtOnce)]}
 		if _, err := n.propose(ctx, &jobpb.Command{Kind: &jobpb.Command_Presence{Presence: presence}}); err == nil {
+			n.presence.Forget(presence.Away)
 			n.log.Info("marked operators away", "count", len(presence.Away))
 		}
 	})

@@ -178,3 +178,25 @@ func TestPresence(t *testing.T) {
 		t.Errorf("the log has %d changes of presence; want only the silent operator's three", len(changes))
 	}
 }
+
+// The leader once went by its old note of an operator that had come back through
+// a follower, and marked it away again before that follower's news arrived.
+func TestAnOperatorThatReturnsAtOnceStaysBack(t *testing.T) {
+	t.Parallel()
+	const awayAfter = 4 * time.Second
+	c := newCluster(t, 3, func(g *genesis.Genesis) { g.AwayAfterMs = awayAfter.Milliseconds() })
+	m := c.register(1)[0]
+	isAway := func(ctx context.Context) bool {
+		return must(c.client.GetOperator(ctx, &api.GetOperatorRequest{Identity: keyfile.Public(m.key)})).Operator.Away
+	}
+	for _, after := range []int{1, 2} {
+		follower := c.at((c.settle() + after) % 3)
+		eventually(t, "the operator is away", func() bool { return isAway(follower) })
+		beat := time.Now()
+		must(c.client.Submit(follower, c.signed(m.key, heartbeat(), nil)))
+		time.Sleep(awayAfter / 4)
+		if isAway(follower) && time.Since(beat) < awayAfter {
+			t.Fatalf("it is away again %v after its heartbeat", time.Since(beat))
+		}
+	}
+}

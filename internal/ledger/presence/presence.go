@@ -82,3 +82,13 @@ func (t *Tracker) SilentSince(cutoff time.Time, operators []*api.Operator, now t
 	t.heard = present
 	return silent
 }
+
+// Forget drops operators that have been marked away. One may be back before
+// SilentSince has seen it away, and before the news of its heartbeat has come.
+func (t *Tracker) Forget(operators [][]byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, operator := range operators {
+		delete(t.heard, identity(operator))
+	}
+}
