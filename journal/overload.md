@@ -37,6 +37,10 @@ round trip to its peers. The collapse had three steps.
 | `rush-20`, 15 cores | | keys in 60 s, but the close collapses: 33.5 s | |
 | two thirds of `rush-20`, 10 cores | | | 9.0 s, and no election |
 
+At the close of `rush-20` on ten cores, which took 26 s in one run and about 11 in another, 5,000 requests waited at a door. Most were gateways
+asking for the receipts of ballots that had come too late. A gateway now asks for 32 at a time. In one more run the queue was under 2,000, and
+every result was in within 10 s.
+
 It costs nothing when there is CPU to spare. In the quiet sandbox, on 32 cores, `rush` alternately:
 
 | | `ab734c1` | `9eeff78` |

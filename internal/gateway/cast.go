@@ -133,6 +133,10 @@ func (l *lane) lookUp(ctx context.Context, serial uint32, digest bfv.Digest) (*a
 	if err := l.awaitClosedUnlessVoted(ctx, serial); err != nil {
 		return nil, err
 	}
+	if err := l.gateway.lookingUp.take(ctx); err != nil {
+		return nil, err
+	}
+	defer l.gateway.lookingUp.release()
 	response, err := l.gateway.ledger.GetReceipt(ctx, &api.GetReceiptRequest{Job: l.job.Id, Serial: serial})
 	switch {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:

@@ -68,7 +68,7 @@ type gateway struct {
 	priority   priority
 	operators  *operators
 
-	verifying, held, standing, queued, gathering slots
+	verifying, held, standing, queued, gathering, lookingUp slots
 }
 
 // Limits on work under way. Beyond them, requests are refused as Overloaded.
@@ -79,6 +79,10 @@ const (
 	maxRelaying = 1500
 	maxWatching = 750
 )
+
+// maxLookingUp is how many voters' receipts are asked of the ledger at a time. A backlog
+// that misses a close is thousands of such questions, just when the shares must get through.
+const maxLookingUp = 32
 
 // ballastSize is memory that the collector counts and nothing touches. A
 // gateway keeps a few megabytes and throws away 100 KB a ballot, so without it
@@ -119,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 		standing:  make(slots, maxHeld/2),
 		queued:    make(slots, maxHeld),
 		gathering: make(slots, maxGathering),
+		lookingUp: make(slots, maxLookingUp),
 	}
 	g.lanes = newLanes(g)
 
@@ -189,5 +194,14 @@ func (s slots) try() bool {
 }
 
 func (s slots) wait() { s <- struct{}{} }
+
+func (s slots) take(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
 
 func (s slots) release() { <-s }
