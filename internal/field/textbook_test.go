@@ -2,8 +2,7 @@ package field
 
 import "slices"
 
-// These are the transforms that WebAssembly uses. They are compiled everywhere
-// so that the ordinary tests cover them.
+// These transforms reduce at every step. The others are held to them.
 
 // newTextbookForward makes a transform of Cooley-Tukey butterflies.
 func newTextbookForward(d *Domain) transform {
