@@ -2,7 +2,8 @@ package field
 
 import "slices"
 
-// These transforms reduce at every step. The others are held to them.
+// These are the transforms that WebAssembly uses. They are compiled everywhere
+// so that the ordinary tests cover them.
 
 // newTextbookForward makes a transform of Cooley-Tukey butterflies.
 func newTextbookForward(d *Domain) transform {
