@@ -65,10 +65,10 @@ func TestExtensionIsTheFieldWithACubeRootOfTwo(t *testing.T) {
 
 func TestScratchHandsOutDisjointZeros(t *testing.T) {
 	var pool Pool
-	for round := range 4 { // The arena grows, is reused, and is outgrown.
+	for round := range 4 { // Blocks are added, reused, and outgrown.
 		s := pool.Get()
 		var vectors [][]Element
-		for _, n := range []int{1, 0, 13, 1000 * (round/2 + 1), 8} {
+		for _, n := range []int{1, 0, 13, minBlock * (round/2 + 1), 8, minBlock - 8} {
 			v := s.Vector(n)
 			if !slices.Equal(v, make([]Element, n)) || cap(v) != n {
 				t.Fatalf("round %d: a vector of %d is dirty or can grow into its neighbour", round, n)

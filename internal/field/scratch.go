@@ -1,35 +1,36 @@
 package field
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // Scratch hands out zeroed vectors that live until Release. It spares the
 // garbage collector the megabytes that a proof goes through, and wipes them.
 // A Scratch is for one goroutine at a time.
 type Scratch struct {
-	pool  *Pool
-	arena []Element
-	used  int         // elements handed out, in the arena or beyond it
-	extra [][]Element // vectors for which the arena had no room
+	pool   *Pool
+	blocks []block
 }
 
-// fit empties s. If its last user outgrew the arena, the next probably would too.
-func (s *Scratch) fit() {
-	if s.used > len(s.arena) {
-		s.arena = make([]Element, s.used)
-		clear(s.arena) // fresh pages are not really there until they are written
-	}
-	s.used = 0
-}
+// A block is memory that vectors are cut from. Its length is what has been handed out.
+//
+// A Scratch grows by a block at a time and never trades its blocks for a larger
+// one: most processes make only a few proofs, and pay for each page that they touch.
+type block []Element
 
-// A Pool holds the Scratches of one kind of work, so that each user finds an arena
-// of about its size. Unused memory goes back to the collector within two of its
+// minBlock is the least capacity of a block: 64 KiB.
+const minBlock = 8 << 10
+
+// A Pool holds the Scratches of one kind of work, so that each user finds blocks
+// of about its sizes. Unused memory goes back to the collector within two of its
 // cycles, unless it is kept. The zero value is ready, and safe for concurrent use.
 type Pool struct {
 	free sync.Pool
 
 	mu      sync.Mutex
 	keepers int
-	kept    []*Scratch // a stack, so that nested users each get back the arena that they had
+	kept    []*Scratch // a stack, so that nested users each get back the blocks that they had
 }
 
 // maxKept is more Scratches than a proof takes from one pool at a time.
@@ -44,7 +45,6 @@ func (p *Pool) Get() *Scratch {
 	if s == nil {
 		s = &Scratch{pool: p}
 	}
-	s.fit()
 	return s
 }
 
@@ -80,7 +80,6 @@ func (p *Pool) put(s *Scratch) {
 		p.free.Put(s)
 		return
 	}
-	s.fit()
 	p.kept = append(p.kept, s)
 }
 
@@ -91,14 +90,14 @@ func roundUp(n int) int { return (n + cacheLine - 1) &^ (cacheLine - 1) }
 
 // Vector returns n zeros.
 func (s *Scratch) Vector(n int) []Element {
-	start := s.used
-	s.used += roundUp(n)
-	if s.used <= len(s.arena) {
-		return s.arena[start : start+n : start+n]
+	size := roundUp(n)
+	i := slices.IndexFunc(s.blocks, func(b block) bool { return cap(b)-len(b) >= size })
+	if i < 0 {
+		i, s.blocks = len(s.blocks), append(s.blocks, make(block, 0, max(size, minBlock)))
 	}
-	v := make([]Element, n)
-	s.extra = append(s.extra, v)
-	return v
+	start := len(s.blocks[i])
+	s.blocks[i] = s.blocks[i][:start+size]
+	return s.blocks[i][start : start+n : start+n]
 }
 
 // Matrix returns a matrix of zeros.
@@ -110,10 +109,9 @@ func (s *Scratch) Matrix(rows, cols int) Matrix {
 
 // Release wipes all that s handed out. Neither may be used afterward.
 func (s *Scratch) Release() {
-	clear(s.arena[:min(s.used, len(s.arena))])
-	for _, v := range s.extra {
-		clear(v)
+	for i, b := range s.blocks {
+		clear(b)
+		s.blocks[i] = b[:0]
 	}
-	s.extra = nil
 	s.pool.put(s)
 }

@@ -131,9 +131,11 @@ func (c *committed) hashRows() {
 	scratch := proving.Get()
 	defer scratch.Release()
 	values := scratch.Matrix(c.allRows(), c.rowLen)
+	hasher := newLeafHasher(values.Rows)
+	defer hasher.Wipe()
 	for from := 0; from < c.codeLen; from += c.rowLen {
 		evaluateRows(values, c.rows(), c.codeBlock(from/c.rowLen))
-		hashColumns(c.tree.leaves()[from:][:c.rowLen], c.salts[from*saltSize:], values)
+		hasher.hashColumns(c.tree.leaves()[from:][:c.rowLen], c.salts[from*saltSize:], values)
 	}
 	c.tree.build()
 }

@@ -21,21 +21,27 @@ const (
 
 type hash = [hashSize]byte
 
+// A leafHasher hashes columns of one height. It keeps the last of them until it is wiped.
+type leafHasher struct{ batchhash.Batch }
+
+const leafHeader = 1 + saltSize
+
+func newLeafHasher(rows int) leafHasher {
+	return leafHasher{batchhash.New(leafHeader + field.ByteLen*rows)}
+}
+
 // hashColumns sets leaves[j] to the leaf for salt j and column j of m.
-func hashColumns(leaves []hash, salts []byte, m field.Matrix) {
-	const header = 1 + saltSize
-	batch := batchhash.New(header + field.ByteLen*m.Rows)
-	defer batch.Wipe()
+func (h *leafHasher) hashColumns(leaves []hash, salts []byte, m field.Matrix) {
 	j := 0
 	for leaves := range slices.Chunk(leaves, batchhash.Lanes) {
 		for lane := range leaves {
-			message := batch.Message(lane)
+			message := h.Message(lane)
 			message[0] = leafTag
-			copy(message[1:header], salts[j*saltSize:])
-			field.PutColumn(message[header:], m, j)
+			copy(message[1:leafHeader], salts[j*saltSize:])
+			field.PutColumn(message[leafHeader:], m, j)
 			j++
 		}
-		batch.Sum(leaves)
+		h.Sum(leaves)
 	}
 }
 

@@ -20,7 +20,8 @@ func TestLeavesFollowTheSpecification(t *testing.T) {
 			chain.Secret().Elements(entries)
 			rand.Read(salts)
 			leaves := make([]hash, cols)
-			hashColumns(leaves, salts, field.AsMatrix(entries, cols))
+			hasher := newLeafHasher(rows)
+			hasher.hashColumns(leaves, salts, field.AsMatrix(entries, cols))
 			for j, leaf := range leaves {
 				message := append([]byte{0}, salts[16*j:16*j+16]...)
 				for i := range rows {

@@ -212,8 +212,8 @@ func (v *verifier) checkColumns() error {
 		field.SubVec(masks.Row(d), masks.Row(d), combined.Row(d))
 	}
 
-	leaves := make([]hash, v.queries)
-	hashColumns(leaves, v.wire.salts, columns)
+	leaves, hasher := make([]hash, v.queries), newLeafHasher(columns.Rows)
+	hasher.hashColumns(leaves, v.wire.salts, columns)
 	root, err := rootFromPath(v.codeLen, v.columns, leaves, v.wire.path)
 	if err != nil {
 		return err
