@@ -44,7 +44,6 @@ type Domain struct {
 
 	// Each has tables of its own, built on first use.
 	forward, inverse func() transform
-	points           func() []Element
 }
 
 // A transform is one direction of a Domain's NTT. dst and src may be the same vector.
@@ -72,12 +71,6 @@ func newDomain(size, node int) *Domain {
 	d := &Domain{Constant: constant(node), size: size, node: node}
 	d.forward = sync.OnceValue(func() transform { return kernels.newForward(d) })
 	d.inverse = sync.OnceValue(func() transform { return kernels.newInverse(d) })
-	d.points = sync.OnceValue(func() []Element {
-		x := make([]Element, size)
-		x[1] = 1
-		d.Evaluate(x, x)
-		return x
-	})
 	return d
 }
 
@@ -96,8 +89,23 @@ func (d *Domain) twiddles(power uint64) []Element {
 	return table
 }
 
-// Point returns the domain's point j.
-func (d *Domain) Point(j int) Element { return d.points()[j] }
+// bitConstants has constant(2^b) at index b. Any node's constant is the product of those of its bits.
+var bitConstants = func() (table []Element) {
+	for node := 1; node <= maxNTT; node *= 2 {
+		table = append(table, constant(node))
+	}
+	return table
+}()
+
+// Point returns point j of the NTT of size total. Its time depends on j. A few
+// products take less than a table does in a process whose cache is cold.
+func Point(total, j int) Element {
+	x := Element(1)
+	for node := uint(total + j); node != 0; node &= node - 1 {
+		x = Mul(x, bitConstants[bits.TrailingZeros(node)])
+	}
+	return x
+}
 
 // Evaluate sets dst to the values on the domain of the polynomial with the
 // given coefficients, of which there must be at least len(dst). The two may

@@ -67,7 +67,7 @@ func TestBlocksEvaluateAtTheSpecifiedPoints(t *testing.T) {
 			for _, j := range []int{0, 1, rand.IntN(c.size), c.size - 1} {
 				reversed := bits.Reverse64(uint64(index*c.size+j)) >> (65 - bits.Len(uint(c.total)))
 				x := Pow(5, (2*reversed+1)*((Q-1)/uint64(2*c.total)))
-				if d.Point(j) != x || values[j] != horner(poly, x) || Pow(x, uint64(c.size)) != d.Constant {
+				if Point(c.total, index*c.size+j) != x || values[j] != horner(poly, x) || Pow(x, uint64(c.size)) != d.Constant {
 					t.Fatalf("%+v: block %d is wrong at point %d", c, index, j)
 				}
 			}

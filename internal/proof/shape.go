@@ -71,12 +71,15 @@ func (p parameters) witnessDomain() *field.Domain { return field.Block(p.rowLen,
 
 // codeBlock returns the code points b·L to (b+1)·L - 1.
 func (p parameters) codeBlock(b int) *field.Domain {
-	return field.Block(1<<bits.Len(uint(p.codeLen-1)), p.rowLen, b)
+	return field.Block(p.codeNTT(), p.rowLen, b)
 }
+
+// codeNTT is the size of the NTT whose first points are the code points.
+func (p parameters) codeNTT() int { return 1 << bits.Len(uint(p.codeLen-1)) }
 
 // codePoint returns the point at which column j holds the rows' values.
 func (p parameters) codePoint(j int) field.Element {
-	return p.codeBlock(j / p.rowLen).Point(j % p.rowLen)
+	return field.Point(p.codeNTT(), j)
 }
 
 // sumOverH returns the sum of a polynomial's values on H.

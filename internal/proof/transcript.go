@@ -120,13 +120,9 @@ func (t *transcript) zetaPowers(n int) field.Matrix {
 // columnPowers returns, for each opened column, the first K powers of its code
 // point. A row's inner product with them is its entry in that column.
 func (t *transcript) columnPowers() field.Matrix {
-	// The points are fetched in a loop of their own, so that their cache misses overlap.
-	points, powers := t.scratch.Vector(t.queries), t.scratch.Matrix(t.queries, t.polyLen())
+	powers := t.scratch.Matrix(t.queries, t.polyLen())
 	for i, j := range t.columns {
-		points[i] = t.codePoint(j)
-	}
-	for i, point := range points {
-		field.Powers(powers.Row(i), point)
+		field.Powers(powers.Row(i), t.codePoint(j))
 	}
 	return powers
 }
