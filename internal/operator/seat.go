@@ -174,7 +174,6 @@ func (s *seat) deal(now stage) error {
 	if err != nil {
 		return err
 	}
-	defer s.governor.Shed()
 	var dealing []byte
 	var hash [sha256.Size]byte
 	err = s.compute(now, schedule.Committee, "deal", func() (err error) {

@@ -37,7 +37,6 @@ func (s *seat) anchorAhead(now stage) error {
 	if err != nil {
 		return err
 	}
-	defer s.governor.Shed()
 	var anchor []byte
 	err = s.compute(now, schedule.Background, "anchor", func() (err error) {
 		if s.prover, anchor, err = s.job.PrepareAnchoredShare(keyDigest(now), s.member, key.Secret, slice); err != nil {

@@ -8,19 +8,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/field"
 )
 
-// Provers need several times the memory that verifiers do, and a large proof many
-// times that of a small one. A pool that is kept for the one must not hold the other's.
-var provingSmall, provingLarge, verifying field.Pool
-
-// smallWitness is the most trits that a ballot or an anchored share has.
-const smallWitness = 8192
-
-func (s shape) proving() *field.Pool {
-	if s.witnessLen <= smallWitness {
-		return &provingSmall
-	}
-	return &provingLarge
-}
+// Provers need several times the memory that verifiers do.
+var proving, verifying field.Pool
 
 // A Commitment is the part of a proof that needs no statement, and most of its
 // cost, so it can be made ahead of time. It holds the witness, and must stay
@@ -66,7 +55,7 @@ func (c *Commitment) Prove(statement Statement) ([]byte, error) {
 		return nil, fmt.Errorf("%w: %d trits committed, and the statement has %d",
 			ErrWitnessSize, secrets.witnessLen, statement.WitnessLen)
 	}
-	scratch := secrets.proving().Get()
+	scratch := proving.Get()
 	defer scratch.Release()
 	return newProver(secrets, statement, scratch).prove(), nil
 }
@@ -87,9 +76,9 @@ func Rehearse(profile Profile, statement Statement) (done func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	done, first := s.proving().Keep()
+	done, first := proving.Keep()
 	if first {
-		scratch := s.proving().Get()
+		scratch := proving.Get()
 		defer scratch.Release()
 		newProver(newCommitted(s), statement, scratch).prove()
 	}
@@ -139,7 +128,7 @@ func (p parameters) encodeRow(row []field.Element, trits []int8) {
 
 // hashRows builds the Merkle tree, L columns at a time so that they stay in cache.
 func (c *committed) hashRows() {
-	scratch := c.proving().Get()
+	scratch := proving.Get()
 	defer scratch.Release()
 	values := scratch.Matrix(c.allRows(), c.rowLen)
 	hasher := newLeafHasher(values.Rows)

@@ -32,7 +32,7 @@ const (
 
 // verifyWithFlaw puts a verifier together from the real one's steps.
 func verifyWithFlaw(f flaw, s shape, statement Statement, proof []byte) error {
-	scratch := provingSmall.Get()
+	scratch := proving.Get()
 	defer scratch.Release()
 	v := &verifier{transcript: newTranscript(s, statement, scratch)}
 	if err := v.parse(proof); err != nil {
@@ -84,7 +84,7 @@ type forger struct {
 }
 
 func (plan forgery) forge(secrets *committed, statement Statement) []byte {
-	scratch := provingSmall.Get()
+	scratch := proving.Get()
 	defer scratch.Release()
 	f := new(forger)
 	transpose := statement.Transpose

@@ -55,7 +55,7 @@ func TestSoundnessBounds(t *testing.T) {
 // shownValues returns a function that lists what a proof shows of a row: its
 // value at ζ and in each opened column, for freshly drawn challenges.
 func shownValues(t *testing.T, s shape) func(row []field.Element) []field.Element {
-	scratch := provingSmall.Get()
+	scratch := proving.Get()
 	t.Cleanup(scratch.Release)
 	tr := newTranscript(s, Statement{Chain: chain.New(t.Name())}, scratch)
 	tr.drawZeta()

@@ -104,17 +104,6 @@ func (g *Governor) stir() {
 	}
 }
 
-// Shed gives back at once the megabytes that a large proof has left, unless the
-// process is busy enough to need them again.
-func (g *Governor) Shed() {
-	g.mu.Lock()
-	quiet := g.tasks == 0 && g.processors == 1
-	g.mu.Unlock()
-	if quiet {
-		g.runtime.freeMemory()
-	}
-}
-
 // Hold keeps the process from resting, ahead of work that must be quick, until
 // release is called.
 func (g *Governor) Hold() (release func()) {
