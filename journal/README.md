@@ -39,6 +39,7 @@ before this repository and is not in it.
 | [overload](overload.md) | why a starved network never recovered, and how it does now |
 | [the-close](the-close.md) | from the close to a verified tally |
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
+| [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
 
