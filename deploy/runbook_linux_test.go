@@ -59,12 +59,12 @@ func TestRunbook(t *testing.T) {
 		time.Sleep(pace)
 	}
 	s.replaceReplica(0)
+	stopLoad()
 
-	// This poll outlasts the load, and takes half its ballots after the outage.
-	straddling, err := p.open(pollOpen + 10*time.Second)
+	// This poll takes half its ballots after the outage, which leaves nine seconds for that and them.
+	straddling, err := p.open(voters/2*voteEvery + 9*time.Second)
 	check(t, err)
 	check(t, p.vote(straddling, 0, voters/2))
-	stopLoad()
 	s.totalOutage()
 	check(t, p.vote(straddling, voters/2, voters))
 	check(t, p.tally(straddling))

@@ -77,3 +77,4 @@ Somebody who did not write these has yet to check them.
 |---|---|---|
 | `core`, the script `forgottenVoteThenVote`: the two rivals do not hear each other's pre-votes | Yes. One could refuse the other's and so have no rival. Before any change to the gate it missed the weakened one on 25 seeds of 300; afterward one of its own ten was such a seed. | Stricter: it misses on none of the 300. |
 | `core.TestSimulation`: seven schedules in ten have handshakes | No, and it had not failed. The gate has a new input. | The seeds, faults and floors are the same, but the extra draws make each schedule another one. The scripts run the real gate both ways. |
+| `deploy.TestRunbook`: the poll that straddles the total outage opens after the load has ended, for 10.5 s, and not before, for 22 s | Partly. The 22 s also had to cover the wait for the load's last polls, which have a minute to decrypt. That wait is 13 s at best, and was 19 s beside a stalling disk; the test then sent its last ballots after the close and failed on their rightful refusal. It failed so three times. | The outage and the last three ballots have at most 9 s, where they had up to 9.1 s. The load ends 1.5 s sooner after the replacement, and this one poll's key is no longer made under it. **It still depends on speed:** one of the three outages took 7.4 s, on two cores beside three other packages. |
