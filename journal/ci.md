@@ -20,3 +20,34 @@ The lab's tests, and others whose polls close by the clock, fail if the machine 
 to `TestRunbook` (ballots too late) and `ledger.TestRestartInEveryStage` (a dealing too late) beside another program that
 took the load average to 600, in the minute in which one `sync` of the disk took about 70 s. They are not retried, since a retry
 would hide real failures too.
+
+## Verdicts that hung on chance
+
+`.ci/run` once failed because a trial left to the draw whether the audit met a false piece. So we read the trials and the
+tests that start processes for others of that kind, and ran everything many times. [changed-tests.md](changed-tests.md) has each change.
+The code changed under these runs, and failures are counted whatever their cause.
+
+| What ran | Where | Runs | Failures |
+|---|---|---|---|
+| the lab's package, with every trial | 116 on two cores, 30 on eight | 146 | none |
+| every other package but the browser's, side by side | 56 on two cores, 30 on eight | 86 | 2 `TestDemo` and 1 `TestPowerLoss` (ports); 3 `TestReplacingAReplicaAtANewAddress` |
+| `-race -short`, without the browser's | 55 on two cores, 31 on eight | 86 | in one run, `TestPresence` and `TestAFailedFsyncStopsTheNodeAndConfirmsNothing` |
+| the ten packages that start networks, four at once | two cores | 49 | 3 `TestReplacingAReplicaAtANewAddress`; 2 `TestRunbook` |
+| the same, `-race -short` | two cores | 17 | 1 `TestCatchingUpFromASnapshot` |
+| `make demo`; the drand test | two and eight cores | 46 each | none |
+| single trials and workloads, seven at once, 54 to 186 times each | ten cores of a busy machine | 1,231 | 1 `secrecy`; 7 beside a stalling disk |
+| the browser's tests | the same | 49 | none |
+
+Two failures were the product's: an operator marked away twice ([bugs.md](bugs.md)), and a stopping replica that called itself overloaded.
+
+- **Reading and repeating find different things.** Three chances of 1 in 165 to 1 in 465 were found or explained by reading, and
+  would seldom show in a hundred runs. Repeating found races that we had read past.
+- **A trial must force its situation.** Keys are not seeded, so neither is the draw, and gateways and readers favour low member numbers.
+- **The ports of outgoing connections do not begin at 32,768 everywhere.** Tests use a loopback address of their own, or ports under 16,000.
+- **One write does not show that every replica is back.** Wait for all of them before stopping one.
+- **Faster code uncovers tests' races.** One test never failed until replicas started sooner, and then failed one run in six.
+
+What is left is the machine. Seven trials failed at four moments when other work held up the shared disk. In three of those a
+probe saw one `fsync` after another take 0.5 to 1.5 s. In the first, which struck four networks at once, a lone replica took over a
+second for each commit. The trials' limits are promises, so they stay. Sixteen `dishonest-members` at once on ten cores fail too.
+Run `.ci/run` with nothing beside it. The rapid tests are still unseeded: they passed 2,000 job histories, 200,000 draws and 300,000 fees.
