@@ -59,6 +59,7 @@ func TestRunbook(t *testing.T) {
 		time.Sleep(pace)
 	}
 	s.replaceReplica(0)
+	time.Sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
 	// This poll takes half its ballots after the outage, which leaves nine seconds for that and them.
