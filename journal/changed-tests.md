@@ -57,7 +57,7 @@ holds, and only under its own hash; one that is skipped is fetched with its shar
 
 ## Verdicts that hung on chance
 
-[ci.md](ci.md) says how these were found. Somebody who did not write them has yet to check them.
+[ci.md](ci.md) says how these were found. They were [checked afterward](#the-second-check).
 
 | Test, and the change | Was the test wrong? | As strict? |
 |---|---|---|
@@ -71,10 +71,30 @@ holds, and only under its own hash; one that is skipped is fetched with its shar
 
 ## With the shorter gate (f2bce21)
 
-Somebody who did not write these has yet to check them.
+These too were [checked afterward](#the-second-check).
 
 | Test, and the change | Was the test wrong? | As strict? |
 |---|---|---|
 | `core`, the script `forgottenVoteThenVote`: the two rivals do not hear each other's pre-votes | Yes. One could refuse the other's and so have no rival. Before any change to the gate it missed the weakened one on 25 seeds of 300; afterward one of its own ten was such a seed. | Stricter: it misses on none of the 300. |
 | `core.TestSimulation`: seven schedules in ten have handshakes | No, and it had not failed. The gate has a new input. | The seeds, faults and floors are the same, but the extra draws make each schedule another one. The scripts run the real gate both ways. |
 | `deploy.TestRunbook`: the poll that straddles the total outage opens after the load has ended, for 10.5 s, and not before, for 22 s | Partly. The 22 s also had to cover the wait for the load's last polls, which have a minute to decrypt. That wait is 13 s at best, and was 19 s beside a stalling disk; the test then sent its last ballots after the close and failed on their rightful refusal. It failed so three times. | The outage and the last three ballots have at most 9 s, where they had up to 9.1 s. The load ends 1.5 s sooner after the replacement, and this one poll's key is no longer made under it. **It still depends on speed:** one of the three outages took 7.4 s, on two cores beside three other packages. |
+
+## The second check
+
+Of every test that changed after ab734c1, by somebody who wrote none of the changes. "Read" means that nothing was broken to see.
+
+| Test | Was it wrong? | As strict? | How we know |
+|---|---|---|---|
+| `dishonest-members`, both changes | Yes | Stricter | Read, and run once: the audits met 15 and 45 false pieces. |
+| `secrecy`; the ports of `TestRealChain`, `TestDemo` and `replica`'s clusters | Their set-up | Yes | Read. No assertion changed. |
+| `TestCatchingUpFromASnapshot` | Yes | Yes | Read. It had asked three replicas for what docs/ledger.md says that they cannot do. |
+| `TestReplacingAReplicaAtANewAddress`, `settle` | Yes | Yes | It fails if clients ignore new addresses. |
+| `forgottenVoteThenVote` | Yes | Yes | Without the new line the weakened gate gets through on some seeds. With it, it is caught on all ten; on the one that logs its reason, by two leaders in a term. |
+| `core.TestSimulation` | No | Yes | It was short of [three things](recovery-gate.md#a-review-of-the-shorter-gate), which it now has. |
+| `TestRunbook` | Partly | Not quite: the load had lost its last 1.5 s, which were the only ones that began after the replacement | The load now goes on for 1.8 s after it. The one who added that has not had it checked. |
+| `backlog.TestPacer` and `TestDrawsUnderWayTakeRoom…`: fewer jobs fit, and the wait is timed from when the window is full | No. They are not fault tests, and the window now begins at 800 slices | Yes | They fail if dealings already in, the distance, the least round trip, draws under way or a job's age is ignored. |
+| `failover`'s tests sleep for `probeLife` at their ends | No. It only lets goroutines end | Yes | `TestPausedServerIsAvoidedUntilItReturns` is unchanged, and fails if a probe never ends. |
+| `field`'s and `proof`'s tests follow new signatures | No | Yes | Read. `field.Point` equals the old table at every point of every size from 1,024 to 65,536, and the recorded polls are unchanged. |
+
+One check was missing. A replica that called a resumed watch `synced` before its barrier passed the watches' tests.
+`TestAResumedWatchIsNotSyncedWithoutAQuorum` now fails for that.

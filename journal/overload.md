@@ -64,3 +64,7 @@ The price is that a replica that is paused just after saying that it is swamped 
 
 Voters do not slow down. Half of `rush`'s ballots come in its last 11 s, and with fewer than about ten cores some of them are too late.
 While every replica is down, 2,000 operators spend four cores or more on trying to connect.
+
+A probe that is lost, and not just late, now hides its server's return for up to 8 s, where it was 2. That takes a replica that has moved
+away from a silent address, or a gateway reached over a new connection for each request. Calls still try a suspect last. And one replica's word
+that it is swamped slows a caller's leaving of any replica, for up to 5 s. Both were found by reading, and not measured.

@@ -51,3 +51,27 @@ So a flaw as narrow as the last three could pass the 100,000. Schedules with mor
 The scripts tested the judge as much as the gate. At first "no gate" passed on some seeds: the judge compared
 only entries that the application saw, so it missed a confirmed command overwritten by a new leader's empty
 entry. It now compares every index.
+
+## A review of the shorter gate
+
+Somebody who had not written [it](coming-back.md) tried to lose an entry or a blob through it, and could not.
+
+| Shortcut | Why it holds |
+|---|---|
+| A handshake answers the first poll | The two polls need only show that the same processes were all running at one moment after our start. A handshake before that moment and an answer after it do so. |
+| A poll is answered again on connecting | The answer is made afresh, after the poll was sent. |
+| Blobs are listed beside the second poll | A list is read after that same moment, and is taken only from the process that was running then. Nothing is swept at the gate. |
+| A pre-vote is replayed | It is a late message, and binds nobody. |
+| Made-up answers to heartbeats | They carry no index and no read's context. They do mark the peers active, so a leader that is cut off as it is elected steps down after 3 s, not 1.5. No read relies on that. |
+
+The tests were short of three things, and now have them:
+
+- **The comparison of the two polls' processes could be deleted** and `go test -short` of `core` still passed, though it is all that
+  the first poll is now for. The copying of blobs noticed the absent peer, and hid it. It has a script of its own, and each
+  script is also run on the real gate without that help.
+- Handshakes came only at a start. Real streams are renewed at any stage.
+- All peers' blobs were listed at one instant.
+
+Then 100,000 schedules at cab1457 gave no violation and no stall: 12.9 million commands, 4.8 million reads, 267,736 leaders and 137,857
+snapshots. The simulation still puts a blob on its majority in one instant. A throwaway version in which that took up to a second passed 20,000 more.
+The table of random schedules above was not measured again.
