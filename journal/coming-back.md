@@ -1,7 +1,7 @@
 # How soon the network serves again
 
 Two promises were missed after outages. A failing poll was seen too late at 200 ms round trips, and `outages` lost ballots
-that were owed a receipt. Every figure here is from one run on five to eight cores of a busy machine, before at ab734c1 and after at 2225ee2 or just before it.
+that were owed a receipt. Except for the runs of `outages`, every figure here is from one run on five to eight cores of a busy machine, before at ab734c1 and after at 2225ee2 or just before it.
 
 ## From a start to the first stamp
 
@@ -74,4 +74,27 @@ new, failed while the machine was overloaded: in most the lab itself was seconds
 **The last run, at ea80060, failed**, after six that passed at the toy profile. All five replicas took over 6 s to read their folders, and used next to no
 processor meanwhile. The disk was shared with a run of thousands of processes, which is our guess; we did not measure it. The ledger had a leader 0.7 s later, long after the close.
 
-`outages` itself has not been run again. An outage that ends within about a second of a close can still lose ballots that are owed a receipt.
+## The fifth run
+
+`outages` ran once more on real machines, at df1fcbf, with the same sizes, seed, times of faults and checker. **It failed, by 2 ballots where it had been 97.**
+
+| | Fourth run, 816c8a3 | Fifth |
+|---|---|---|
+| all replicas back at 49.0 s, for a close at 52: a leader | 50.4 | 50.4 |
+| the first new receipt | 51.25 | 51.6 |
+| owed ballots lost | 28 | **2** |
+| all operators back at 72.0 s, for a close at 77: the last receipt for a closing poll's ballot sent in the outage | 77.6 | 76.4 |
+| owed ballots lost | 69 | 0 |
+
+The third run lost none after the operators' cut either, so one run does not show that half to be mended.
+
+The shorter gate did not show here. Folders took 0.2 s to read. Getting every blob that their peers held took the five replicas
+0.17, 0.46, 0.76, 0.83 and 2.0 s, so the third was open only at 50.24. Then 1.2 s passed between the leader and the first new receipt, which the history cannot divide up.
+The backlog reaches the ledger in no order: 4,300 of the first 5,565 receipts were for polls with 25 s or more left. Closing polls go first only at the members.
+
+Both lost ballots were poll 29's, sent at 46.9 s. Of the 17 sent to it from then until 48.2, 15 were refused, which looks like one batch. The other two were each counted out of turn.
+Copies leave their standby at 51.0, which was before any receipt. Our guess is that those two were copies, and spoiled the batch too late for it to be
+certified again. Gateways do not log batches, so that is not proved. Neither an order at the ledger nor a later standby has been tried.
+
+These machines were slower: a ballot cost 7.5 ms of processor against 5.3, and during the replicas' return the host withheld 18% of one replica's time and 27% of
+one voting machine's. The rule makes no excuse for that.
