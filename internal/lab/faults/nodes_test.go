@@ -6,6 +6,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -57,6 +58,36 @@ func TestOverlappingFaultsCompose(t *testing.T) {
 	}
 }
 
+func snapshotOf(node *Node) (folder string, err error) {
+	m, err := node.mirror()
+	if err != nil {
+		return "", err
+	}
+	m.warm()
+	_, err = node.snapshot(m)
+	return m.to, err
+}
+
+// A replica's mirror is begun long before its snapshot, and other faults may come between.
+func TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier(t *testing.T) {
+	node, _ := newNode(t)
+	put := func(name, text string) { os.WriteFile(filepath.Join(node.DataDir, name), []byte(text), 0o600) }
+	put("sub/log", "early")
+	put("sub/gone", "early")
+	time.Sleep(2 * clockGrain)
+	m, _ := node.mirror()
+	m.warm()
+	begin(t, node, workload.Wipe, "")()
+	os.Mkdir(filepath.Join(node.DataDir, "sub"), 0o700)
+	put("sub/log", "later")
+
+	_, err := node.snapshot(m)
+	paths, _ := filepath.Glob(filepath.Join(m.to, "sub", "*"))
+	if text, _ := os.ReadFile(filepath.Join(m.to, "sub/log")); err != nil || len(paths) != 1 || string(text) != "later" {
+		t.Errorf("the snapshot has %v, and the log says %q; the error is %v", paths, text, err)
+	}
+}
+
 func TestRollbackAndWipe(t *testing.T) {
 	node, process := newNode(t)
 	put := func(name, text string) { os.WriteFile(filepath.Join(node.DataDir, name), []byte(text), 0o600) }
@@ -69,7 +100,7 @@ func TestRollbackAndWipe(t *testing.T) {
 		return all
 	}
 	put("sub/log", "old")
-	old, _, err := node.snapshot()
+	old, err := snapshotOf(node)
 	if err != nil || process.state != "running" {
 		t.Fatalf("after a snapshot the node is %s; the error is %v", process.state, err)
 	}
@@ -91,7 +122,7 @@ func TestANodeWithNoFolderCanLoseIt(t *testing.T) {
 		node := &Node{Process: &fakeProcess{"running"}, DataDir: filepath.Join(t.TempDir(), "gateway-1", "data")}
 		var old string
 		if do == workload.Rollback {
-			old, _, _ = node.snapshot()
+			old, _ = snapshotOf(node)
 		}
 		begin(t, node, do, old)()
 	}

@@ -16,21 +16,31 @@ const (
 	clockGrain = 100 * time.Millisecond
 	// warmPasses are made while the node runs. Each leaves less for the next.
 	warmPasses = 3
+	// A replica's folder takes seconds to copy, so that begins warmLead seconds early.
+	warmLead = 15
+	// warmingAtOnce is all the replicas that there can be.
+	warmingAtOnce = 5
 	// stopWithin bounds the wait for a process that is in the middle of a write.
 	stopWithin = 2 * time.Second
 )
 
-// snapshot copies the node's data folder as a crash at one instant would have
-// left it. The node is frozen for the last pass only, which copies little, and the
-// time for which it was frozen is returned.
-func (n *Node) snapshot() (copyDir string, frozen time.Duration, err error) {
-	if copyDir, err = n.folderBeside("old-"); err != nil {
-		return "", 0, err
-	}
-	m := mirror{from: n.DataDir, to: copyDir, copied: map[string]version{}}
+// mirror begins a copy of the node's data folder.
+func (n *Node) mirror() (*mirror, error) {
+	to, err := n.folderBeside("old-")
+	return &mirror{from: n.DataDir, to: to, copied: map[string]version{}}, err
+}
+
+// warm copies while the node runs. Files come and go under it, and the snapshot makes that good.
+func (m *mirror) warm() {
 	for range warmPasses {
-		m.pass() // files come and go under it; the last pass makes that good
+		m.pass()
 	}
+}
+
+// snapshot makes a mirror of the node's data folder what a crash at this instant
+// would have left. The node is frozen meanwhile, for the time that is returned,
+// which is short if the mirror is warm.
+func (n *Node) snapshot(m *mirror) (frozen time.Duration, err error) {
 	start := time.Now()
 	n.freeze()
 	defer n.thaw()
@@ -38,7 +48,7 @@ func (n *Node) snapshot() (copyDir string, frozen time.Duration, err error) {
 	n.mu.Lock() // another fault must not swap the folder now
 	defer n.mu.Unlock()
 	err = m.pass()
-	return copyDir, time.Since(start), err
+	return time.Since(start), err
 }
 
 // awaitStopped waits until every thread has acted on a SIGSTOP.

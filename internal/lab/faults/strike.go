@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
@@ -129,20 +131,44 @@ func (in *Injector) holdPublishing(ctx context.Context, poll int) (id uint64, er
 // snapshots copies, age seconds ahead of a rollback, the data folder of every
 // local node that it may strike.
 func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]string {
-	if !in.Log.Sleep(ctx, max(0, s.Expected-s.Age)) {
-		return nil
+	moment, mirrors := max(0, s.Expected-s.Age), map[*Node]*mirror{}
+	if s.Target.OfLedger() && in.Log.Sleep(ctx, moment-warmLead) {
+		in.warm(mirrors, localOf(in.candidates(s)))
+	}
+	if in.Log.Sleep(ctx, moment) {
+		in.warm(mirrors, localOf(in.candidates(s)))
 	}
 	copies := map[*Node]string{}
 	// One at a time, so that the copying never costs the ledger its quorum.
-	for _, node := range localOf(in.candidates(s)) {
-		dir, frozen, err := node.snapshot()
+	for node, m := range mirrors {
+		if copies[node] = m.to; ctx.Err() != nil {
+			continue
+		}
+		frozen, err := node.snapshot(m)
 		in.complain(err)
-		copies[node] = dir
 		if now := in.Log.Now(); frozen > noticeable {
 			in.Log.Add(history.Event{Fault: &history.Fault{Do: workload.Pause, Nodes: []string{node.Name}, From: now - frozen.Seconds(), To: &now}})
 		}
 	}
 	return copies
+}
+
+// warm brings the nodes' mirrors nearly up to date, and makes those that are missing.
+func (in *Injector) warm(mirrors map[*Node]*mirror, nodes []*Node) {
+	var group errgroup.Group
+	group.SetLimit(warmingAtOnce)
+	for _, node := range nodes {
+		if mirrors[node] == nil {
+			m, err := node.mirror()
+			if in.complain(err); err != nil {
+				continue
+			}
+			mirrors[node] = m
+		}
+		m := mirrors[node]
+		group.Go(func() error { m.warm(); return nil })
+	}
+	group.Wait()
 }
 
 // candidates returns the nodes that a strike may come to choose.

@@ -167,6 +167,9 @@ const (
 // OfPoll reports whether the target is found on a poll's committee.
 func (t Target) OfPoll() bool { return t == Committee || t == Combiner }
 
+// OfLedger reports whether the target is one or more replicas.
+func (t Target) OfLedger() bool { return t == LedgerLeader || t == LedgerFollower || t == AllLedgers }
+
 // Load reads the workload at path.
 func Load(path string) (*Workload, error) {
 	data, err := os.ReadFile(path)
