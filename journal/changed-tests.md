@@ -98,3 +98,28 @@ Of every test that changed after ab734c1, by somebody who wrote none of the chan
 
 One check was missing. A replica that called a resumed watch `synced` before its barrier passed the watches' tests.
 `TestAResumedWatchIsNotSyncedWithoutAQuorum` now fails for that.
+
+## The check of `TestRunbook` (473d94a, 1510b8b)
+
+By somebody who wrote neither. Both versions were read, and each was run once on four quiet cores with its times logged. Both passed, with
+61 polls. The three failures were not reproduced, so they rest on the author's account.
+
+**The old test was wrong.** It gave the load's last polls a minute to decrypt, and then failed if they used more than about seven seconds of it,
+by sending ballots to a poll that had rightly closed.
+
+**The new one is as strict about the replacement and the outage.** No assertion or fault changed.
+
+| | Old | New |
+|---|---|---|
+| Left for the outage and three ballots, measured | 8.92 s | 8.95 s |
+| The load goes on after the replacement for | 1.5 s and one key's making | 1.8 s |
+| From sending the third ballot to killing every replica | 12 s | 0.5 s, which is harder |
+
+It is weaker in two small ways.
+
+- A slow tally in the load's last polls used to come out of the outage's nine seconds, and now has its whole minute. That is the mistake
+  that was mended. Nothing was promised of that time, and the test never limited it for the earlier polls.
+- The straddling poll now gets its key and its first three ballots on an idle network, and is 1.5 s old at the outage, not 13. The load's last
+  three or so polls still do the first after the replacement. No poll in this test now sits through other polls' closes and then through the outage.
+
+As before, the outage itself comes under no load, and the test fails on a machine that needs over about 7.5 s for it. Here it took 1.1 and 1.5 s.
