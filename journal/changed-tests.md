@@ -123,3 +123,12 @@ It is weaker in two small ways.
   three or so polls still do the first after the replacement. No poll in this test now sits through other polls' closes and then through the outage.
 
 As before, the outage itself comes under no load, and the test fails on a machine that needs over about 7.5 s for it. Here it took 1.1 and 1.5 s.
+
+## The check of the lab's earlier copying (cb7df8d)
+
+By somebody who did not write it, from reading it and from one run each of `storm` and `churn`. **The lab was wrong, and the rollback is as strict, or stricter.**
+No workload, seed or limit changed. The copy that counts is still made while the replica is frozen, and no sooner than `age` ahead; only the passes before it
+begin earlier. All five rollbacks of a replica came within 2 ms of their time.
+
+The folder is still younger than it should be, and nothing checks its age. In `storm` it was 3.4 s old for an `age` of 4, where it had been 1.9. In `churn` the
+first was 2.9 s old for an `age` of 5, and the others about 4.5. The replicas are also frozen in quick succession now, each for at most 0.14 s, which is logged as before.

@@ -64,7 +64,8 @@ The workloads for many machines were not part of this check. The new ones were w
 - **`rush-20` broke the rule on receipts, and promise 4.** 587 ballots in 141 polls, all sent in the last 9 s, were owed a receipt and got none.
   In all, 4,869 of 23,836 valid ballots were not acknowledged. That left one poll a ballot below its minimum, and it was seen to fail 18 s after its close.
   The lab's own pause of an operator came 8 s late. It did not collapse as it had at f47e9cb: every poll got its key, and 299 completed.
-  The host took a quarter of the processor time, so this does not show what a quiet machine would do.
+  Of the processor time, the host took 26%, programs had 22% and the kernel 25%; from about 11 s before the close to 24 s after, 30%, 21% and 41%.
+  So this does not show what a quiet machine would do.
 - **`deadlines-200` broke promise 4.** After all replicas were killed, three polls were seen to fail 2.21 s after their return, against a limit of 2.
   This is [the known miss](coming-back.md).
 - **The soak found an operator's live heap rising**, from 5.60 to 6.23 MB: 6,291 bytes a poll, against a limit of 4,096. Whether that is a leak is not known.
@@ -72,7 +73,13 @@ The workloads for many machines were not part of this check. The new ones were w
   One operator's moves by 2 MB or more from one minute to the next. In the first soak (02e6600) the same measure stayed between 6.8 and 7.4 over those minutes. A longer soak, or two heap profiles, would tell.
 - **`storm`, `churn` and the soak each had one rollback of a replica come late**, by 3.58, 5.68 and 1.24 s, against a limit of 1. They broke no promise.
   The lab copies the folder of every replica that it might strike, one after another, and begins only `age` seconds ahead. In `storm` and `churn` a copy
-  took about 2 s, and 5 s once, with an `age` of 4 and 5. So this is a fault of the lab, and any workload that rolls a replica back by a few seconds may meet it.
+  took about 2 s, and 5 s once, with an `age` of 4 and 5. So this is a fault of the lab, and any workload that rolled a replica back by a few seconds could meet it.
+  The lab was then [mended](changed-tests.md#the-check-of-the-labs-earlier-copying-cb7df8d), and two of the three were run once more, with the same product. The soak was not.
+
+| With the lab of cb7df8d; not among the 31 | Verdict | Polls complete; failed | Worst tally | Worst key | Receipt p99 | Steal |
+|---|---|---|---|---|---|---|
+| `storm`\* | pass | 34; 0 | 0.66 | 2.06 | 1.94 | 0% |
+| `churn`\* | pass | 80; 0 | 2.34 | 3.62 | 1.12 | 0% |
 
 | The soak's floors, early and late | Live heap, MB | Goroutines | Open files | Disk, MB |
 |---|---|---|---|---|
