@@ -51,6 +51,9 @@ It costs nothing when there is CPU to spare. In the quiet sandbox, on 32 cores, 
 
 The price is that a replica that is paused just after saying that it is swamped is left after 5 s and not 1.
 
+The first door was one queue for everybody. A reviewer showed that one address could fill it: of 40 honest reads beside a flood, none was
+answered, where all had been before. Addresses now take turns (`59d417c`), and all 40 are, in a median of 0.23 s against 3.1.
+
 ## Options that we did not take
 
 - **Other signs of overload.** A job's time to its key, or a commit's, also grows with distance and slow disks, and would shut the window on a
@@ -61,6 +64,8 @@ The price is that a replica that is paused just after saying that it is swamped 
 - **Giving the replicas a higher priority** in the lab [works](pacing-draws.md), but mends the test and not the product.
 
 ## What is left
+
+On a host that took a quarter of the CPU, [the next check](last-check.md) had `whale` and `rush` pass. `rush-20` got every key and still failed.
 
 Voters do not slow down. Half of `rush`'s ballots come in its last 11 s, and with fewer than about ten cores some of them are too late.
 While every replica is down, 2,000 operators spend four cores or more on trying to connect.
