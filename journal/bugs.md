@@ -53,3 +53,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledger: a request that was at the door when its replica stopped was told `Overloaded`, not `Unavailable`. Found by the test of a failed fsync, under the race detector. Test: `TestARequestAtTheDoorOfAStoppingReplicaIsToldUnavailable`.
 - ledger: an operator that came back through a follower just after it was marked away could be marked away again at once, since the leader still had its old note of it. It would then miss draws until its next heartbeat. Found by `TestPresence`, once in 100 runs under the race detector. Test: `TestAnOperatorThatReturnsAtOnceStaysBack`, which failed 4 times in 16 before.
 - lab: a replica's rollback came seconds late, and with a younger folder than it should, because the lab began to copy every replica's folder, one after another, only at the moment for the snapshot. It now begins 15 s earlier, and side by side. Found by `storm` in the last check. Test: `storm`, and `TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier` for the longer life of a copy.
+- cli: `poll watch` repeated its line for each anchor. Found by a new user. Test: `TestWatchShowsALineOnlyOnce`.

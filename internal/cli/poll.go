@@ -145,9 +145,13 @@ func (s *session) findPoll(ctx context.Context, c *client.Client, text string) (
 }
 
 func watch(ctx context.Context, s *session, c *client.Client, ids ...uint64) error {
+	shown := shownProgress{}
 	for job, err := range c.Follow(ctx, ids...) {
 		if err != nil {
 			return err
+		}
+		if !shown.isNews(job) {
+			continue
 		}
 		if err := s.print(progressView{time.Now().UTC(), summarize(job), describeProgress(job)}); err != nil {
 			return err
@@ -157,6 +161,19 @@ func watch(ctx context.Context, s *session, c *client.Client, ids ...uint64) err
 		}
 	}
 	return nil
+}
+
+// shownProgress has the last line shown of each open poll. A record also changes
+// in ways that a line does not show, as with each anchor.
+type shownProgress map[uint64]string
+
+func (s shownProgress) isNews(job *api.Job) bool {
+	line := job.GetStage().Name() + describeProgress(job)
+	news := line != s[job.GetId()]
+	if s[job.GetId()] = line; job.GetStage().Final() {
+		delete(s, job.GetId())
+	}
+	return news
 }
 
 type progressView struct {
