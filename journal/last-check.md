@@ -87,6 +87,19 @@ The workloads for many machines were not part of this check. The new ones were w
 | gateway | 95, 94 | 140, 138 | 122, 117 | none |
 | operator | **5.6, 6.2** | 28, 29 | 20, 24 | 0.47, 0.59 |
 
+### The operator's heap, looked at afterward
+
+This was not part of the check, and was done by an author. The soak's seed was played again at 88b39b2, with heap profiles taken after two collections.
+The mean of the 36 operators that lived throughout, in MB:
+
+| Minute | 10 | 15 | 20 | 26 |
+|---|--:|--:|--:|--:|
+| proofs' scratch memory | 0.97 | 1.05 | 1.21 | 1.18 |
+| all else | 3.41 | 3.52 | 3.39 | 3.49 |
+
+So what moved is the scratch memory that an operator keeps while it holds an anchor, four sets to a pool at most, and we found no leak. The soak's gauge
+collects only once, so it also counts scratch that is on its way out; that would explain its jumps of 2 MB. The gauge and its limit are unchanged.
+
 ## What held
 
 | Promise | In these 31 histories, with 178,830 acknowledged ballots |
