@@ -100,6 +100,10 @@ The mean of the 36 operators that lived throughout, in MB:
 So what moved is the scratch memory that an operator keeps while it holds an anchor, four sets to a pool at most, and we found no leak. The soak's gauge
 collects only once, so it also counts scratch that is on its way out; that would explain its jumps of 2 MB. The gauge and its limit are unchanged.
 
+That run broke no promise and had no late fault, and its operators were level. But **it failed too, on a replica's heap**: 142.4 to 145.7 MB, which is 4,771 bytes
+a poll against a limit of 4,096. Replicas were not profiled, and ran with a finer profiling rate than usual. The two soaks before it also rose by about 2 MB, within
+the limit, so a slow leak there is not ruled out.
+
 ## What held
 
 | Promise | In these 31 histories, with 178,830 acknowledged ballots |
