@@ -13,8 +13,8 @@ fails in just that way. `rush` on eight stopped at the 18th second with 130 poll
 We logged each replica twice a second: how late a sleeping goroutine ran (its *lag*), how many goroutines were ready to run, and the
 round trip to its peers. The collapse had three steps.
 
-1. **The fixed window of draws was sized for 32 cores.** Its 200 dealers on eight cores left each replica a third of a core for a second or two at a time.
-2. **A replica treated its peers like anyone else.** A heartbeat passes through a dozen goroutines, and waited behind 300 to 1,200 at each.
+1. **The fixed window of draws was sized for 32 cores.** Its 200 dealers on eight cores kept the ledger from committing for a second or two at a time.
+2. **A replica treated its peers like anyone else.** A heartbeat passes through many goroutines, and up to 1,200 others were ready to run.
    Round trips on loopback reached 700 ms, and the quorum was lost.
 3. **Everybody took slow for dead.** Probes timed out and were sent again, calls went to all three replicas, and the replicas ended 2,000 watches,
    which all came back. That load alone was enough to keep the quorum lost, so it outlasted its cause.
@@ -27,17 +27,17 @@ round trip to its peers. The collapse had three steps.
 | 2 | A door keeps clients' requests waiting while the run queue is long. One goroutine looks after all waiting spares, where each had woken 50 times a second. |
 | 3 | A late probe stays out and is not repeated. A *swamped* replica says so, and its callers then wait six times as long before they go elsewhere. It keeps its watches, and calls spares later. |
 
-| | Before (`ab734c1`) | Steps 1 and 2, and the probes (`e59b001`) | With "swamped" (`9eeff78`) |
+| | Before (`ab734c1`) | Steps 1 and 2, and the probes (`e59b001`) | With "swamped" (`9eeff78`; `46fed12` for `whale` and `rush`) |
 |---|---|---|---|
 | `whale`, 5 cores, at the same time | 99 of 150 polls get no key | | all keyed in 15 s; fails on its last ballots |
 | `whale`, 7 cores | | | passes; worst key 6.5 s |
-| `rush`, 8 cores, host slow | never finishes, twice | all 300 end; 5 have too few ballots | |
+| `rush`, 8 cores, host slow | stuck from the 18th second | 295 complete and 5 fail; stopped before the verdict | |
 | `rush`, 8 cores, host quick | worst tally 23.9 s; breaks promise 4 | | 9.5 s; breaks only the rule on receipts |
 | `rush`, 10 cores | | | passes; worst tally 2.0 s |
 | `rush-20`, 15 cores | | keys in 60 s, but the close collapses: 33.5 s | |
 | two thirds of `rush-20`, 10 cores | | | 9.0 s, and no election |
 
-At the close of `rush-20` on ten cores, which took 26 s in one run and about 11 in another, 5,000 requests waited at a door. Most were gateways
+At the close of `rush-20` on ten cores, which took 26 s in one run and over 10 in another, 5,000 requests waited at a door. Most were gateways
 asking for the receipts of ballots that had come too late. A gateway now asks for 32 at a time. In one more run the queue was under 2,000, and
 every result was in within 10 s.
 
