@@ -48,6 +48,7 @@ func newCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster {
 	treasury, dir := newKey(), t.TempDir()
 	g := genesis.New("test", "toy")
 	g.Accounts = []genesis.Account{{Key: genesis.Hex(keyfile.Public(treasury)), Balance: treasuryFunds}}
+	g.AwayAfterMs = time.Hour.Milliseconds() // a world's members send no heartbeats
 	if amend != nil {
 		amend(g)
 	}
