@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,15 +11,34 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-func (c *cluster) put(i int, data []byte) (hash Hash) {
-	c.t.Helper()
-	c.eventually("putting a blob", func() (err error) {
-		hash, err = c.processes[i].PutBlob(c.t.Context(), data)
+func (p *process) put(ctx context.Context, data []byte) (hash Hash, err error) {
+	err = persist(func() (err error) {
+		hash, err = p.PutBlob(ctx, data)
 		return err
 	})
+	return hash, err
+}
+
+func (c *cluster) put(i int, data []byte) Hash {
+	c.t.Helper()
+	hash, err := c.processes[i].put(c.t.Context(), data)
+	if err != nil {
+		c.t.Fatalf("putting a blob: %v", err)
+	}
 	return hash
+}
+
+// has reports whether a blob is on the replica's own disk at this moment. Its
+// context has ended, so the replica can ask no peer.
+func (p *process) has(hash Hash, want []byte) bool {
+	ended, end := context.WithCancel(context.Background())
+	end()
+	got, err := p.GetBlob(ended, hash)
+	return err == nil && bytes.Equal(got, want)
 }
 
 // holds asks a replica, as its peer would, for its own copy of a blob.
@@ -130,15 +150,21 @@ func TestABurstEndsUpOnEveryReplica(t *testing.T) {
 	for i := range blobs {
 		blobs[i] = randomBytes(530_000 + i)
 	}
-	var puts sync.WaitGroup
+	var puts errgroup.Group
 	for i, data := range blobs {
-		puts.Go(func() { hashes[i] = c.put(0, data) })
+		puts.Go(func() (err error) {
+			// Repair cannot have made this copy, since nothing keeps the blob yet.
+			hashes[i], err = c.processes[0].put(t.Context(), data)
+			if err == nil && !c.processes[1].has(hashes[i], data) && !c.processes[2].has(hashes[i], data) {
+				t.Errorf("blob %d was confirmed with no copy on a peer", i)
+			}
+			return err
+		})
 	}
-	puts.Wait()
-	for i, hash := range hashes {
-		if c.holds(1, hash, blobs[i]) != nil && c.holds(2, hash, blobs[i]) != nil {
-			t.Errorf("blob %d was confirmed with no copy on a peer", i)
-		}
+	if err := puts.Wait(); err != nil {
+		t.Fatalf("putting a blob: %v", err)
+	}
+	for _, hash := range hashes {
 		c.propose(0, verbKeep, hash[:])
 	}
 	for i, hash := range hashes {
@@ -161,29 +187,34 @@ func TestABurstOutlivesEveryDisk(t *testing.T) {
 			blobs <- randomBytes(300_000)
 		}
 		close(blobs)
-		var puts sync.WaitGroup
+		var puts errgroup.Group
 		var count atomic.Int32
 		for range 16 {
-			puts.Go(func() {
+			puts.Go(func() error {
 				for data := range blobs {
-					if hash, err := writer.PutBlob(t.Context(), data); err == nil {
-						confirmed.Store(hash, data)
-						count.Add(1)
+					hash, err := writer.put(t.Context(), data)
+					if err != nil {
+						return err
 					}
+					confirmed.Store(hash, data)
+					count.Add(1)
 				}
+				return nil
 			})
 		}
 		c.eventually("half of the burst", func() error { return unless(count.Load() >= 30, "is not confirmed") })
 		c.stop(victim)
 		c.wipe(victim)
 		c.start(victim)
-		puts.Wait()
+		if err := puts.Wait(); err != nil {
+			t.Fatalf("putting a blob: %v", err)
+		}
 		c.check()
 	}
 	for hash, data := range confirmed.Range {
 		holders := 0
-		for i := range 3 {
-			if c.holds(i, hash.(Hash), data.([]byte)) == nil {
+		for _, p := range c.processes {
+			if p.has(hash.(Hash), data.([]byte)) {
 				holders++
 			}
 		}

@@ -235,15 +235,20 @@ func (c *cluster) wipe(i int) {
 	}
 }
 
-// eventually waits far longer than a loaded machine should need.
+// persist calls f until it succeeds, for far longer than a loaded machine should need.
+func persist(f func() error) error {
+	for deadline := time.Now().Add(60 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		if err := f(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// eventually is persist for the test's own goroutine.
 func (c *cluster) eventually(what string, f func() error) {
 	c.t.Helper()
-	deadline := time.Now().Add(60 * time.Second)
-	for err := f(); err != nil; err = f() {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("%s: %v", what, err)
-		}
-		time.Sleep(10 * time.Millisecond)
+	if err := persist(f); err != nil {
+		c.t.Fatalf("%s: %v", what, err)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -103,9 +104,16 @@ func TestPowerLoss(t *testing.T) {
 			}
 			c.check()
 			for hash, want := range blobs {
-				if got, err := c.processes[0].GetBlob(t.Context(), hash); err != nil || !bytes.Equal(got, want) {
-					t.Fatalf("a confirmed blob is lost: %v", err)
+				if !slices.ContainsFunc(c.processes, func(p *process) bool { return p.has(hash, want) }) {
+					t.Fatal("a confirmed blob is lost")
 				}
+				c.eventually("reading a confirmed blob", func() error { // perhaps from a peer that is out of reach for now
+					got, err := c.processes[0].GetBlob(t.Context(), hash)
+					if err == nil && !bytes.Equal(got, want) {
+						t.Fatal("GetBlob returned other bytes")
+					}
+					return err
+				})
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/replica/core"
 	"github.com/quorumglass/quorumglass/internal/transport"
 )
 
@@ -265,7 +266,14 @@ func TestLostQuorumIsNamedAndMarked(t *testing.T) {
 	c := newCluster(t, 3)
 	c.write(0, 1, 100)
 	c.stop(1, 2)
-	lost := time.Now()
+	// A leader stamps entries for stallAfter from the first that it cannot commit,
+	// so the outage is timed from when it is given one, however late that is.
+	var lost time.Time
+	alone := c.processes[0]
+	alone.ask(t.Context(), alone.loop.proposals, func(n *core.Node) (uint64, error) {
+		lost = time.Now()
+		return n.Propose([]byte{verbCount})
+	})
 	c.eventually("refusing", func() error {
 		_, err := c.processes[0].Propose(t.Context(), []byte{verbCount})
 		return unless(errors.Is(err, ErrNoLeader), "got %v", err)
