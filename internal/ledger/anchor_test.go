@@ -8,7 +8,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/failover"
 	"github.com/quorumglass/quorumglass/internal/genesis"
 	"github.com/quorumglass/quorumglass/internal/write"
 )
@@ -108,7 +107,7 @@ func TestOfRacingAnchorsOnlyTheRecordedOneCounts(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
 	c.register(3)
-	p := c.request(c.spec(time.Now().Add(2 * votingTime))).makeKey()
+	p := c.request(c.spec(time.Now().Add(votingTime))).makeKey()
 	p.vote([]uint64{0, 1, 0, 0}, 1)
 	signer, rivals := p.member(1).key, []anchoring{p.anchoring(1), p.anchoring(1), p.anchoring(1)}
 	verdicts := make([]error, len(rivals))
@@ -117,7 +116,7 @@ func TestOfRacingAnchorsOnlyTheRecordedOneCounts(t *testing.T) {
 		return nil
 	})
 	winner := slices.Index(verdicts, nil)
-	if p.await(api.Stage_STAGE_DECRYPTING); winner < 0 || len(p.job.Anchors) != 1 {
+	if p.close(); winner < 0 || len(p.job.Anchors) != 1 {
 		t.Fatalf("the anchors got %v, and the job has %d", verdicts, len(p.job.Anchors))
 	}
 	for i, rival := range rivals {
@@ -137,13 +136,13 @@ func TestAnchoredShares(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
 	c.register(4)
-	p := c.request(altered(c.spec(time.Now().Add(2*votingTime)), func(s *api.JobSpec) { s.Committee, s.Threshold = 4, 3 })).makeKey()
+	p := c.request(altered(c.spec(time.Now().Add(votingTime)), func(s *api.JobSpec) { s.Committee, s.Threshold = 4, 3 })).makeKey()
 	p.vote([]uint64{0, 1, 0, 0}, 1)
 	// acceptAt lets no other replica do the verifying.
 	acceptAt := func(replica int, request *api.SubmitRequest) {
 		t.Helper()
 		c.settle()
-		if _, err := c.client.Submit(failover.Pin(c.ctx, replica), request); err != nil {
+		if _, err := only(c.world, replica, c.client.Submit, request); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -152,7 +151,7 @@ func TestAnchoredShares(t *testing.T) {
 	for i, a := range []anchoring{first, second, third} {
 		acceptAt(0, p.setAnchor(key(i+1), a.anchor))
 	}
-	p.await(api.Stage_STAGE_DECRYPTING)
+	p.close()
 
 	share, unanchored := must(first.prover.Finish(p.total)), must(late.prover.Finish(p.total))
 	ofAnotherTotal := must(third.prover.Finish(p.encrypt(0, 1, 0, 0)))

@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 type cluster struct {
 	*world
 	replicas []*running
+	// witnesses has one for each replica, once witnessStalls has been called.
+	witnesses []*witness
 }
 
 type running struct {
@@ -74,14 +76,19 @@ func (c *cluster) start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, done := make(chan error, 1), make(chan struct{})
 	r.metrics, r.ended = prometheus.NewRegistry(), ended
+	adjust := r.adjust
 	cfg := Config{
-		Genesis:           c.genesis,
-		KeysDir:           filepath.Join(r.dir, "keys"),
-		DataDir:           filepath.Join(r.dir, "data"),
-		Listener:          r.listener.lend(),
-		Log:               slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
-		Metrics:           r.metrics,
-		testingOnlyAdjust: r.adjust,
+		Genesis:  c.genesis,
+		KeysDir:  filepath.Join(r.dir, "keys"),
+		DataDir:  filepath.Join(r.dir, "data"),
+		Listener: r.listener.lend(),
+		Log:      slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Metrics:  r.metrics,
+		testingOnlyAdjust: func(cfg *replica.Config) {
+			if cfg.WallClock = c.now; adjust != nil {
+				adjust(cfg)
+			}
+		},
 	}
 	go func() {
 		defer close(done)

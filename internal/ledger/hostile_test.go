@@ -70,11 +70,18 @@ func (s scrambler) value(field protoreflect.FieldDescriptor, zero protoreflect.V
 	}
 }
 
-func tryWith[Request proto.Message, Response any](s scrambler, ctx context.Context, call func(context.Context, Request) (Response, error)) func() error {
+// try sends a request once, unless the replica stalls meanwhile.
+func try[Request, Response any](c *cluster, call func(context.Context, Request) (Response, error), request Request) error {
+	return c.witnesses[0].despiteStalls(func() error {
+		_, err := call(failover.Pin(c.ctx, 0), request)
+		return err
+	})
+}
+
+func tryWith[Request proto.Message, Response any](s scrambler, c *cluster, call func(context.Context, Request) (Response, error)) func() error {
 	return func() error {
 		var none Request
-		_, err := call(ctx, scrambled(s, none.ProtoReflect().New().Interface().(Request)))
-		return err
+		return try(c, call, scrambled(s, none.ProtoReflect().New().Interface().(Request)))
 	}
 }
 
@@ -89,43 +96,41 @@ func TestHostileRequestsGetNamedAnswers(t *testing.T) {
 	batch, _ := voting.vote([]uint64{1, 0, 0, 0}, 1)
 	c.request(c.spec(far))
 	c.accept(c.request(c.spec(far)).cancel(c.treasury))
-	closing.await(api.Stage_STAGE_DECRYPTING)
+	closing.close()
+	c.witnessStalls()
 
 	key, junk := members[0].public.Bytes(), make([]byte, 100)
 	s := scrambler{rand.New(rand.NewPCG(1, 2)), [][]byte{
 		nil, {1}, slices.Repeat([]byte{0xff}, 32), keyfile.Public(members[0].key), hashOf(nil), hashOf(key), hashOf(junk),
 		make([]byte, closing.crypto.Params().ShareValueSize()),
 	}}
-	ctx, client := failover.Pin(c.ctx, 0), c.client
+	client := c.client
 	submit := func() error {
 		request := c.signed(pick(s, c.treasury, members[0].key, members[1].key), scrambled(s, new(api.Write)), pick(s, nil, nil, key, junk))
-		_, err := client.Submit(ctx, request)
-		return err
+		return try(c, client.Submit, request)
 	}
 	submitBatch := func() error {
 		request := scrambled(s, new(api.SubmitBatchRequest))
 		if request.Certificate != nil {
 			request.Sum, request.Certificate.SumDigest = batch.Sum, batch.Certificate.SumDigest
 		}
-		_, err := client.SubmitBatch(ctx, request)
-		return err
+		return try(c, client.SubmitBatch, request)
 	}
 	watch := func(ctx context.Context, request *api.WatchJobsRequest) (*connect.ServerStreamForClient[api.WatchJobsResponse], error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		request.KeepaliveMs *= 200
-		stream, err := client.WatchJobs(ctx, request)
+		stream, err := client.WatchJobs(ctx, altered(request, func(r *api.WatchJobsRequest) { r.KeepaliveMs *= 200 }))
 		if err == nil && !stream.Receive() {
 			err = rpc.Refusal(stream.Err())
 		}
 		return stream, err
 	}
 	calls := []func() error{
-		submit, submit, submit, submit, submit, submit, submitBatch, submitBatch, tryWith(s, ctx, client.Submit), tryWith(s, ctx, watch),
-		tryWith(s, ctx, client.GetAccount), tryWith(s, ctx, client.GetOperator), tryWith(s, ctx, client.ListOperators),
-		tryWith(s, ctx, client.GetJob), tryWith(s, ctx, client.ListJobs), tryWith(s, ctx, client.ListBatches),
-		tryWith(s, ctx, client.GetReceipt), tryWith(s, ctx, client.GetBlobs), tryWith(s, ctx, client.GetSlices),
-		tryWith(s, ctx, client.GetCheckpoint), tryWith(s, ctx, client.GetLeaves),
+		submit, submit, submit, submit, submit, submit, submitBatch, submitBatch, tryWith(s, c, client.Submit), tryWith(s, c, watch),
+		tryWith(s, c, client.GetAccount), tryWith(s, c, client.GetOperator), tryWith(s, c, client.ListOperators),
+		tryWith(s, c, client.GetJob), tryWith(s, c, client.ListJobs), tryWith(s, c, client.ListBatches),
+		tryWith(s, c, client.GetReceipt), tryWith(s, c, client.GetBlobs), tryWith(s, c, client.GetSlices),
+		tryWith(s, c, client.GetCheckpoint), tryWith(s, c, client.GetLeaves),
 	}
 	for i := range 300 * len(calls) {
 		if err := calls[i%len(calls)](); api.ReasonOf(err).Retryable() {

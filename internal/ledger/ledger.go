@@ -84,7 +84,7 @@ type Config struct {
 	// replica can serve, and otherwise says why it cannot.
 	Ready func(check func() error)
 
-	// testingOnlyAdjust lets a test give the replica a failing disk.
+	// testingOnlyAdjust lets a test give the replica a failing disk, or its own clock.
 	testingOnlyAdjust func(*replica.Config)
 }
 

@@ -15,9 +15,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/keyfile"
 )
 
-// votingTime is how long the tests that need a close leave for all that comes before it.
-const votingTime = 8 * time.Second
-
 func TestAJobsLife(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
@@ -32,7 +29,7 @@ func TestAJobsLife(t *testing.T) {
 	}
 	early := c.checkpoint()
 
-	p.await(api.Stage_STAGE_DECRYPTING)
+	p.close()
 	if total := must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id, WithTotal: true})).Total; !bytes.Equal(total, p.total.Bytes()) {
 		t.Error("the total is not the sum of the batches")
 	}
@@ -116,7 +113,7 @@ func TestRestartInEveryStage(t *testing.T) {
 		c.start(0)
 	}
 	c.register(3)
-	p := c.request(c.spec(time.Now().Add(2 * votingTime)))
+	p := c.request(c.spec(time.Now().Add(votingTime)))
 	c.accept(p.dealBy(2))
 	restart()
 	c.accept(p.dealBy(3))
@@ -125,7 +122,7 @@ func TestRestartInEveryStage(t *testing.T) {
 	p.vote([]uint64{0, 1, 0, 0}, 2)
 	_, err := c.client.SubmitBatch(c.ctx, p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 4321))
 	wantRefusal(t, "a serial from before the restart", err, api.Reason_REASON_ALREADY_VOTED)
-	p.await(api.Stage_STAGE_DECRYPTING)
+	p.close()
 	c.accept(p.shareBy(1))
 	restart()
 	c.accept(p.shareBy(2))

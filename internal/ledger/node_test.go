@@ -104,10 +104,10 @@ func TestCatchingUpFromASnapshot(t *testing.T) {
 	c.start(2)
 	c.settle()
 
-	late, job := failover.Pin(c.ctx, 2), &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithSerials: true}
-	wantEqual(t, "an old batch's proof", must(c.client.SubmitBatch(late, first)).Proof, proof)
-	c.events(must(c.client.SubmitBatch(late, p.batch(first.Sum, 500))).Proof)
-	wantEqual(t, "the job", must(c.client.GetJob(late, job)), must(c.client.GetJob(c.at(0), job)))
+	job := &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithSerials: true}
+	wantEqual(t, "an old batch's proof", must(only(c.world, 2, c.client.SubmitBatch, first)).Proof, proof)
+	c.events(must(only(c.world, 2, c.client.SubmitBatch, p.batch(first.Sum, 500))).Proof)
+	wantEqual(t, "the job", must(only(c.world, 2, c.client.GetJob, job)), must(c.client.GetJob(c.at(0), job)))
 }
 
 func TestWithoutAQuorum(t *testing.T) {
@@ -134,8 +134,8 @@ func TestWithoutAQuorum(t *testing.T) {
 	// Had the replica read this, it would have found it malformed.
 	_, bulkErr := c.client.Submit(alone, &api.SubmitRequest{Attachment: make([]byte, 2*rpc.LargeBody)})
 	wantRefusal(t, "a large write", bulkErr, api.Reason_REASON_UNAVAILABLE)
-	if status := c.status(leader); status == nil || status.Leader != 0 || c.metric(leader, "ready") != 0 {
-		t.Errorf("the status is %v", status)
+	if status, err := c.client.Status(alone); err != nil || status.Leader != 0 || c.metric(leader, "ready") != 0 {
+		t.Errorf("the status is %v (%v)", status, err)
 	}
 }
 
@@ -143,24 +143,32 @@ func TestPresence(t *testing.T) {
 	t.Parallel()
 	const awayAfter = 4 * time.Second
 	c := newCluster(t, 3, func(g *genesis.Genesis) { g.AwayAfterMs = awayAfter.Milliseconds() })
-	members := c.register(4)
-	silent := members[3]
 	isAway := func(m *member) bool {
 		return must(c.client.GetOperator(c.ctx, &api.GetOperatorRequest{Identity: keyfile.Public(m.key)})).Operator.Away
 	}
-	// Each of the others speaks to a replica of its own.
+	// Three operators speak to a replica each, from the moment that they are registered.
+	c.witnessStalls()
 	beating, stop := context.WithCancel(c.ctx)
 	defer stop()
-	for i, m := range members[:3] {
+	var speakers []*member
+	for i := range c.replicas {
+		m := c.register(1)[0]
+		speakers = append(speakers, m)
 		go every(beating, awayAfter/20, func() { c.client.Submit(failover.Pin(beating, i), c.signed(m.key, heartbeat(), nil)) })
 	}
+	silent := c.register(1)[0]
 	eventually(t, "the silent operator is away", func() bool { return isAway(silent) })
+	beat := time.Now()
 	c.accept(c.signed(silent.key, heartbeat(), nil))
-	if isAway(silent) {
+	if isAway(silent) && time.Since(beat) < awayAfter {
 		t.Error("a heartbeat did not bring the operator back")
 	}
 
 	// Nobody can be heard during an outage, and nobody is blamed for that.
+	var stalls []time.Duration
+	for _, w := range c.witnesses {
+		stalls = append(stalls, w.longestStall())
+	}
 	for _, r := range c.replicas {
 		r.stop()
 	}
@@ -168,14 +176,24 @@ func TestPresence(t *testing.T) {
 	for i := range c.replicas {
 		c.start(i)
 	}
+	c.witnesses = c.newWitnesses()
 	eventually(t, "the silent operator is away again", func() bool { return isAway(silent) })
 
-	var changes []string
-	for _, event := range c.wholeLog(0)[2*len(members):] {
-		changes = append(changes, string(event.GetOperator().GetIdentity()))
+	changes := map[string]int{}
+	for _, event := range c.wholeLog(0) {
+		changes[string(event.GetOperator().GetIdentity())]++
 	}
-	if id := string(keyfile.Public(silent.key)); strings.Join(changes, "") != id+id+id {
-		t.Errorf("the log has %d changes of presence; want only the silent operator's three", len(changes))
+	changesOf := func(m *member) int { return changes[string(keyfile.Public(m.key))] - 1 } // the first is its registration
+	if got := changesOf(silent); got != 3 {
+		t.Errorf("the log has %d changes of the silent operator's presence, want 3", got)
+	}
+	// An operator is truly unheard if the machine keeps its replica from serving for
+	// the away time, less what news takes: a tenth of it, and newsTimeout.
+	for i, m := range speakers {
+		stalled := max(stalls[i], c.witnesses[i].longestStall())
+		if got := changesOf(m); got != 0 && stalled < awayAfter-awayAfter/10-newsTimeout {
+			t.Errorf("the log has %d changes of presence of an operator that spoke to replica %d", got, i+1)
+		}
 	}
 }
 

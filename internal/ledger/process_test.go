@@ -347,11 +347,10 @@ func TestReplacingAReplicaAtANewAddress(t *testing.T) {
 		w.accept(w.signed(w.treasury, transfer(m.key, 1), nil))
 	}
 	for i := range network.Ledgers {
-		pinned := failover.Pin(w.ctx, i)
-		if got := must(w.client.GetAccount(pinned, &api.GetAccountRequest{Account: keyfile.Public(m.key)})).Balance; got != 3 {
+		if got := must(only(w, i, w.client.GetAccount, &api.GetAccountRequest{Account: keyfile.Public(m.key)})).Balance; got != 3 {
 			t.Errorf("replica %d has a balance of %d, want 3", i+1, got)
 		}
-		if _, err := w.client.GetBlobs(pinned, &api.GetBlobsRequest{Hashes: [][]byte{hashOf(m.public.Bytes())}}); err != nil {
+		if _, err := only(w, i, w.client.GetBlobs, &api.GetBlobsRequest{Hashes: [][]byte{hashOf(m.public.Bytes())}}); err != nil {
 			t.Errorf("replica %d, the epoch key: %v", i+1, err)
 		}
 	}

@@ -103,13 +103,16 @@ func TestBadEnvelopesAndAccounts(t *testing.T) {
 		{"a missing key", c.signed(m.key, registration(key), nil), api.Reason_REASON_MALFORMED},
 		{"a key with another digest", c.signed(m.key, wrongDigest, key), api.Reason_REASON_MALFORMED},
 		{"a key that is none", c.signed(m.key, registration(notAKey), notAKey), api.Reason_REASON_MALFORMED},
-		{"a stranger's heartbeat", c.signed(stranger, heartbeat(), nil), api.Reason_REASON_NOT_ALLOWED},
+	})
+	c.unchangedBy(func() { // a heartbeat would expire while it waited its turn above
+		_, err := c.submit(c.signed(stranger, heartbeat(), nil))
+		wantRefusal(t, "a stranger's heartbeat", err, api.Reason_REASON_NOT_ALLOWED)
 	})
 
 	// The failover client would refuse this one itself.
 	first := c.genesis.Replicas[0]
 	direct := apiconnect.NewLedgerServiceClient(transport.Dialer{}.Client(ed25519.PublicKey(first.Key)), "https://"+first.Address, rpc.ClientOptions())
-	_, err := direct.Submit(c.ctx, change(func(r *api.SubmitRequest) { r.Attachment = make([]byte, rpc.MaxMessageSize) }))
+	_, err := only(c.world, 0, direct.Submit, change(func(r *api.SubmitRequest) { r.Attachment = make([]byte, rpc.MaxMessageSize) }))
 	wantRefusal(t, "a huge message", err, api.Reason_REASON_TOO_LARGE)
 }
 
@@ -210,7 +213,7 @@ func TestBadBatchesSharesAndResults(t *testing.T) {
 	other := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
 	p := c.request(c.spec(time.Now().Add(votingTime))).makeKey()
 	p.vote([]uint64{0, 1, 0, 0}, 1)
-	p.await(api.Stage_STAGE_DECRYPTING)
+	p.close()
 
 	other.vote([]uint64{1, 0, 0, 0}, 1)
 	sum := other.encrypt(1, 0, 0, 0).Bytes()

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,7 +38,11 @@ type world struct {
 	client   *ledgerclient.Client
 	treasury ed25519.PrivateKey
 	members  map[string]*member // by identity
+	// skipped is how far a cluster's clocks have been put forward.
+	skipped atomic.Int64
 }
+
+func (w *world) now() time.Time { return time.Now().Add(time.Duration(w.skipped.Load())) }
 
 type member struct {
 	key    ed25519.PrivateKey
@@ -85,6 +90,16 @@ func (w *world) newClient(options ledgerclient.Options) *ledgerclient.Client {
 // at sends calls first to one replica, counted from 0.
 func (w *world) at(replica int) context.Context { return failover.Prefer(w.ctx, uint64(replica)) }
 
+// only calls one replica and no other, again if it is told to, as a client would.
+func only[Request, Response any](w *world, replica int, call func(context.Context, Request) (Response, error), request Request) (Response, error) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		response, err := call(failover.Pin(w.ctx, replica), request)
+		if !api.ReasonOf(err).Retryable() || time.Now().After(deadline) {
+			return response, err
+		}
+	}
+}
+
 // status asks exactly one replica, and returns nil if that does not answer.
 func (w *world) status(replica int) *api.GetStatusResponse {
 	ctx, cancel := context.WithTimeout(failover.Pin(w.ctx, replica), time.Second)
@@ -113,7 +128,7 @@ func (w *world) signed(key ed25519.PrivateKey, action *api.Write, attachment []b
 	if action.GetHeartbeat() != nil {
 		lifetime = write.MaxHeartbeatLifetime * 3 / 4
 	}
-	return &api.SubmitRequest{Write: must(write.Sign(key, w.network.ID, time.Now().Add(lifetime), action)), Attachment: attachment}
+	return &api.SubmitRequest{Write: must(write.Sign(key, w.network.ID, w.now().Add(lifetime), action)), Attachment: attachment}
 }
 
 func (w *world) submit(request *api.SubmitRequest) (*api.Outcome, error) {
@@ -224,6 +239,17 @@ func (p *play) await(stage api.Stage) {
 	if p.job.Stage < stage || p.job.Stage == api.Stage_STAGE_FAILED && stage != p.job.Stage {
 		panic(fmt.Sprintf("job %d is %s (%v), and not %s", p.job.Id, p.job.Stage.Name(), p.job.Final, stage.Name()))
 	}
+}
+
+// votingTime is more than any machine needs for what comes before a close.
+const votingTime = 10 * time.Minute
+
+// close puts the clocks forward to shortly before the close, which leaves the
+// replicas the time to prepare for it, and waits for the ledger to close the job.
+func (p *play) close() {
+	closes := time.UnixMilli(p.job.Spec().ClosesMs)
+	p.skipped.Add(int64(closes.Sub(p.now()) - 3*prepareInterval))
+	p.await(api.Stage_STAGE_DECRYPTING)
 }
 
 func (p *play) member(number int) *member {
