@@ -17,7 +17,7 @@ import (
 
 // What a gateway says of anchors before the close has no proof, and may cost only time.
 func (w *world) testFalseWordOfAnchors(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), soon+50*time.Second)
 	defer cancel()
 	id := w.closing(ctx)
 	var waiting sync.WaitGroup
@@ -66,7 +66,7 @@ func (w *world) testAnchorsOfAResult(t *testing.T) {
 
 // A hint has a true share's proof, on an anchor that no honest gateway has heard of.
 func (w *world) testInventedAnchor(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	ctx, cancel := context.WithTimeout(t.Context(), soon+50*time.Second)
 	defer cancel()
 	id := w.closing(ctx)
 	liar, _ := w.liar(t, refuses("GetBlobs", api.Reason_REASON_UNAVAILABLE), streamsAnew(func() *api.WatchJobsResponse {

@@ -56,7 +56,7 @@ func (w *world) testUpdateWithNoStage(t *testing.T) {
 // The honest gateway has never heard of the share's proof, and the liar will
 // never agree that there is none.
 func (w *world) testInventedShare(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), soon+32*time.Second)
 	defer cancel()
 	id := w.closing(ctx)
 	shares := []*api.Share{{Member: 1, ProofHash: make([]byte, 32)}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"path"
 	"slices"
 	"strings"
@@ -113,6 +114,62 @@ func (w *world) testTheFirstShareAlonePutsOffTheRecheck(t *testing.T) {
 		if sleepUntilClose(poll, 4*time.Second); reads.Load() == before {
 			t.Error("a liar could put the recheck off again with each share")
 		}
+	})
+}
+
+// watchedPaths serve watches from memory, by host, and leave other calls to the real gateway.
+type watchedPaths struct {
+	meddlingPath
+	watch map[string]func(*http.Request) *http.Response
+}
+
+func (p watchedPaths) RoundTrip(r *http.Request) (*http.Response, error) {
+	if path.Base(r.URL.Path) != "WatchJobs" {
+		return p.meddlingPath.RoundTrip(r)
+	}
+	return p.watch[r.URL.Host](r), nil
+}
+
+// pipedWriter lets a handler's answer be read while it is being written.
+type pipedWriter struct {
+	*httptest.ResponseRecorder
+	body io.Writer
+}
+
+func (w pipedWriter) Write(data []byte) (int, error) { return w.body.Write(data) }
+
+// serving answers each watch with a lie, and counts them.
+func serving(lie lie, count *atomic.Int32) func(*http.Request) *http.Response {
+	return func(r *http.Request) *http.Response {
+		count.Add(1)
+		body, out := io.Pipe()
+		go func() {
+			defer out.Close()
+			lie.serve(pipedWriter{httptest.NewRecorder(), out}, r.Clone(r.Context()), nil)
+		}()
+		return &http.Response{StatusCode: http.StatusOK, Header: http.Header{"Content-Type": r.Header["Content-Type"]}, Body: body}
+	}
+}
+
+// By the real clock, a machine that stood still would have the sound stream miss its keepalive and begin again.
+func (w *world) testObserverKeepsItsStreamsApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries, watches atomic.Int32
+		transport := watchedPaths{
+			meddlingPath{strings.TrimPrefix(w.honest, "http://"), func(string, *http.Request) {}},
+			map[string]func(*http.Request) *http.Response{
+				"broken": serving(refuses("WatchJobs", api.Reason_REASON_UNAVAILABLE), &tries),
+				"sound":  serving(streams(&api.WatchJobsResponse{Synced: true}), &watches),
+			},
+		}
+		config := client.Config{Genesis: w.Genesis, Gateways: []string{"http://broken", "http://sound"}, HTTPClient: &http.Client{Transport: transport}}
+		observer := must(client.New(config)).NewObserver()
+		time.Sleep(15 * time.Second)
+		if tries.Load() < 3 || watches.Load() != 1 {
+			t.Errorf("%d watches went to the broken gateway and %d to the sound one, whose failure must not blind the observer", tries.Load(), watches.Load())
+		}
+		observer.Close()
+		time.Sleep(time.Minute) // for the last probes to end
 	})
 }
 
