@@ -59,13 +59,17 @@ type fixture struct {
 	archive []byte
 }
 
-const fixtureBallots = 4
+const (
+	fixtureBallots = 4
+	// fixtureVoting leaves a slow machine half of itself to set the anchors and mix the shares.
+	fixtureVoting = 40 * time.Second
+)
 
 func newFixture(t *testing.T) *fixture {
 	ctx := t.Context()
 	f := &fixture{network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(5)})}
 	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
-	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, 10*time.Second)))
+	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, fixtureVoting)))
 	f.poll = must(f.client.Open(ctx, f.id))
 	for serial := range uint32(fixtureBallots) {
 		must(f.client.Cast(ctx, f.ballot(serial)))

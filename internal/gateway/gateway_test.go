@@ -86,7 +86,7 @@ func (f *fixture) wantRefusal(what string, gateway int, data []byte, want ...api
 }
 
 func TestRefusalsAndResending(t *testing.T) {
-	f := open(t, 20*time.Second)
+	f := open(t, 40*time.Second)
 	first := f.ballot(0, 1)
 	receipt, err := f.cast(0, first)
 	f.must(err)

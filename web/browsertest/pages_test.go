@@ -11,8 +11,8 @@ import (
 )
 
 // briefly is how long a poll stays open that a test needs to see closed. It must
-// be enough, on a busy machine, to make the key and cast five ballots.
-const briefly = 15 * time.Second
+// be enough, on a slow machine, to make the key, cast five ballots and set the anchors.
+const briefly = time.Minute
 
 // A world is what the tests of the pages share.
 type world struct {
@@ -28,6 +28,7 @@ func TestPages(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector has nothing to see in a browser")
 	}
+	t.Parallel()
 	w := &world{browser: startBrowser(t)}
 	w.network = startNetwork(t, "standard", 5)
 	w.briefPoll = w.open(t, townMeeting(briefly))
