@@ -10,7 +10,7 @@ import (
 )
 
 // anchoringTime leaves half of itself between the anchors and the close.
-const anchoringTime = 16 * time.Second
+const anchoringTime = 50 * time.Second
 
 func (p *testPoll) awaitAnchors(count int) {
 	p.t.Helper()

@@ -35,7 +35,7 @@ func (n *network) expectExit(node *devnet.Node, want string) {
 
 func TestOldKeysLastExactlyAsLongAsTheirJobs(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
-	p := n.open(2, 2, 10*time.Second, patience)
+	p := n.open(2, 2, briefly, patience)
 	p.vote(1, 3)
 	member, pinned := p.members[0], p.job().Drawn.Committee[0].Key.Epoch
 
@@ -53,14 +53,14 @@ func TestOldKeysLastExactlyAsLongAsTheirJobs(t *testing.T) {
 
 func TestLostEpochKeyMeansAbsence(t *testing.T) {
 	n := start(t, devnet.Config{}, 3)
-	spared, needed := n.open(3, 2, 10*time.Second, patience), n.open(3, 3, 10*time.Second, 3*time.Second)
+	spared, needed := n.open(3, 2, briefly, patience), n.open(3, 3, briefly, 3*time.Second)
 	spared.vote(1, 2)
 	needed.vote(1, 2)
 	victim := spared.members[0]
 	n.restart(func(node *devnet.Node) { n.check(os.Remove(filepath.Join(node.KeysDir, "epoch-1.key"))) }, victim)
 	n.eventually("a new key was registered", func() bool { return n.record(victim).Key.Epoch == 2 })
 
-	later := n.open(3, 3, 6*time.Second, patience)
+	later := n.open(3, 3, briefly, patience)
 	later.vote(1, 2)
 	later.expectTally()
 	spared.expectTally()
@@ -74,7 +74,7 @@ func TestLostEpochKeyMeansAbsence(t *testing.T) {
 // ballot fewer. A share of that total would give the ballot away.
 func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 	n := start(t, devnet.Config{}, 2)
-	p := n.open(2, 2, 12*time.Second, time.Hour)
+	p := n.open(2, 2, briefly, time.Hour)
 	p.vote(1, 2)
 	backup := filepath.Join(t.TempDir(), "backup")
 	n.restart(func(node *devnet.Node) { n.check(os.CopyFS(backup, os.DirFS(node.DataDir))) }, n.Ledgers...)

@@ -6,6 +6,7 @@ package operator_test
 import (
 	"context"
 	"crypto/ed25519"
+	"flag"
 	"os"
 	"slices"
 	"strings"
@@ -27,6 +28,16 @@ import (
 
 // patience is how long anything may take that should happen, on a loaded machine.
 const patience = 90 * time.Second
+
+// briefly is how long a poll stays open that a test needs to see closed. It must
+// be enough, on a slow machine, to make the key and cast the ballots.
+const briefly = 30 * time.Second
+
+func TestMain(m *testing.M) {
+	// These tests mostly wait for polls to close, so overlap them even on two cores.
+	flag.Set("test.parallel", "10")
+	os.Exit(m.Run())
+}
 
 type network struct {
 	*devnet.Network
