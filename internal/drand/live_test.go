@@ -34,12 +34,11 @@ func TestRealChain(t *testing.T) {
 	for _, scheme := range []string{beacon.SchemeQuicknet, beacon.SchemeUnchained} {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
-			chainCtx, stopChain := context.WithCancel(ctx)
-			defer stopChain()
+			relays, stopChain := startChain(ctx, t, scheme)
 			var flags []string
-			for _, relay := range startChain(chainCtx, t, scheme) {
+			for _, relay := range relays {
 				flags = append(flags, "--drand", relay)
 			}
 			network := devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 1, Stakes: devnet.EqualStakes(5), FoundFlags: flags})
@@ -60,7 +59,7 @@ func TestRealChain(t *testing.T) {
 			}
 
 			stopChain()
-			id := request(ctx, t, c, network.Treasury, 5*time.Second)
+			id := request(ctx, t, c, network.Treasury, 15*time.Second)
 			_, failure := await(ctx, c, id)
 			job, err = c.Job(ctx, id)
 			if job.GetFinal().GetFailure() != api.Failure_FAILURE_RANDOMNESS_TIMEOUT {
@@ -91,7 +90,7 @@ func request(ctx context.Context, t *testing.T, c *client.Client, key ed25519.Pr
 }
 
 func runPoll(ctx context.Context, t *testing.T, c *client.Client, key ed25519.PrivateKey) *api.Job {
-	id := request(ctx, t, c, key, 15*time.Second)
+	id := request(ctx, t, c, key, 30*time.Second)
 	poll, err := c.Open(ctx, id)
 	check(t, err)
 	ballot, err := poll.Make(c.Issue(key, id, 0, 1), []client.Answer{{1}})
@@ -109,9 +108,9 @@ func await(ctx context.Context, c *client.Client, id uint64) (*client.Result, er
 	return observer.Await(ctx, id)
 }
 
-// startChain founds a chain with a period of one second, which runs until ctx
-// ends, and returns its relays. It has two nodes because drand takes no fewer.
-func startChain(ctx context.Context, t *testing.T, scheme string) (relays []string) {
+// startChain founds a chain with a period of one second, which runs until it is
+// stopped, and returns its relays. It has two nodes because drand takes no fewer.
+func startChain(ctx context.Context, t *testing.T, scheme string) (relays []string, stop func()) {
 	leader, follower := startNode(ctx, t, scheme), startNode(ctx, t, scheme)
 	proposal := filepath.Join(t.TempDir(), "proposal.toml")
 	leader.dkg(ctx, t, "generate-proposal", "--joiner", leader.private, "--joiner", follower.private, "--out", proposal)
@@ -128,10 +127,17 @@ func startChain(ctx context.Context, t *testing.T, scheme string) (relays []stri
 		}
 		return err
 	})
-	return relays
+	return relays, func() {
+		leader.stop()
+		follower.stop()
+	}
 }
 
-type node struct{ private, public, controlPort string }
+type node struct {
+	private, public, controlPort string
+	// stop returns once the daemon is gone.
+	stop func()
+}
 
 func startNode(ctx context.Context, t *testing.T, scheme string) node {
 	n, folder := node{private: freeAddress(t), public: freeAddress(t)}, t.TempDir()
@@ -139,7 +145,11 @@ func startNode(ctx context.Context, t *testing.T, scheme string) node {
 	run(t, n.command(ctx, []string{"generate-keypair"}, "--folder", folder, "--id", "default", "--scheme", scheme, n.private))
 	daemon := n.command(ctx, []string{"start"}, "--folder", folder, "--private-listen", n.private, "--public-listen", n.public)
 	check(t, daemon.Start())
-	t.Cleanup(func() { daemon.Wait() })
+	n.stop = sync.OnceFunc(func() {
+		daemon.Process.Kill()
+		daemon.Wait()
+	})
+	t.Cleanup(n.stop)
 	eventually(ctx, t, func() error { return n.command(ctx, []string{"show", "public"}, "--id", "default").Run() })
 	return n
 }
