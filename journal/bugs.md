@@ -54,3 +54,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledger: an operator that came back through a follower just after it was marked away could be marked away again at once, since the leader still had its old note of it. It would then miss draws until its next heartbeat. Found by `TestPresence`, once in 100 runs under the race detector. Test: `TestAnOperatorThatReturnsAtOnceStaysBack`, which failed 4 times in 16 before.
 - lab: a replica's rollback came seconds late, and with a younger folder than it should, because the lab began to copy every replica's folder, one after another, only at the moment for the snapshot. It now begins 15 s earlier, and side by side. Found by `storm` in the last check. Test: `storm`, and `TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier` for the longer life of a copy.
 - cli: `poll watch` repeated its line for each anchor. Found by a new user. Test: `TestWatchShowsALineOnlyOnce`.
+- cli: `demo` closed its poll after 12 s on any machine, so on a slow one it ended with `KeyGenTimeout`. It now allows six times what the network took to start, if that is more. Found by running the tests on one core. Test: `TestDemo`, and `TestTheDemoGivesASlowMachineMoreTime`.

@@ -24,6 +24,12 @@ const (
 	demoOperators = 14
 	demoWindow    = time.Minute
 	demoFee       = 1000
+
+	// Starting the network is work of the same kind as making the poll's key, so it
+	// shows how long this machine needs. The poll stays open for several times that.
+	demoVotingPerStart = 6
+	minDemoVoting      = 12 * time.Second
+	maxDemoVoting      = 5 * time.Minute
 )
 
 // A demo runs one poll on a network of its own, and tells what happens.
@@ -57,7 +63,7 @@ then stays up, with an open poll, until Ctrl-C. Nothing is left behind.`,
 	cmd.Flags().StringVar(&d.host, "host", "127.0.0.1", "the gateways' `address`; give this machine's own to vote from a phone")
 	cmd.Flags().IntVar(&d.port, "port", 8080, "the first gateway's port, or the next free one")
 	cmd.Flags().IntVar(&d.voters, "voters", 100, "how many simulated voters")
-	cmd.Flags().DurationVar(&d.voting, "closes", 12*time.Second, "how long after its request the poll closes")
+	cmd.Flags().DurationVar(&d.voting, "closes", 0, "how long after its request the poll closes (default 12s, or more on a slow machine)")
 	return cmd
 }
 
@@ -83,6 +89,9 @@ func (d *demo) run(ctx context.Context) error {
 	if err := d.network.Start(ctx); err != nil {
 		return err
 	}
+	if d.voting == 0 {
+		d.voting = demoVoting(time.Since(d.began))
+	}
 	if err := d.runPoll(ctx); err != nil {
 		return err
 	}
@@ -90,6 +99,11 @@ func (d *demo) run(ctx context.Context) error {
 		return nil
 	}
 	return d.play(ctx)
+}
+
+// demoVoting is how long the poll stays open on a network that took so long to start.
+func demoVoting(start time.Duration) time.Duration {
+	return min(max(demoVotingPerStart*start, minDemoVoting), maxDemoVoting).Round(time.Second)
 }
 
 func (d *demo) found(dir string) error {
@@ -134,7 +148,7 @@ func (d *demo) request(ctx context.Context, voters int, voting time.Duration, te
 		MaxWeight:       uint64(voters),
 		MinBallots:      1,
 		ClosesMs:        time.Now().Add(voting).UnixMilli(),
-		KeygenWindowMs:  demoWindow.Milliseconds(),
+		KeygenWindowMs:  max(demoWindow, voting).Milliseconds(),
 		DecryptWindowMs: demoWindow.Milliseconds(),
 		Fee:             demoFee,
 	})
