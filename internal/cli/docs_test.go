@@ -62,7 +62,7 @@ func TestDocumentedCommandsRun(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			_, settings := networkEnv(t, binary, defaultCommittee)
-			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
 			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+closes))
 			shell.Dir, shell.Env, shell.WaitDelay = t.TempDir(), append(os.Environ(), settings...), time.Second

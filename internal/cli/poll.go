@@ -31,7 +31,11 @@ func pollCommandWith(cmd *cobra.Command, run func(ctx context.Context, s *sessio
 
 // completePolls offers the shell the newest polls, if a gateway answers promptly.
 func completePolls(cmd *cobra.Command, args []string, _ string) ([]cobra.Completion, cobra.ShellCompDirective) {
-	const most, patience = 20, 2 * time.Second
+	const most = 20
+	patience := 2 * time.Second
+	if cmd.Flags().Changed("timeout") { // on the line being completed; the settings' is too long for a shell
+		patience, _ = cmd.Flags().GetDuration("timeout")
+	}
 	var s session
 	applySettings(cmd) // a bad setting is reported when the command runs
 	s.genesisPath, _ = cmd.Flags().GetString("genesis")

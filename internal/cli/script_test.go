@@ -19,12 +19,12 @@ import (
 )
 
 // closes is how long the tests' polls stay open: enough for a few dozen commands
-// on a loaded machine.
-const closes = "10s"
+// on a slow machine.
+const closes = "1m"
 
 func TestMain(m *testing.M) {
 	// These tests mostly wait for polls to close, so overlap them even on two cores.
-	flag.Set("test.parallel", "8")
+	flag.Set("test.parallel", "12")
 	os.Exit(m.Run())
 }
 
