@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,12 +27,13 @@ import (
 	"github.com/quorumglass/quorumglass/internal/keyfile"
 )
 
+// These go by the site's clock.
 const (
 	// A poll starts, and so later closes, at least once for each node that restarts.
-	pace      = 600 * time.Millisecond
-	pollOpen  = 12 * time.Second
-	voters    = 6
-	voteEvery = 500 * time.Millisecond
+	pace       = 600 * time.Millisecond
+	voteWithin = 12 * time.Second
+	voters     = 6
+	voteEvery  = 500 * time.Millisecond
 )
 
 // TestRunbook founds a network and, while polls are requested, voted on and
@@ -56,10 +58,10 @@ func TestRunbook(t *testing.T) {
 		m.stop()
 		m.start()
 		m.awaitReady()
-		time.Sleep(pace)
+		s.clock.sleep(pace)
 	}
 	s.replaceReplica(0)
-	time.Sleep(3 * pace) // for polls to start on the network as it now is
+	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
 	// This poll takes half its ballots after the outage, which leaves nine seconds for that and them.
@@ -68,6 +70,7 @@ func TestRunbook(t *testing.T) {
 	check(t, p.vote(straddling, 0, voters/2))
 	s.totalOutage()
 	check(t, p.vote(straddling, voters/2, voters))
+	t.Logf("the outage left %v to spare", straddling.due-s.clock.now())
 	check(t, p.tally(straddling))
 
 	for _, id := range p.tallied {
@@ -75,7 +78,7 @@ func TestRunbook(t *testing.T) {
 			t.Errorf("auditing poll %d: %+v, %v", id, report, err)
 		}
 	}
-	t.Logf("%d polls of %d ballots", len(p.tallied), voters)
+	t.Logf("%d polls of %d ballots; a second took %v", len(p.tallied), voters, s.clock.real(time.Second))
 	s.doctor()
 	s.checkLogs()
 }
@@ -157,6 +160,7 @@ func (s *site) checkLogs() {
 type public struct {
 	t        *testing.T
 	ctx      context.Context
+	clock    *clock
 	client   *client.Client
 	observer *client.Observer
 	key      ed25519.PrivateKey
@@ -176,9 +180,9 @@ func (s *site) newPublic() *public {
 	for _, m := range s.gateways {
 		config.Gateways = append(config.Gateways, m.url())
 	}
-	ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Minute)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Minute)
 	s.t.Cleanup(cancel)
-	p := &public{t: s.t, ctx: ctx, client: must(client.New(config)), closing: make(chan struct{})}
+	p := &public{t: s.t, ctx: ctx, clock: s.clock, client: must(client.New(config)), closing: make(chan struct{})}
 	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
 	s.t.Cleanup(p.observer.Close)
 	return p
@@ -186,7 +190,7 @@ func (s *site) newPublic() *public {
 
 // load starts polls until it is stopped, which waits for their results.
 func (p *public) load() (stop func()) {
-	stopped := make(chan struct{})
+	var stopped atomic.Bool
 	var polls sync.WaitGroup
 	polls.Go(func() {
 		for {
@@ -195,15 +199,13 @@ func (p *public) load() (stop func()) {
 					p.t.Error(err)
 				}
 			})
-			select {
-			case <-time.After(pace):
-			case <-stopped:
+			if p.clock.sleep(pace); stopped.Load() {
 				return
 			}
 		}
 	})
 	stop = sync.OnceFunc(func() {
-		close(stopped)
+		stopped.Store(true)
 		polls.Wait()
 	})
 	p.t.Cleanup(stop)
@@ -211,7 +213,7 @@ func (p *public) load() (stop func()) {
 }
 
 func (p *public) run() error {
-	poll, err := p.open(pollOpen)
+	poll, err := p.open(voteWithin)
 	if err != nil {
 		return err
 	}
@@ -221,7 +223,16 @@ func (p *public) run() error {
 	return p.tally(poll)
 }
 
-func (p *public) open(lasts time.Duration) (*client.Poll, error) {
+// A timedPoll must have all its ballots by a time on the site's clock.
+type timedPoll struct {
+	*client.Poll
+	due time.Duration
+}
+
+// open requests a poll whose ballots are due within some time. Its close goes by
+// the real clock, and so is put well beyond that.
+func (p *public) open(within time.Duration) (timedPoll, error) {
+	due, lasts := p.clock.now()+within, 2*p.clock.real(within)
 	id, err := p.client.Request(p.ctx, p.key, &api.JobSpec{
 		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 		Committee:       5,
@@ -236,13 +247,14 @@ func (p *public) open(lasts time.Duration) (*client.Poll, error) {
 		Fee:             100,
 	})
 	if err != nil {
-		return nil, fmt.Errorf("requesting a poll: %w", err)
+		return timedPoll{}, fmt.Errorf("requesting a poll: %w", err)
 	}
-	return p.client.Open(p.ctx, id)
+	poll, err := p.client.Open(p.ctx, id)
+	return timedPoll{poll, due}, err
 }
 
 // vote gives each serial a power of two as its weight, so that the tally shows each ballot.
-func (p *public) vote(poll *client.Poll, from, to uint32) error {
+func (p *public) vote(poll timedPoll, from, to uint32) error {
 	id := poll.Job.GetId()
 	var casting errgroup.Group
 	for serial := from; serial < to; serial++ {
@@ -251,14 +263,17 @@ func (p *public) vote(poll *client.Poll, from, to uint32) error {
 			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
 				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
 			}
+			if late := p.clock.now() - poll.due; late > 0 {
+				return fmt.Errorf("poll %d, serial %d: the receipt came %v late", id, serial, late)
+			}
 			return nil
 		})
-		time.Sleep(voteEvery)
+		p.clock.sleep(voteEvery)
 	}
 	return casting.Wait()
 }
 
-func (p *public) tally(poll *client.Poll) error {
+func (p *public) tally(poll timedPoll) error {
 	id := poll.Job.GetId()
 	result, err := p.observer.Await(p.ctx, id)
 	if err != nil {

@@ -48,6 +48,7 @@ func find(pattern, text string) string {
 // loopback address, with the runbook's settings and the unit's command line.
 type site struct {
 	t                            *testing.T
+	clock                        *clock
 	binary, dir, subnet          string
 	prepared                     int
 	ledgers, gateways, operators []*machine
@@ -61,6 +62,7 @@ type machine struct {
 
 func newSite(t *testing.T, ledgers, gateways, operators int) *site {
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
+	s.clock = startClock(t)
 	for range ledgers {
 		s.ledgers = append(s.ledgers, s.prepare("ledger"))
 	}
@@ -216,10 +218,10 @@ func (m *machine) awaitReady() { m.awaitReadiness("^ready\n") }
 func (m *machine) awaitReadiness(pattern string) {
 	m.t.Helper()
 	want := regexp.MustCompile(pattern)
-	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := m.clock.now() + time.Minute; ; time.Sleep(50 * time.Millisecond) {
 		if got := m.admin("/readyz"); want.MatchString(got) {
 			return
-		} else if time.Now().After(deadline) {
+		} else if m.clock.now() > deadline {
 			m.t.Fatalf("the %s says %q, not %q", m, got, pattern)
 		}
 	}

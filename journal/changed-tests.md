@@ -132,3 +132,22 @@ begin earlier. All five rollbacks of a replica came within 2 ms of their time.
 
 The folder is still younger than it should be, and nothing checks its age. In `storm` it was 3.4 s old for an `age` of 4, where it had been 1.9. In `churn` the
 first was 2.9 s old for an `age` of 5, and the others about 4.5. The replicas are also frozen in quick succession now, each for at most 0.14 s, which is logged as before.
+
+## Tests of whole networks that raced the clock
+
+A poll closes only by the clock, so a test that needs it closed must guess how long the key and the ballots take. The guesses were 5 to 20 s, of which a
+quiet machine used 6 to 28%. We ran each package on one core's worth of time (the browser's on two), frozen for 2 s every 4 to 12 s, on a host that stole
+30 to 45% of the processor. `TestRunbook`, `TestDemo`, `poll.txtar` and two documents' commands failed so. The rest were changed from reading.
+No assertion, fault or number of ballots changed.
+
+| Test | What was wrong | Why it is as strict |
+|---|---|---|
+| `client`, `audit`, `gateway.TestRefusalsAndResending`, `cli`'s scripts and documents, the browser's, `drand`: polls stay open 15 to 60 s | The key, the ballots and the anchors had to be done in a few seconds. | Nothing is asserted of that time. The waits in `client` that catch a hang end as long after the close as before, or 2 s sooner. |
+| `operator`: polls stay open 30 s, or 50 s for anchors, not 6 to 16 s | The same. | These have faults, but the time only has to hold what prepares them. What follows a fault is waited for with the same `patience`, decrypt windows and retention. More of the repairs and erasures that are meant for an open poll now meet one. |
+| `TestClient/streams` has a simulated clock | A stall made the sound stream miss its keepalive and begin again, which counted as a second stream. | It wants exactly one watch at the sound gateway, over 15 s and at least three tries of the broken one. |
+| `mistakes.txtar`, `failures.txtar`, `curl` in `api.md` | A refused connection had 200 ms to show, a completion 2 s, and a watch 3 s. | The same output is wanted. |
+| `drand.TestRealChain` waits for the daemons to end | It only cancelled their context, so they could still make the round that must never come. | Stricter. |
+| `deploy.TestRunbook` keeps its limits on a clock that stops while the machine does | It started polls at a fixed rate, and wanted their ballots in by fixed times, whatever the machine was given. On one core 40 or so polls failed, and a longer restart meant more polls to read back. | The pace, the 12 s and the 10.5 s are the same on a machine that keeps up. The test now checks each receipt against them, and the real close is twice as far off. So there are about 20 more polls to recover in the outage, and no ballot is hurried for being near its close. |
+
+`TestRunbook`'s clock sees a process that gets no processor and a disk that stalls. It does not see work that is merely slower, so the
+outage can still overrun its nine seconds on such a machine.
