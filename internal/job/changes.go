@@ -115,7 +115,11 @@ func (s *State) TakeChanges() Changes {
 		changes.Accounts = append(changes.Accounts, Account{Key: account, Balance: s.accounts[account]})
 	}
 	for _, identity := range distinct(set.operators) {
-		changes.Operators = append(changes.Operators, s.operators[identity])
+		op := s.operators[identity]
+		changes.Operators = append(changes.Operators, op)
+		if op.Left {
+			delete(s.operators, identity)
+		}
 	}
 	byID := func(a, b *openJob) int { return cmp.Compare(a.record.Id, b.record.Id) }
 	for _, j := range slices.SortedFunc(maps.Keys(set.jobs), byID) {

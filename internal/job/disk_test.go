@@ -91,6 +91,13 @@ func (d *disk) job(id uint64) *api.Job {
 	return unmarshal(d.rows[row{"job", fmt.Sprint(id)}], new(api.Job))
 }
 
+func (d *disk) operator(identity []byte) *api.Operator {
+	if data, ok := d.rows[row{"operator", string(identity)}]; ok {
+		return unmarshal(data, new(api.Operator))
+	}
+	return nil
+}
+
 func (d *disk) part(table string, id uint64) []byte {
 	return []byte(d.rows[row{table, fmt.Sprint(id)}])
 }

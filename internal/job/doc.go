@@ -24,6 +24,12 @@
 // as AlreadyVoted or TooLate, and before passing on any refusal of a batch the
 // ledger looks up the stored batch of its first serial and asks [SameBatch].
 //
+// # Operators that have left
+//
+// These leave memory too, once TakeChanges has listed them. Only a Register or a
+// Leave depends on such a record, so the ledger reads it from disk and hands it
+// in with the command: see [FormerOf]. All that has been taken must be stored by then.
+//
 // # Sharing
 //
 // No message or byte slice is changed once the rules have been given it or have

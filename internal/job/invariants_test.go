@@ -220,6 +220,11 @@ func (w *world) checkOperators(saved job.Saved) {
 		needed := seats > 0 || drawable
 		w.require(seats == op.OpenJobs, "%s is on %d open jobs, not %d", name, seats, op.OpenJobs)
 		w.require(!op.Left || !needed, "%s left though a job can name it", name)
+		if held := w.state.Operator(op.Identity); op.Left {
+			w.require(held == nil, "%s has left, and is still in memory", name)
+		} else {
+			w.require(proto.Equal(held, op), "%s is not in memory as it is on disk", name)
+		}
 		w.require(!op.Leaving || needed, "%s is held back for no job", name)
 		if !op.Left {
 			blobs[[32]byte(op.Key.Hash)]++

@@ -17,6 +17,24 @@ const (
 
 func isRegistered(op *api.Operator) bool { return op != nil && !op.Left }
 
+// FormerOf returns the identity whose stored record the rules need along with a
+// command, in case it is of an operator that has left. For most it is nil.
+func FormerOf(command *jobpb.Command) []byte {
+	w := command.GetWrite()
+	if w.GetWrite().GetRegister().GetKey() != nil || w.GetWrite().GetLeave() != nil {
+		return w.Signer
+	}
+	return nil
+}
+
+// latestRecord prefers memory, which is ahead of what has been stored.
+func (s *State) latestRecord(identity []byte, former *api.Operator) *api.Operator {
+	if op := s.Operator(identity); op != nil || !former.GetLeft() {
+		return op
+	}
+	return former
+}
+
 func copyOperator(op *api.Operator) *api.Operator {
 	return &api.Operator{
 		Identity:   op.Identity,
@@ -56,7 +74,7 @@ func (s *State) registered(identity []byte) (*api.Operator, error) {
 	return op, nil
 }
 
-func (s *State) planRegister(identity []byte, register *api.Register) (plan, error) {
+func (s *State) planRegister(identity []byte, former *api.Operator, register *api.Register) (plan, error) {
 	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
 	if address := register.GetAddress(); address == "" || len(address) > maxAddress || strings.ContainsFunc(address, unprintable) {
 		return refuse(api.Reason_REASON_MALFORMED, "an address has 1 to %d printable ASCII characters and no spaces", maxAddress)
@@ -65,7 +83,7 @@ func (s *State) planRegister(identity []byte, register *api.Register) (plan, err
 		return s.planUpdate(identity, register)
 	}
 
-	old := s.Operator(identity)
+	old := s.latestRecord(identity, former)
 	if isRegistered(old) {
 		return refuse(api.Reason_REASON_DUPLICATE, "this operator is registered already")
 	}
@@ -137,8 +155,8 @@ func (s *State) planRotate(identity []byte, rotate *api.Rotate) (plan, error) {
 	}), nil
 }
 
-func (s *State) planLeave(identity []byte) (plan, error) {
-	old := s.Operator(identity)
+func (s *State) planLeave(identity []byte, former *api.Operator) (plan, error) {
+	old := s.latestRecord(identity, former)
 	if old == nil {
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "the signer has never been an operator")
 	}

@@ -55,7 +55,7 @@ func (s *State) Balance(account []byte) uint64 {
 	return s.accounts[key(account)]
 }
 
-// Operator returns an operator, even one that has left, or nil.
+// Operator returns an operator, or nil. One that has left is forgotten at the next TakeChanges.
 func (s *State) Operator(identity []byte) *api.Operator {
 	if !isKey(identity) {
 		return nil

@@ -15,7 +15,7 @@ import (
 type Saved struct {
 	Counters  *jobpb.Counters // nil in a new network
 	Accounts  []Account       // empty ones may be left out
-	Operators []*api.Operator // those that have left, too
+	Operators []*api.Operator // those that have left may be left out
 	Jobs      []Record        // the open ones
 	Answers   []*jobpb.Answer
 	// Registries must include those of the jobs that are drawing.
@@ -54,7 +54,9 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 		}
 	}
 	for _, op := range saved.Operators {
-		s.putOperator(op)
+		if !op.Left {
+			s.putOperator(op)
+		}
 	}
 	for _, answer := range saved.Answers {
 		s.answers.add(answer)

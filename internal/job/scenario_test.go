@@ -158,7 +158,7 @@ func (s *scenario) show(accounts []string) string {
 	var lines []string
 	for _, name := range accounts {
 		line := fmt.Sprintf("%s holds %d", name, s.state.Balance(keyOf(name)))
-		if op := s.state.Operator(keyOf(name)); op != nil {
+		if op := s.disk.operator(keyOf(name)); op != nil {
 			line += fmt.Sprintf("; %s, earned %d, open jobs %d, epochs in use %v",
 				describeOperator(op), op.Earned, op.OpenJobs, s.state.EpochsInUse(op.Identity))
 		}

@@ -27,7 +27,7 @@ type State struct {
 	jobCount, leafCount, burnt uint64
 
 	accounts  map[key]uint64
-	operators map[key]*api.Operator
+	operators map[key]*api.Operator // one that leaves stays until its record has been taken
 	answers   answers
 	open      map[uint64]*openJob
 
@@ -59,6 +59,8 @@ type Entry struct {
 	Outage time.Duration
 	// Command is nil in an entry that only moves time on.
 	Command *jobpb.Command
+	// Former is the stored record, if any, of the operator that [FormerOf] names.
+	Former *api.Operator
 }
 
 // A Result is what came of an entry.
@@ -83,7 +85,7 @@ func (s *State) Apply(entry Entry) Result {
 	s.releaseLeavers()
 	s.forgetExpired()
 	if entry.Command != nil {
-		result.Outcome, result.Err = s.run(entry.Command)
+		result.Outcome, result.Err = s.run(entry.Command, entry.Former)
 		s.releaseLeavers()
 	}
 	result.Events = s.step.events
@@ -92,7 +94,7 @@ func (s *State) Apply(entry Entry) Result {
 
 // Check tells, cheaply and without changing anything, whether a command is worth
 // verifying and logging. It needs no key part or sum. It returns a refusal, or
-// the outcome of a write that is already done, or neither: go ahead.
+// the outcome of a write that is already done, or neither: go ahead. former is as in an [Entry].
 //
 // A replica that lags may refuse what a current one would not, so it should
 // catch up and ask again before it passes a refusal on.
@@ -100,8 +102,8 @@ func (s *State) Apply(entry Entry) Result {
 // Check lets through a doomed write whose refusal has to be remembered, such as
 // a transfer of more than an account holds. Otherwise a copy of it that is still
 // in flight could succeed after its author had been told no.
-func (s *State) Check(command *jobpb.Command, now time.Time) (*api.Outcome, error) {
-	p, err := s.plan(command, now.UnixMilli())
+func (s *State) Check(command *jobpb.Command, former *api.Operator, now time.Time) (*api.Outcome, error) {
+	p, err := s.plan(command, former, now.UnixMilli())
 	if p.commit != nil && err == nil {
 		return nil, nil
 	}
@@ -125,8 +127,8 @@ func will(job uint64, effect func()) plan {
 	return plan{outcome: &api.Outcome{Job: job}, commit: func() error { effect(); return nil }}
 }
 
-func (s *State) run(command *jobpb.Command) (*api.Outcome, error) {
-	p, err := s.plan(command, s.step.now)
+func (s *State) run(command *jobpb.Command, former *api.Operator) (*api.Outcome, error) {
+	p, err := s.plan(command, former, s.step.now)
 	if p.commit != nil {
 		err = p.commit()
 	}
@@ -136,10 +138,10 @@ func (s *State) run(command *jobpb.Command) (*api.Outcome, error) {
 	return p.outcome, nil
 }
 
-func (s *State) plan(command *jobpb.Command, now int64) (plan, error) {
+func (s *State) plan(command *jobpb.Command, former *api.Operator, now int64) (plan, error) {
 	switch kind := command.GetKind().(type) {
 	case *jobpb.Command_Write:
-		return s.planWrite(kind.Write, now)
+		return s.planWrite(kind.Write, former, now)
 	case *jobpb.Command_Batch:
 		return s.planBatch(kind.Batch)
 	case *jobpb.Command_Draw:

@@ -222,9 +222,10 @@ func (w *world) apply(command *jobpb.Command, outage time.Duration) job.Result {
 	w.t.Helper()
 	w.revision++
 	entry := job.Entry{Revision: w.revision, Time: w.now, Outage: outage, Command: command}
+	entry.Former = w.disk.operator(job.FormerOf(command))
 	w.watch.lend(command)
 	deadlineDue := len(w.state.OpenJobs()) > 0 && !w.state.NextDeadline().After(w.now)
-	checked, checkErr := w.state.Check(command, w.now)
+	checked, checkErr := w.state.Check(command, entry.Former, w.now)
 
 	result := w.state.Apply(entry)
 	changes := w.state.TakeChanges()
@@ -251,6 +252,7 @@ func (w *world) apply(command *jobpb.Command, outage time.Duration) job.Result {
 		w.t.Fatalf("a restored replica has %+v, not %+v", reloaded.Stats(), w.state.Stats())
 	}
 
+	entry.Former = w.lazyDisk.operator(job.FormerOf(command))
 	w.same("a lazy replica", w.lazy.Apply(entry), result)
 	if w.revision%7 == 0 {
 		w.lazyDisk.store(w.lazy.TakeChanges())

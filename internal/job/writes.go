@@ -9,7 +9,7 @@ import (
 )
 
 // planWrite sees to it that a write takes effect once, however often it comes.
-func (s *State) planWrite(w *jobpb.Write, now int64) (plan, error) {
+func (s *State) planWrite(w *jobpb.Write, former *api.Operator, now int64) (plan, error) {
 	if !isHash(w.GetId()) || !isKey(w.GetSigner()) {
 		return refuse(api.Reason_REASON_MALFORMED, "the write lacks an id or a signer")
 	}
@@ -42,7 +42,7 @@ func (s *State) planWrite(w *jobpb.Write, now int64) (plan, error) {
 		p, err := s.planCancel(w.Signer, action.Cancel)
 		return s.remembering(w, p), err
 	}
-	return s.planAccountWrite(w, now)
+	return s.planAccountWrite(w, former, now)
 }
 
 func checkExpiry(w *api.Write, now int64) error {
@@ -62,8 +62,8 @@ func checkExpiry(w *api.Write, now int64) error {
 
 // planAccountWrite plans the writes that belong to no job yet. Whether they are
 // admissible can change from no to yes, so a refusal is remembered too.
-func (s *State) planAccountWrite(w *jobpb.Write, now int64) (plan, error) {
-	p, err := s.planAction(w, now)
+func (s *State) planAccountWrite(w *jobpb.Write, former *api.Operator, now int64) (plan, error) {
+	p, err := s.planAction(w, former, now)
 	holds := s.Balance(w.Signer) + s.Operator(w.Signer).GetStake()
 	switch {
 	case err == nil:
@@ -110,17 +110,17 @@ func mayChange(reason api.Reason) bool {
 		reason == api.Reason_REASON_DUPLICATE
 }
 
-func (s *State) planAction(w *jobpb.Write, now int64) (plan, error) {
+func (s *State) planAction(w *jobpb.Write, former *api.Operator, now int64) (plan, error) {
 	signer := w.Signer
 	switch action := w.Write.GetAction().(type) {
 	case *api.Write_Transfer:
 		return s.planTransfer(w, action.Transfer)
 	case *api.Write_Register:
-		return s.planRegister(signer, action.Register)
+		return s.planRegister(signer, former, action.Register)
 	case *api.Write_Rotate:
 		return s.planRotate(signer, action.Rotate)
 	case *api.Write_Leave:
-		return s.planLeave(signer)
+		return s.planLeave(signer, former)
 	case *api.Write_Request:
 		return s.planRequest(signer, action.Request, now)
 	}

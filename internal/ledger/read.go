@@ -95,7 +95,10 @@ func (n *node) GetOperator(ctx context.Context, request *api.GetOperatorRequest)
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	operator, epochs := n.state.Operator(request.Identity)
+	operator, epochs, err := n.state.Operator(ctx, request.Identity)
+	if err != nil {
+		return nil, named(err)
+	}
 	if operator == nil {
 		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "%x has never registered as an operator", request.Identity)
 	}

@@ -131,6 +131,10 @@ func loadRegistries(db pebble.Reader, open []job.Record) (registries []job.Regis
 	return registries, nil
 }
 
+func storedOperator(db pebble.Reader, identity []byte) (*api.Operator, error) {
+	return getMessage[api.Operator](db, operators.key(identity))
+}
+
 // storedJob reads a job that an index names, and so must exist.
 func storedJob(db pebble.Reader, id uint64) (*api.Job, error) {
 	record, err := getMessage[api.Job](db, jobs.at(id))

@@ -2,8 +2,8 @@
 // package job on committed entries, stores what they change together with the
 // Merkle log, and answers questions about the outcome.
 //
-// Memory holds the open jobs, funded accounts, operators and unexpired writes. History
-// is only on disk, and a restart reads none of it.
+// Memory holds the open jobs, funded accounts, registered operators and unexpired
+// writes. History is only on disk, and a restart reads none of the jobs in it.
 package state
 
 import (
@@ -91,6 +91,13 @@ func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
 	steps, err := decodeEntries(entries)
 	if err != nil {
 		return nil, err
+	}
+	for i, step := range steps {
+		if identity := job.FormerOf(step.Command); identity != nil {
+			if steps[i].Former, err = storedOperator(tx, identity); err != nil {
+				return nil, err
+			}
+		}
 	}
 	results, changes := s.run(steps)
 
@@ -189,7 +196,14 @@ func (s *State) NextDeadline() time.Time { return s.rules.NextDeadline() }
 // be at the last entry's time. A copy of a write that looks late may be on its
 // way with an earlier stamp, and then only the log can tell.
 func (s *State) Check(ctx context.Context, command *jobpb.Command, now time.Time) (*api.Outcome, error) {
-	outcome, visible, err := s.check(command, now)
+	var former *api.Operator
+	if identity := job.FormerOf(command); identity != nil {
+		var err error
+		if former, _, err = s.Operator(ctx, identity); err != nil {
+			return nil, err
+		}
+	}
+	outcome, visible, err := s.check(command, former, now)
 	select {
 	case <-visible:
 	case <-ctx.Done():
@@ -203,12 +217,12 @@ func (s *State) Check(ctx context.Context, command *jobpb.Command, now time.Time
 	return outcome, err
 }
 
-func (s *State) check(command *jobpb.Command, now time.Time) (*api.Outcome, <-chan struct{}, error) {
+func (s *State) check(command *jobpb.Command, former *api.Operator, now time.Time) (*api.Outcome, <-chan struct{}, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	outcome, err := s.rules.Check(command, now)
+	outcome, err := s.rules.Check(command, former, now)
 	if err != nil {
-		outcome, err = s.rules.Check(command, s.time)
+		outcome, err = s.rules.Check(command, former, s.time)
 	}
 	return outcome, s.visible, err
 }
@@ -220,11 +234,28 @@ func (s *State) Balance(account []byte) uint64 {
 	return s.rules.Balance(account)
 }
 
-// Operator returns an operator, or nil, and the epochs that jobs may name.
-func (s *State) Operator(identity []byte) (*api.Operator, []uint64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.rules.Operator(identity), s.rules.EpochsInUse(identity)
+// Operator returns an operator, even one that has left, or nil; and the epochs
+// that jobs may name.
+func (s *State) Operator(ctx context.Context, identity []byte) (*api.Operator, []uint64, error) {
+	for ctx.Err() == nil {
+		s.mu.RLock()
+		operator, epochs, visible := s.rules.Operator(identity), s.rules.EpochsInUse(identity), s.visible
+		s.mu.RUnlock()
+		if operator != nil {
+			return operator, epochs, nil
+		}
+		select {
+		case <-visible: // it may have left just now
+		case <-ctx.Done():
+			continue
+		}
+		stored, err := read(s, func(db pebble.Reader) (*api.Operator, error) { return storedOperator(db, identity) })
+		if stored == nil || stored.Left {
+			return stored, nil, err
+		}
+		// It has registered meanwhile, and only the rules know its epochs.
+	}
+	return nil, nil, ctx.Err()
 }
 
 // Operators returns every operator that has not left, in no order.
