@@ -2,8 +2,6 @@ package bfv
 
 import (
 	"errors"
-	"sync/atomic"
-
 	"github.com/quorumglass/quorumglass/internal/field"
 	"github.com/quorumglass/quorumglass/internal/proof"
 )
@@ -33,31 +31,6 @@ func cutOpening(p *Params, v vector) anchorOpening {
 
 // anchorWitnessLen counts the witness that opens the slice, and then the anchor's opening.
 func (p *Params) anchorWitnessLen() int { return p.shareWitnessLen() + p.openingLen() }
-
-// anchorPolys are h1…h4. Like g they are a network's own, so that one lattice
-// reduction cannot serve against every network.
-type anchorPolys struct {
-	profile Profile
-	network [32]byte
-	h       [4]publicPoly
-}
-
-// latestAnchorPolys spares each job a copy: a process seldom meets a second network.
-var latestAnchorPolys atomic.Pointer[anchorPolys]
-
-func (j *Job) h() *[4]publicPoly {
-	polys := latestAnchorPolys.Load()
-	if polys == nil || polys.profile != j.params.Profile || polys.network != j.network {
-		polys = &anchorPolys{profile: j.params.Profile, network: j.network}
-		for i := range polys.h {
-			seed := chainOf(labelH, j.network[:])
-			seed.AbsorbUint(uint64(i + 1))
-			polys.h[i] = drawPublicPoly(polys.profile, seed)
-		}
-		latestAnchorPolys.Store(polys)
-	}
-	return &polys.h
-}
 
 // anchorSource has x as A2 gives it, and in order the equations of A1 and A3.
 func (j *Job) anchorSource(r ring, body []byte) (keyShareSource, error) {

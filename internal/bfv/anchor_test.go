@@ -116,7 +116,7 @@ func TestBadAnchoredSharesAreRefused(t *testing.T) {
 				keyShare, _, opening := c.anchorWitness()
 				body := c.commitTo(keyShare, opening)
 				test.cheat(opening, keyShare)
-				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(total)
+				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(&rings, total)
 
 				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), opening))
 				checkCheat(t, c.shareSystem(c.byAnchor(body), total, value), opening, verifier.Verify(total, Share{value, proved}), test.flaws...)

@@ -22,8 +22,9 @@ type Job struct {
 	members []Member
 	digest  Digest
 
-	// a carries the job key, and g the operator keys. Each is drawn on first use.
+	// a carries the job key, and is drawn on first use. The others are those of [networkPolys].
 	a, g func() publicPoly
+	h    func() *[4]publicPoly
 }
 
 // NewJob fixes a job, whose id must be unique in the network. members[0] is
@@ -35,7 +36,8 @@ func NewJob(network, id [32]byte, params *Params, members []Member) (*Job, error
 	j := &Job{network: network, params: params, members: slices.Clone(members)}
 	j.digest = jobDigest(network, id, params, members)
 	j.a = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelA, j.digest[:])) })
-	j.g = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelG, network[:])) })
+	polys := polysOf(params.Profile, network)
+	j.g, j.h = polys.g, polys.h
 	return j, nil
 }
 

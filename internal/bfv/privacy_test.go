@@ -50,7 +50,7 @@ func TestFewerThanThresholdLearnNeitherKeyNorBallot(t *testing.T) {
 		// attack reports whether the members, with any further values, find the key and open the ballot.
 		attack := func(members []int, further ...MemberValue) (foundKey, openedBallot bool) {
 			for _, member := range members {
-				further = append(further, MemberValue{member, c.keyShare(member).decrypt(ballot)})
+				further = append(further, MemberValue{member, c.keyShare(member).decrypt(&rings, ballot)})
 			}
 			counts := must(p.interpolate(ballot.C0(), further))
 			return c.isSecretKey(interpolate(c.keyShares(members), 0)[:n]), slices.Equal(counts, testVote)

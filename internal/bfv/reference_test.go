@@ -304,7 +304,7 @@ func TestTransposesMatchTheSpecification(t *testing.T) {
 			total := c.vote(randomVote(c.params))
 			c.voteSystem(total.Bytes()).checkTranspose(t, "vote", c.voteStatement(c.key, testCredential, total, total.Bytes()))
 
-			value := c.keyShare(2).decrypt(total)
+			value := c.keyShare(2).decrypt(&rings, total)
 			verifier := c.verifier(2)
 			c.shareSystem(c.bySlice(2, c.slices[1]), total, value).checkTranspose(t, "share", must(verifier.statement(r, total, value)))
 

@@ -47,9 +47,13 @@ type ring struct {
 	degree int
 }
 
-var rings field.Pool
+// warmRings serve only the provers that have been warmed, which keep them.
+var rings, warmRings field.Pool
 
 func newRing(profile Profile) ring { return ring{rings.Get(), profile.Degree()} }
+
+// another returns a ring from the same pool, for vectors that need not live as long as r's.
+func (r ring) another() ring { return ring{r.Another(), r.degree} }
 
 // ntt transforms the concatenation of parts, padded with zeros. The padding
 // is the transpose of truncation.

@@ -62,6 +62,7 @@ type ShareProver struct {
 	keyShare   *keyShare
 	commitment *proof.Commitment
 	spent      atomic.Bool
+	rings      *field.Pool
 	letGo      func() // of the memory that Warm keeps
 }
 
@@ -86,27 +87,29 @@ func newShareProver(verifier *ShareVerifier, keyShare *keyShare, witness []int8)
 	if err != nil {
 		return nil, err
 	}
-	return &ShareProver{verifier: verifier, keyShare: keyShare, commitment: commitment, letGo: func() {}}, nil
+	return &ShareProver{verifier: verifier, keyShare: keyShare, commitment: commitment, rings: &rings, letGo: func() {}}, nil
 }
+
+func (p *ShareProver) newRing() ring { return ring{p.rings.Get(), p.keyShare.profile.Degree()} }
 
 // Warm readies the process's memory and tables for Finish, and keeps them ready
 // until the prover is spent. It decrypts nothing. Call it at most once, and not
 // at the same time as another method.
 func (p *ShareProver) Warm() error {
-	freeRings, _ := rings.Keep()
-	p.letGo = freeRings
+	freeRings, _ := warmRings.Keep()
+	p.rings, p.letGo = &warmRings, freeRings
 	params := p.verifier.job.params
 	zero, err := NewCiphertext(params.Profile, params.Counters)
 	if err != nil {
 		return err
 	}
-	r := newRing(params.Profile)
+	r := p.newRing()
 	defer r.Release()
 	statement, err := p.verifier.statement(r, zero, make([]byte, field.PackedLen(params.Counters)))
 	if err != nil {
 		return err
 	}
-	freeProver, err := proof.Rehearse(params.Profile.proofs(), statement)
+	freeProver, err := p.commitment.Rehearse(statement)
 	if err != nil {
 		return err
 	}
@@ -129,10 +132,10 @@ func (p *ShareProver) Finish(total *Ciphertext) (Share, error) {
 		return Share{}, ErrShareSpent
 	}
 	defer p.erase()
-	r := newRing(params.Profile)
+	r := p.newRing()
 	defer r.Release()
 
-	value := p.keyShare.decrypt(total)
+	value := p.keyShare.decrypt(p.rings, total)
 	statement, err := p.verifier.statement(r, total, value)
 	if err != nil {
 		return Share{}, err

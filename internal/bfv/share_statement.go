@@ -40,7 +40,7 @@ func (v *ShareVerifier) statement(r ring, total *Ciphertext, value []byte) (proo
 		Equations:  source.equations + p.Counters,
 		Chain:      state,
 		Transpose: func(dst, weights vector) field.Element {
-			r := newRing(p.Profile)
+			r := r.another()
 			defer r.Release()
 			onSource, onValue := take(&weights, source.equations), weights
 			onX := r.Vector(p.width())

@@ -39,7 +39,7 @@ func TestBadSharesAreRefused(t *testing.T) {
 				slice, trits := c.slices[test.owner-1], make([]int8, p.shareWitnessLen())
 				keyShare := must(p.openSlice(c.secrets[test.owner-1], slice, trits))
 				test.cheat(cutShareWitness(p, trits), keyShare)
-				value := keyShare.decrypt(total)
+				value := keyShare.decrypt(&rings, total)
 
 				verifier := must(c.NewShareVerifier(c.key.Digest(), 1, c.keys[0], slice))
 				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), trits))

@@ -105,8 +105,8 @@ func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) 
 // decrypt returns d_j = [c1·x_s] + x_E, the value of a share of c, with no
 // proof. c must be of the key share's job. Two values from one key share
 // cancel its smudging, so whoever publishes them gives the key share away.
-func (s *keyShare) decrypt(c *Ciphertext) []byte {
-	r := newRing(s.profile)
+func (s *keyShare) decrypt(pool *field.Pool, c *Ciphertext) []byte {
+	r := ring{pool.Get(), s.profile.Degree()}
 	defer r.Release()
 	xs, xE := s.x[:r.degree], s.x[r.degree:]
 	d := r.product(r.ntt(c.c1()), r.ntt(xs))[:len(xE)]

@@ -121,7 +121,7 @@ func TestVoteProofIsBound(t *testing.T) {
 func TestChallengesDependOnAllOfEachMessage(t *testing.T) {
 	c, r := newCommittee(testSpec(Toy, 3, 2)), testRing(t, Toy)
 	p, total := c.params, c.vote(testVote)
-	value := c.keyShare(1).decrypt(total)
+	value := c.keyShare(1).decrypt(&rings, total)
 	ciphertext := func(data []byte) *Ciphertext { return must(ParseCiphertext(Toy, p.Counters, data)) }
 	share := func(slice, total, value []byte) proof.Statement {
 		return must(must(c.NewShareVerifier(c.key.Digest(), 1, c.keys[0], slice)).statement(r, ciphertext(total), value))

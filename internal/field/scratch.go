@@ -51,6 +51,9 @@ func (p *Pool) Get() *Scratch {
 // Keep keeps released memory from the collector until done is called, and reports
 // whether nobody was keeping it before. It is for a process that is idle now and
 // will be in a hurry later: page faults can cost a proof more than its arithmetic.
+//
+// A Scratch never shrinks, and a busy process may never be without a keeper. So
+// the pool should serve that hurried work and no other.
 func (p *Pool) Keep() (done func(), first bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -82,6 +85,9 @@ func (p *Pool) put(s *Scratch) {
 	}
 	p.kept = append(p.kept, s)
 }
+
+// Another returns a second Scratch from the same pool, which the caller must Release.
+func (s *Scratch) Another() *Scratch { return s.pool.Get() }
 
 // cacheLine is the number of elements in a cache line. Vectors start on one.
 const cacheLine = 8

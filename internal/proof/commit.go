@@ -8,8 +8,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/field"
 )
 
-// Provers need several times the memory that verifiers do.
-var proving, verifying field.Pool
+// Provers need several times the memory that verifiers do. Only that of
+// rehearsed proofs is ever kept from the collector.
+var proving, verifying, rehearsing field.Pool
 
 // A Commitment is the part of a proof that needs no statement, and most of its
 // cost, so it can be made ahead of time. It holds the witness, and must stay
@@ -18,7 +19,8 @@ var proving, verifying field.Pool
 //
 // Its methods may be called concurrently. The first call takes effect.
 type Commitment struct {
-	secrets atomic.Pointer[committed]
+	secrets   atomic.Pointer[committed]
+	rehearsed atomic.Bool
 }
 
 // committed is the outcome of prover steps 1 to 3. The rows' values at the code
@@ -51,11 +53,14 @@ func (c *Commitment) Prove(statement Statement) ([]byte, error) {
 		return nil, ErrSpent
 	}
 	defer secrets.wipe()
-	if statement.WitnessLen != secrets.witnessLen {
-		return nil, fmt.Errorf("%w: %d trits committed, and the statement has %d",
-			ErrWitnessSize, secrets.witnessLen, statement.WitnessLen)
+	if err := secrets.check(statement); err != nil {
+		return nil, err
 	}
-	scratch := proving.Get()
+	pool := &proving
+	if c.rehearsed.Load() {
+		pool = &rehearsing
+	}
+	scratch := pool.Get()
 	defer scratch.Release()
 	return newProver(secrets, statement, scratch).prove(), nil
 }
@@ -69,20 +74,30 @@ func (c *Commitment) Discard() {
 
 // Rehearse takes the prover through a statement with rows of zeros, and throws
 // the outcome away. It uses no secret. A first proof builds tables and touches
-// fresh memory; from now until done is called, a real one of the same size does
-// not have to.
-func Rehearse(profile Profile, statement Statement) (done func(), err error) {
-	s, err := newShape(profile, statement.WitnessLen)
-	if err != nil {
+// fresh memory; from now until done is called, Prove does not have to.
+func (c *Commitment) Rehearse(statement Statement) (done func(), err error) {
+	secrets := c.secrets.Load()
+	if secrets == nil {
+		return nil, ErrSpent
+	}
+	if err := secrets.check(statement); err != nil {
 		return nil, err
 	}
-	done, first := proving.Keep()
+	c.rehearsed.Store(true)
+	done, first := rehearsing.Keep()
 	if first {
-		scratch := proving.Get()
+		scratch := rehearsing.Get()
 		defer scratch.Release()
-		newProver(newCommitted(s), statement, scratch).prove()
+		newProver(newCommitted(secrets.shape), statement, scratch).prove()
 	}
 	return done, nil
+}
+
+func (c *committed) check(statement Statement) error {
+	if statement.WitnessLen != c.witnessLen {
+		return fmt.Errorf("%w: %d trits committed, and the statement has %d", ErrWitnessSize, c.witnessLen, statement.WitnessLen)
+	}
+	return nil
 }
 
 func newCommitted(s shape) *committed {

@@ -1,0 +1,38 @@
+package bfv
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// networkPolys are a network's own, so that one lattice reduction cannot serve
+// against every network. Each is drawn on first use.
+type networkPolys struct {
+	profile Profile
+	network [32]byte
+	// g carries the operator keys, and h1…h4 the anchors.
+	g func() publicPoly
+	h func() *[4]publicPoly
+}
+
+// latestPolys spares each job a copy: a process seldom meets a second network.
+var latestPolys atomic.Pointer[networkPolys]
+
+func polysOf(profile Profile, network [32]byte) *networkPolys {
+	if polys := latestPolys.Load(); polys != nil && polys.profile == profile && polys.network == network {
+		return polys
+	}
+	polys := &networkPolys{profile: profile, network: network}
+	polys.g = sync.OnceValue(func() publicPoly { return drawPublicPoly(profile, chainOf(labelG, network[:])) })
+	polys.h = sync.OnceValue(func() *[4]publicPoly {
+		var h [4]publicPoly
+		for i := range h {
+			seed := chainOf(labelH, network[:])
+			seed.AbsorbUint(uint64(i + 1))
+			h[i] = drawPublicPoly(profile, seed)
+		}
+		return &h
+	})
+	latestPolys.Store(polys)
+	return polys
+}
