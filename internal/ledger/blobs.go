@@ -22,10 +22,14 @@ const (
 	maxBlobsBytes = rpc.MaxMessageSize - 1024
 
 	maxSmallBlob      = 64 << 10
-	smallBlobOverhead = 8 << 10
+	smallBlobOverhead = 512
 	smallBlobBudget   = 96 << 20
-	smallBlobLife     = 5 * time.Minute
 	blobTimeout       = 20 * time.Second
+
+	// linger is how long memory holds a blob that nobody reads, or what was worked
+	// out for a job that has ended. Observers ask within moments of each other.
+	linger    = 30 * time.Second
+	trimEvery = time.Second
 
 	// prepareAhead is how long before its close a job's share verifiers are made.
 	prepareAhead    = time.Minute
@@ -96,7 +100,8 @@ func (n *node) readBlob(ctx context.Context, hash replica.Hash) ([]byte, error) 
 		if len(data) > maxSmallBlob {
 			return data, cache.Unkept, err
 		}
-		return data, len(data) + smallBlobOverhead, err
+		data = slices.Clone(data) // it came in a buffer some blocks longer
+		return data, cap(data) + smallBlobOverhead, err
 	})
 }
 
@@ -130,14 +135,22 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
 }
 
+// trimCaches keeps the caches to the jobs that are open, or that somebody is reading.
+func (n *node) trimCaches(ctx context.Context) {
+	linger := min(linger, n.genesis.Retention())
+	every(ctx, trimEvery, func() {
+		n.verifier.DropIdle()
+		n.verifier.DropEnded(n.openJobs(), linger)
+		n.smallBlobs.DropIdle(linger)
+	})
+}
+
 // prepareCloses sums the dealings and reads the anchors of the jobs that will soon
 // close, one job at a time, so that at the close there is nothing left to do but
 // check the shares. Every replica does, since a share may come to any.
 func (n *node) prepareCloses(ctx context.Context) {
 	prepared := map[uint64]int{} // how many anchors each job had by then
 	every(ctx, prepareInterval, func() {
-		n.verifier.DropIdle()
-		n.smallBlobs.DropIdle(smallBlobLife)
 		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
 		still := map[uint64]int{}
 		for _, record := range n.openJobs() {

@@ -138,7 +138,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
-	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.tellPeers, n.markAway} {
+	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
 		group.Go(func() error {
 			duty(ctx)
 			return nil

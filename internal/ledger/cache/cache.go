@@ -30,9 +30,11 @@ type entry[K comparable, V any] struct {
 	value  V
 	err    error
 
-	size  int
-	used  time.Time
-	place *list.Element
+	size int
+	used time.Time
+	// needed is when DropUnneeded last found it so.
+	needed time.Time
+	place  *list.Element
 }
 
 // New returns a cache whose values' sizes add up to no more than budget.
@@ -105,6 +107,22 @@ func (c *Cache[K, V]) DropIdle(idle time.Duration) {
 			return
 		}
 		c.drop(oldest)
+	}
+}
+
+// DropUnneeded drops the values that have been neither used nor found needed for
+// the given time. It asks about every key, and needed must not call the cache.
+func (c *Cache[K, V]) DropUnneeded(linger time.Duration, needed func(K) bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	for key, e := range c.entries {
+		switch {
+		case needed(key):
+			e.needed = now
+		case e.place != nil && now.Sub(e.needed) >= linger && now.Sub(e.used) >= linger:
+			c.drop(e)
+		}
 	}
 }
 

@@ -18,6 +18,14 @@ type summed struct {
 	verifiers []*bfv.ShareVerifier
 }
 
+func (s *summed) size() int {
+	size := (1 + len(s.verifiers)) * partSize
+	for _, slice := range s.slices {
+		size += cap(slice)
+	}
+	return size
+}
+
 // Slices returns every member's part of a keyed job's summed dealings.
 func (v *Verifier) Slices(ctx context.Context, job *api.Job) ([][]byte, error) {
 	sum, err := v.summed(ctx, job)
@@ -71,7 +79,7 @@ func (v *Verifier) anchoredVerifier(ctx context.Context, job *api.Job, member in
 			return nil, 0, err
 		}
 		verifier, err := plain.TrustAnchor(anchor)
-		return verifier, jobContext.Params().AnchorBodySize(), err
+		return verifier, jobContext.Params().AnchorBodySize() + 2*partSize, err
 	})
 }
 
@@ -96,7 +104,7 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 		if err == nil && !job.Stage.Final() {
 			sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
 		}
-		return sum, len(sum.slices) * jobContext.Params().SliceSize(), err
+		return sum, sum.size(), err
 	})
 }
 

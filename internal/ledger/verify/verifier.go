@@ -23,8 +23,8 @@ const (
 	sliceBudget   = 256 << 20
 	anchorBudget  = 128 << 20
 
-	// contextSize is a generous guess at a job's context.
-	contextSize = 48 << 10
+	// partSize is about what a cache's entry, or a share verifier, takes beside its bulk.
+	partSize    = 512
 	idleLife    = 5 * time.Minute
 	loadTimeout = 20 * time.Second
 )
@@ -68,6 +68,19 @@ func (v *Verifier) DropIdle() {
 	v.keys.DropIdle(idleLife)
 	v.slices.DropIdle(idleLife)
 	v.anchors.DropIdle(idleLife)
+}
+
+// DropEnded frees what belongs to jobs that have been neither open nor asked
+// about for the given time. It should be called several times in that.
+func (v *Verifier) DropEnded(open []*api.Job, linger time.Duration) {
+	ids := make(map[uint64]bool, len(open))
+	for _, job := range open {
+		ids[job.Id] = true
+	}
+	isOpen := func(job uint64) bool { return ids[job] }
+	v.contexts.DropUnneeded(linger, isOpen)
+	v.slices.DropUnneeded(linger, isOpen)
+	v.anchors.DropUnneeded(linger, func(s seat) bool { return isOpen(s.job) })
 }
 
 // CachedBytes is roughly the memory that the caches hold.
@@ -187,7 +200,8 @@ func tooLarge(what string, size, limit int) error {
 func (v *Verifier) context(ctx context.Context, job *api.Job) (*bfv.Job, error) {
 	return v.contexts.Get(ctx, job.Id, func() (*bfv.Job, int, error) {
 		jobContext, err := v.network.Job(job)
-		return jobContext, contextSize, err
+		// Most of it is one polynomial, in two forms of eight bytes a coefficient.
+		return jobContext, 2*8*v.network.Profile.Degree() + 4*partSize, err
 	})
 }
 
