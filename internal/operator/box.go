@@ -43,9 +43,7 @@ func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 	c.mu.Lock()
 	box := c.boxes[job]
 	if box == nil && c.loading < maxLoading {
-		box = &ballotBox{loaded: make(chan struct{}), recent: make(map[uint32]ballot.Entry)}
-		box.idle = time.AfterFunc(boxIdle, func() { c.drop(job, box) })
-		c.boxes[job] = box
+		box = c.addBox(job)
 		c.loading++
 		go c.load(job, box)
 	}
@@ -66,6 +64,14 @@ func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 	}
 	box.idle.Reset(boxIdle)
 	return box, nil
+}
+
+// addBox needs c.mu held.
+func (c *certifier) addBox(job uint64) *ballotBox {
+	box := &ballotBox{loaded: make(chan struct{}), recent: make(map[uint32]ballot.Entry)}
+	box.idle = time.AfterFunc(boxIdle, func() { c.drop(job, box) })
+	c.boxes[job] = box
+	return box
 }
 
 func errClosed(job uint64) error {
@@ -113,12 +119,16 @@ func (c *certifier) drop(job uint64, box *ballotBox) {
 	}
 }
 
-// close saves the work of verifying ballots that the ledger would refuse.
+// close saves the work of verifying ballots that the ledger would refuse. An empty
+// box takes the place of the job's, and turns late batches away without its key.
 func (c *certifier) close(job uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if box := c.boxes[job]; box != nil {
-		box.closed.Store(true)
+	if box := c.boxes[job]; box != nil && !box.closed.Swap(true) {
+		box.idle.Stop()
+		empty := c.addBox(job)
+		empty.closed.Store(true)
+		close(empty.loaded)
 	}
 }
 
