@@ -138,6 +138,7 @@ func Run(ctx context.Context, config Config) error {
 		go g.trackLedger(client)
 	}
 	go g.checkReplicas()
+	go g.lanes.sweep()
 	config.Ready(g.ready)
 	g.log.Info("gateway serving", "address", config.Listener.Addr().String(), "https", server.TLSConfig != nil)
 	return transport.Serve(ctx, server, config.Listener)

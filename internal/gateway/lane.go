@@ -36,6 +36,7 @@ type lane struct {
 	poll       *ballot.Poll
 	committee  *committee
 	closes     time.Time // in ledger time
+	loaded     time.Time // likewise
 	refreshing singleflight.Group
 
 	mu sync.Mutex
@@ -70,6 +71,7 @@ func newLane(g *gateway, response *api.GetJobResponse, poll *ballot.Poll) *lane 
 		poll:      poll,
 		committee: newCommittee(g, response.Job),
 		closes:    time.UnixMilli(response.Job.Spec().ClosesMs),
+		loaded:    g.ledger.Now(),
 		pending:   make(map[uint32]*entry),
 	}
 	l.learn(response)

@@ -8,14 +8,19 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
 const (
 	// maxLanes bounds the jobs whose keys are held, at some 100 KB each.
 	maxLanes = 2048
 	// laneIdle is how long an unused lane is kept.
-	laneIdle    = 5 * time.Minute
-	loadTimeout = 10 * time.Second
+	laneIdle = 5 * time.Minute
+	// closedLaneLife is how long a lane outlasts its poll's close: time enough for
+	// the last voters to send again. Any later ballot has it loaded anew.
+	closedLaneLife = 2 * castTimeout
+	sweepEvery     = time.Second
+	loadTimeout    = 10 * time.Second
 )
 
 // lanes holds a lane for each job that has been asked about lately. Dropping
@@ -29,6 +34,18 @@ type lanes struct {
 
 func newLanes(g *gateway) *lanes {
 	return &lanes{gateway: g, recent: newRecent[uint64, *lane](maxLanes, laneIdle)}
+}
+
+// sweep drops the lanes of polls that have closed, until the gateway stops.
+func (ls *lanes) sweep() {
+	for sleep.For(ls.gateway.ctx, sweepEvery) == nil {
+		ls.dropClosed(ls.gateway.ledger.Now())
+	}
+}
+
+func (ls *lanes) dropClosed(ledgerTime time.Time) {
+	cutoff := ledgerTime.Add(-closedLaneLife)
+	ls.recent.deleteFunc(func(_ uint64, l *lane) bool { return l.closes.Before(cutoff) && l.loaded.Before(cutoff) })
 }
 
 func (ls *lanes) get(ctx context.Context, id uint64) (*lane, error) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"sync"
 	"time"
 )
@@ -36,6 +37,14 @@ func (r *recent[K, V]) ensure(key K, create func() V) V {
 		r.young[key] = value
 	}
 	return value
+}
+
+// deleteFunc forgets the entries that del picks, used or not.
+func (r *recent[K, V]) deleteFunc(del func(K, V) bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.young, del)
+	maps.DeleteFunc(r.old, del)
 }
 
 func (r *recent[K, V]) touch(key K) (V, bool) {
