@@ -81,6 +81,7 @@ func (n *node) collectors() []prometheus.Collector {
 		gauge("request_bytes", "Memory charged to the requests under way.", n.gate.Used),
 		gauge("cache_bytes", "Memory that holds epoch keys and summed dealings.", n.verifier.CachedBytes),
 		gauge("blob_cache_bytes", "Memory that holds the small blobs that were lately read.", n.smallBlobs.Bytes),
+		gauge("log_cache_bytes", "Memory that holds the newest entries of the replicated log.", func() uint64 { return status().LogCacheBytes }),
 		gauge("database_cache_bytes", "Memory that holds the database's cache and memtables.", n.state.DatabaseMemory),
 		gauge("shares_waiting", "Shares and other urgent work waiting for a processor.", func() int { return n.pool.Waiting(workpool.Urgent) }),
 		gauge("dealings_waiting", "Dealings waiting for a processor.", func() int { return n.pool.Waiting(workpool.Bulk) }),

@@ -59,6 +59,8 @@ type Status struct {
 	RoundTrip time.Duration
 	// MissingBlobs counts the blobs that are kept but not yet held here.
 	MissingBlobs int
+	// LogCacheBytes is the memory that holds the log's newest entries.
+	LogCacheBytes uint64
 }
 
 // Handler serves the other replicas, and refuses a request whose TLS client
@@ -125,17 +127,18 @@ func (r *Replica) Now() time.Time { return r.loop.view().epoch.Add(time.Since(r.
 func (r *Replica) Status() Status {
 	view := r.loop.view()
 	status := Status{
-		Self:         r.self,
-		Leader:       view.Leader,
-		Waiting:      view.Waiting,
-		Recovering:   view.Recovering,
-		Term:         view.Term,
-		Committed:    view.Committed,
-		Applied:      view.Applied,
-		Elections:    view.Elections,
-		ClockError:   r.cfg.WallClock().Sub(r.Now()),
-		RoundTrip:    view.RoundTrip,
-		MissingBlobs: r.blobs.Missing(),
+		Self:          r.self,
+		Leader:        view.Leader,
+		Waiting:       view.Waiting,
+		Recovering:    view.Recovering,
+		Term:          view.Term,
+		Committed:     view.Committed,
+		Applied:       view.Applied,
+		Elections:     view.Elections,
+		ClockError:    r.cfg.WallClock().Sub(r.Now()),
+		RoundTrip:     view.RoundTrip,
+		MissingBlobs:  r.blobs.Missing(),
+		LogCacheBytes: view.CacheBytes,
 	}
 	if r.ctx.Err() != nil {
 		status.Leader, status.Waiting, status.Recovering = -1, "stopped", false

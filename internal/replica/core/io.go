@@ -139,4 +139,5 @@ type Status struct {
 	Applied    uint64
 	Elections  uint64
 	RoundTrip  time.Duration // to the nearest peer, or zero if none is heard
+	CacheBytes uint64        // of the log's entries that are in memory
 }

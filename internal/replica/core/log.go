@@ -44,9 +44,10 @@ func (l *log) append(entries []*raftpb.Entry) {
 	l.last = positionOf(entries[len(entries)-1])
 }
 
-// evict trims the cache toward limit, keeping every entry from unwritten on.
+// evict trims the cache toward limit, and of what has been compacted away. It
+// keeps every entry from unwritten on.
 func (l *log) evict(limit, unwritten uint64) {
-	for l.cacheBytes > limit && l.firstCached() < unwritten {
+	for (l.cacheBytes > limit || l.firstCached() <= l.base.Index) && l.firstCached() < unwritten {
 		l.cacheBytes -= cost(l.cache[0])
 		l.cache[0] = nil
 		l.cache = l.cache[1:]

@@ -190,6 +190,7 @@ func (n *Node) Status() Status {
 		Applied:    n.applied.Index,
 		Elections:  n.elections,
 		RoundTrip:  n.clock.roundTrip(n.now),
+		CacheBytes: n.log.cacheBytes,
 	}
 	if n.gate != nil {
 		status.Waiting = n.gate.waiting
