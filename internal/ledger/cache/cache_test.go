@@ -42,3 +42,27 @@ func TestLoadingAndDropping(t *testing.T) {
 		}
 	})
 }
+
+func TestAValueLingersAfterItWasLastNeededOrUsed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New[int, int](100)
+		use := func(size int) {
+			c.Get(t.Context(), size, func() (int, int, error) { return 0, size, nil })
+		}
+		minuteLater := func(needed, want int) {
+			t.Helper()
+			time.Sleep(time.Minute)
+			if c.DropUnneeded(90*time.Second, func(size int) bool { return size == needed }); c.Bytes() != want {
+				t.Errorf("%d bytes are kept, want %d", c.Bytes(), want)
+			}
+		}
+		use(1)
+		use(2)
+		use(4)
+		minuteLater(1, 1+2+4)
+		use(2)
+		minuteLater(1, 1+2)
+		minuteLater(0, 1)
+		minuteLater(0, 0)
+	})
+}
