@@ -19,9 +19,13 @@ const (
 // http2Config favours few, large frames: most of our bytes are in messages of
 // 50 KB to 3 MB. The pings clear away connections whose other end has vanished;
 // callers that cannot wait so long have timeouts of their own.
+//
+// The table of sent headers has room for those that every call repeats. A larger
+// one fills, at both ends, with lengths and timeouts that never come again.
 func http2Config() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          2000,
+		MaxEncoderHeaderTableSize:     1 << 10,
 		MaxReadFrameSize:              128 << 10,
 		MaxReceiveBufferPerStream:     4<<20 - 1,
 		MaxReceiveBufferPerConnection: 16 << 20,
