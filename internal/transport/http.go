@@ -14,9 +14,13 @@ import (
 const (
 	dialTimeout   = 5 * time.Second
 	shutdownGrace = 3 * time.Second
+
+	// maxFrame is kept small because both ends of a connection hold buffers as
+	// large as the largest frame that it has ever carried.
+	maxFrame = 32 << 10
 )
 
-// http2Config favours few, large frames: most of our bytes are in messages of
+// http2Config has wide windows: most of our bytes are in messages of
 // 50 KB to 3 MB. The pings clear away connections whose other end has vanished;
 // callers that cannot wait so long have timeouts of their own.
 //
@@ -26,7 +30,7 @@ func http2Config() *http.HTTP2Config {
 	return &http.HTTP2Config{
 		MaxConcurrentStreams:          2000,
 		MaxEncoderHeaderTableSize:     1 << 10,
-		MaxReadFrameSize:              128 << 10,
+		MaxReadFrameSize:              maxFrame,
 		MaxReceiveBufferPerStream:     4<<20 - 1,
 		MaxReceiveBufferPerConnection: 16 << 20,
 		SendPingTimeout:               20 * time.Second,
