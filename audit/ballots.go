@@ -3,6 +3,7 @@ package audit
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -203,12 +204,23 @@ func (r *recount) conclude() {
 		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.ballots)
 	case r.weight != turnout.GetWeight():
 		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.weight, turnout.GetWeight())
-	case closed == nil:
-		c.show("%d ballots are valid; they were never decrypted", r.ballots)
-	case r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
+	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
 		c.find(WrongTotal, "the committed total is not the sum of the acknowledged ballots")
 	default:
-		c.show("%d valid ballots, each with its own credential, add up to the committed total", r.ballots)
+		c.show("%s", soundBallots(r.ballots, closed != nil))
 	}
 	r.examination.signed = r.signed
+}
+
+// soundBallots words the finding that all is well with a poll's ballots.
+func soundBallots(count uint32, totalled bool) string {
+	switch {
+	case count == 1 && totalled:
+		return "1 valid ballot is the committed total"
+	case count == 1:
+		return "1 ballot is valid; it was never decrypted"
+	case totalled:
+		return fmt.Sprintf("%d valid ballots, each with its own credential, add up to the committed total", count)
+	}
+	return fmt.Sprintf("%d ballots are valid; they were never decrypted", count)
 }
