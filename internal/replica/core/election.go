@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Raft's own election timer draws from crypto/rand, which no seed can replay,
@@ -134,7 +135,26 @@ func (n *Node) tickElection(elapsed time.Duration) {
 		n.postponeCampaign()
 		e.withdrawn = false
 		_ = n.raft.Campaign()
+		n.countEndorsements()
 	}
+}
+
+// endorse gives a pre-vote unasked, to the member that a poll has shown to have the
+// best log of a ledger with no quorum. It saves that member a round trip. A pre-vote
+// promises nothing, so it need not wait for the gate; the vote itself does.
+func (n *Node) endorse(member int, term uint64) {
+	grant := &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(n.cfg.Self)), To: new(raftID(member)), Term: new(term)}
+	n.deliver(Message{From: n.cfg.Self, To: member, Raft: grant})
+}
+
+// countEndorsements drops any that are for an election which has already been held.
+func (n *Node) countEndorsements() {
+	for _, m := range n.endorsements {
+		if m.GetTerm() == n.vote.Term+1 && !m.GetReject() {
+			n.step(m)
+		}
+	}
+	n.endorsements = nil
 }
 
 // unavailable says why no proposal or read can succeed for now, if that is so.

@@ -95,8 +95,11 @@ func (n *Node) receiveRaft(from int, m *raftpb.Message) {
 		return
 	}
 	kind := m.GetType()
+	if kind == raftpb.MsgPreVoteResp && n.endorsements != nil {
+		n.endorsements[from] = m
+	}
 	if n.raft == nil {
-		if kind == raftpb.MsgPreVote {
+		if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
 			n.canvass = m
 		}
 		return

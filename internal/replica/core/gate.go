@@ -258,6 +258,9 @@ func (n *Node) concludePoll() {
 		n.restartGate(fmt.Sprintf("%d of %d disks are blank, so confirmed entries may be lost", blank, n.cfg.Members))
 		return
 	}
+	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
+		n.endorse(g.source, g.term+1)
+	}
 	n.copyFrom(n.log.last.Index)
 }
 

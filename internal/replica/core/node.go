@@ -54,8 +54,10 @@ type Node struct {
 	blobsFor *gate
 	// polledBy is the latest poll from each member, or zero.
 	polledBy []uint64
-	// canvass is the latest request for a pre-vote that came while at the gate.
+	// canvass is the latest request for a vote or a pre-vote that came while at the gate.
 	canvass *raftpb.Message
+	// endorsements are the pre-votes, by member, that came before the first campaign. They are nil after it.
+	endorsements []*raftpb.Message
 
 	leader     int
 	leading    *leadership // set while this node leads
@@ -90,7 +92,8 @@ func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 		clock:    newClock(cfg.Members, disk.Applied.Time, now),
 		deadline: deadline,
 
-		recoversBy: now.Mono + recoveryTime,
+		endorsements: make([]*raftpb.Message, cfg.Members),
+		recoversBy:   now.Mono + recoveryTime,
 	}
 	n.startGate()
 	return n

@@ -165,9 +165,9 @@ func TestFailover(t *testing.T) {
 // A failing poll must be seen within 2 s of the ledger's return, from however far.
 func TestRoundTripsFromAPowerCutToTheFirstStamp(t *testing.T) {
 	const roundTrip = 200 * time.Millisecond
-	// The handshake, the second poll, the log, the pre-vote, the vote and the commit.
-	// The pre-vote begins while the others copy the log, which saves half of one.
-	const limit = 11*roundTrip/2 + roundTrip/3
+	// The handshake, the second poll, half of one for the pre-votes, the vote and the
+	// commit. The others copy the log meanwhile.
+	const limit = 9*roundTrip/2 + roundTrip/3
 	for _, members := range []int{3, 5} {
 		scenario(t, members, func(w *world) {
 			w.weather.distance, w.handshakes = roundTrip/2, true
@@ -330,6 +330,24 @@ func TestSnapshotNoticeForEntriesAlreadyHeld(t *testing.T) {
 		})
 		if got, want := follower.node.Status().Committed, leader.node.log.base.Index; got != want || !follower.open() {
 			violated("told that %d is committed, the follower is at %d", want, got)
+		}
+	})
+}
+
+// An endorsement that outlived its election would let its holder unseat a working leader.
+func TestAStaleEndorsementCountsForNothing(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		m, leader := w.follower(), w.leader()
+		term := leader.node.vote.Term
+		w.isolate(m.id)
+		m.step(func(n *Node) {
+			n.endorsements = make([]*raftpb.Message, 3)
+			grant := &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), From: new(raftID(leader.id)), To: new(raftID(m.id)), Term: new(term)}
+			n.Receive(Message{From: leader.id, To: m.id, Raft: grant})
+		})
+		w.run(3 * time.Second)
+		if now := m.node.vote.Term; now != term {
+			violated("a replica that is cut off went from term %d to %d", term, now)
 		}
 	})
 }
