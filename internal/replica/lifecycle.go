@@ -58,6 +58,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{cfg: cfg, self: self, disk: store.NewDisk(cfg.FS), started: time.Now()}
 	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.cfg.NewClient = dialEarly(r.ctx, cfg, self)
 	if err := r.disk.Do(r.open); err != nil {
 		r.stop(err)
 		return nil, err
