@@ -211,10 +211,16 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 	if err != nil && request.Context().Err() != nil {
 		return nil, err
 	}
+	r, _ := request.Context().Value(routeKey{}).(route)
 	p.mu.Lock()
 	p.strain.note(sent, err == nil)
 	if err == nil {
-		s.heard = time.Now()
+		s.heard, p.unreachable = time.Now(), false
+		if !r.probe && s.suspect && sent.Sub(s.probed) > lostAfter*p.strain.stretch() {
+			s.giveUp()
+		}
+	} else if !r.probe {
+		p.unreachable = true
 	}
 	p.mu.Unlock()
 	if err != nil {

@@ -28,8 +28,13 @@ const (
 	// is swamped, that would be more to do and no sooner done.
 	probeTimeout = 600 * time.Millisecond
 	probeLife    = 8 * time.Second
+	// A probe is taken for lost, and not late, if its server answers a request that
+	// was sent lostAfter later.
+	lostAfter = time.Second
 	// reprobeAfter spaces the probes that let suspect servers back in, one at a time.
 	reprobeAfter = 500 * time.Millisecond
+	// outSpacing spaces those of Out, which each of a gateway's hundreds of watches may call.
+	outSpacing = 100 * time.Millisecond
 )
 
 // Server is one member of a pool.
@@ -64,7 +69,9 @@ type Pool struct {
 	back chan struct{}
 	// reprobed is when a suspect was last probed.
 	reprobed time.Time
-	strain   strain
+	// unreachable is set from a caller's failure to reach a server until the next answer from any.
+	unreachable bool
+	strain      strain
 }
 
 type server struct {
@@ -72,6 +79,7 @@ type server struct {
 	heard   time.Time
 	probed  time.Time
 	probing bool
+	giveUp  context.CancelFunc // ends the latest probe
 	suspect bool
 	// down is closed when the server becomes suspect, and replaced when it recovers.
 	down chan struct{}
@@ -81,7 +89,7 @@ type server struct {
 func New(config Config) *Pool {
 	p := &Pool{probe: config.Probe, hedgeAfter: config.HedgeAfter, home: config.Home, back: make(chan struct{})}
 	for _, s := range config.Servers {
-		p.servers = append(p.servers, &server{Server: s, down: make(chan struct{})})
+		p.servers = append(p.servers, &server{Server: s, giveUp: func() {}, down: make(chan struct{})})
 	}
 	return p
 }
@@ -91,6 +99,7 @@ type routeKey struct{}
 type route struct {
 	server int
 	pinned bool
+	probe  bool
 }
 
 // Prefer makes calls with the returned context begin at server n, counted
@@ -119,7 +128,10 @@ func (p *Pool) SetHome(i int) {
 func (p *Pool) SetURL(i int, url string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.servers[i].URL = url
+	if s := p.servers[i]; s.URL != url {
+		s.URL = url
+		s.giveUp() // the old address may never answer
+	}
 }
 
 // Order returns every server's number: the fit ones first, and within each kind
@@ -138,6 +150,9 @@ func (p *Pool) Order(ctx context.Context) []int {
 		} else {
 			fit = append(fit, i)
 		}
+	}
+	if len(fit) == 0 && p.unreachable {
+		return suspect // the caller's own attempt will tell as much as a probe
 	}
 	unprobed := slices.DeleteFunc(slices.Clone(suspect), func(i int) bool { return p.servers[i].probing })
 	if len(unprobed) > 0 && time.Since(p.reprobed) > reprobeAfter*p.strain.stretch() {
@@ -200,15 +215,18 @@ func (p *Pool) Check(i int) {
 }
 
 // Out reports whether every server is suspect, and if so probes them all, so that
-// calls go on as soon as one is back. It is only for callers that are few.
+// calls go on as soon as one is back. It is only for callers that are few. A lone
+// server is never probed, so nothing is known of it and it is never out.
 func (p *Pool) Out() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if slices.ContainsFunc(p.servers, func(s *server) bool { return !s.suspect }) {
+	if len(p.servers) == 1 || slices.ContainsFunc(p.servers, func(s *server) bool { return !s.suspect }) {
 		return false
 	}
-	for i := range p.servers {
-		p.startProbe(i)
+	for i, s := range p.servers {
+		if time.Since(s.probed) >= outSpacing {
+			p.startProbe(i)
+		}
 	}
 	return true
 }
@@ -219,10 +237,11 @@ func (p *Pool) startProbe(i int) {
 	if s.probing || len(p.servers) == 1 {
 		return
 	}
-	s.probing, s.probed = true, time.Now()
+	ctx := context.WithValue(context.Background(), routeKey{}, route{server: i, pinned: true, probe: true})
+	ctx, cancel := context.WithTimeout(ctx, probeLife)
+	s.probing, s.probed, s.giveUp = true, time.Now(), cancel
 	timeout := probeTimeout * p.strain.leniency()
 	go func() {
-		ctx, cancel := context.WithTimeout(Pin(context.Background(), i), probeLife)
 		var timer sync.WaitGroup
 		timer.Go(func() { Expire(ctx, timeout, func() { p.Suspect(i) }) })
 		err := p.probe(ctx)

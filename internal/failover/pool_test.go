@@ -317,3 +317,71 @@ func TestOutWakesWaitingCalls(t *testing.T) {
 		}
 	})
 }
+
+// A probe that had gone into a void once hid its server's return for the rest of its life.
+func TestALostProbeIsGivenUp(t *testing.T) {
+	for name, sign := range map[string]func(context.Context, *Pool){
+		"the server has moved":          func(_ context.Context, pool *Pool) { pool.SetURL(0, "http://elsewhere") },
+		"the server answers later ones": func(ctx context.Context, pool *Pool) { get(Pin(ctx, 0), pool, "/call") },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			pool, fakes := newPool()
+			fakes[0].paused.Store(true)
+			pool.Check(0)
+			time.Sleep(2 * lostAfter)
+			fakes[0].paused.Store(false)
+			sign(t.Context(), pool)
+			synctest.Wait()
+			pool.Order(t.Context())
+			if synctest.Wait(); pool.Down(0) == nil {
+				t.Errorf("%s, and is still suspect", name)
+			}
+			time.Sleep(probeLife)
+		})
+	}
+}
+
+// Each of a watch's attempts at a dead ledger once came with a probe, which was refused as well.
+func TestDeadServersAreNotProbedBesideACallersOwnAttempts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		const attempts = 30
+		attempt := func(i int) {
+			pool.Order(t.Context())
+			get(Pin(t.Context(), i%len(fakes)), pool, "/call")
+			time.Sleep(time.Second)
+		}
+		for i, f := range fakes {
+			f.dead.Store(true)
+			get(Pin(t.Context(), i), pool, "/call")
+			f.requests.Store(0)
+		}
+		for i := range attempts {
+			attempt(i)
+		}
+		var requests int32
+		for _, f := range fakes {
+			requests += f.requests.Load()
+			f.dead.Store(false)
+		}
+		if requests != attempts {
+			t.Errorf("%d attempts made %d requests", attempts, requests)
+		}
+		for i := range 1 + len(fakes) {
+			attempt(i)
+		}
+		for i := range fakes {
+			if pool.Down(i) == nil {
+				t.Errorf("server %d is back, and still suspect", i)
+			}
+		}
+	})
+}
+
+// A gateway whose one replica had ever failed took the ledger to be out from then on.
+func TestALoneServerIsNeverOut(t *testing.T) {
+	pool := New(Config{Servers: make([]Server, 1)})
+	if pool.Suspect(0); pool.Out() {
+		t.Error("it is out, and no probe will ever say otherwise")
+	}
+}
