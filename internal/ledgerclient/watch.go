@@ -3,6 +3,8 @@ package ledgerclient
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -23,19 +25,21 @@ const (
 	// maxHeld bounds the open jobs with which a watch begins.
 	maxHeld          = 512 << 20
 	responseOverhead = 1 << 10
+	// maxAhead bounds the jobs that are remembered from news that has come only in part.
+	maxAhead = 1 << 16
 )
 
 // Watch calls handle with every response of a watch, keepalives included, and
 // resumes at another server when its own fails or falls silent. A job may then
-// be repeated, and if a stream broke halfway through sending much, as it was earlier:
-// its Revision tells. It returns when ctx ends, handle fails, or the request is refused.
+// be repeated, but never as it was earlier. It returns when ctx ends, handle fails,
+// or the request is refused.
 func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
 	return c.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, _ bool) error { return handle(response) })
 }
 
 // WatchStreams is Watch, and also says which response is the first from a server.
 func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
-	w := &watch{client: c, request: proto.CloneOf(request), handle: handle}
+	w := &watch{client: c, request: proto.CloneOf(request), handle: handle, ahead: map[uint64]uint64{}}
 	// Whoever asks for frequent keepalives wants to know soon that an outage is over.
 	backoff, longest := minWatchBackoff, min(max(w.keepalive(), minWatchBackoff), maxWatchBackoff)
 	for attempt := 0; ; attempt++ {
@@ -50,6 +54,9 @@ func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest
 			return err
 		}
 		c.Pool.Suspect(server)
+		if c.direct && longest < maxWatchBackoff {
+			c.Pool.Out() // its probes also make the connections that the next attempts need
+		}
 		if backoff = min(2*backoff, longest); w.heard {
 			backoff = minWatchBackoff
 		}
@@ -67,6 +74,9 @@ type watch struct {
 	request *api.WatchJobsRequest
 	handle  func(*api.WatchJobsResponse, bool) error
 	heard   bool
+	// ahead holds the revisions of the jobs that were shown beyond request.AfterRevision.
+	// Much news comes in parts, and only the last of them moves that on.
+	ahead map[uint64]uint64
 }
 
 func (w *watch) keepalive() time.Duration {
@@ -87,10 +97,8 @@ func (w *watch) follow(parent context.Context, server int) error {
 		}
 	}(w.client.Pool.Down(server))
 
-	silence := w.keepalive() + keepaliveSlack/2
-	overdue := func() { failover.Expire(ctx, w.client.Pool.Allow(keepaliveSlack/2), cancel) }
-	watchdog := time.AfterFunc(silence, overdue)
-	defer func() { watchdog.Stop() }()
+	spoke := w.timeSilence(ctx, cancel)
+	defer func() { spoke() }()
 
 	stream, err := w.client.WatchJobs(ctx, w.request)
 	if err != nil {
@@ -100,7 +108,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 	defer cancel() // first, or Close would wait to drain the stream
 	var held []*api.WatchJobsResponse
 	for size := 0; stream.Receive(); {
-		watchdog.Stop() // a slow handler is not the server's fault
+		spoke() // a slow handler is not the server's fault
 		response := stream.Msg()
 		w.client.noteTime(response.TimeMs)
 		w.client.noteLoad(response.Swamped)
@@ -115,16 +123,29 @@ func (w *watch) follow(parent context.Context, server int) error {
 		} else if size += proto.Size(response) + responseOverhead; size > maxHeld {
 			return nil
 		}
-		// After a Reset the runtime would still wake at the old time, to no purpose.
-		watchdog = time.AfterFunc(silence, overdue)
+		spoke = w.timeSilence(ctx, cancel)
 	}
 	return fatal(parent, stream.Err())
+}
+
+// timeSilence calls leave once a keepalive is too late, unless spoke is called first.
+// Each silence has its own timer: after a Reset the runtime would still wake at the old time.
+func (w *watch) timeSilence(ctx context.Context, leave func()) (spoke func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(w.keepalive()+keepaliveSlack/2, func() {
+		failover.Expire(ctx, w.client.Pool.Allow(keepaliveSlack/2), leave)
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
 }
 
 func (w *watch) deliver(responses []*api.WatchJobsResponse) error {
 	for _, response := range responses {
 		first := !w.heard
 		w.heard = true
+		w.dropOlder(response)
 		if err := w.handle(response, first); err != nil {
 			return err
 		}
@@ -132,6 +153,22 @@ func (w *watch) deliver(responses []*api.WatchJobsResponse) error {
 		w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
 	}
 	return nil
+}
+
+// dropOlder removes the records that would take a job back, as those of a replica
+// that lags may after a stream has broken between two parts.
+func (w *watch) dropOlder(response *api.WatchJobsResponse) {
+	response.Updates = slices.DeleteFunc(response.Updates, func(update *api.WatchJobsResponse_Update) bool {
+		// A synced replica does not lag, whatever a gateway may have claimed before.
+		return !response.Synced && update.GetJob().GetRevision() < w.ahead[update.GetJob().GetId()]
+	})
+	covered := max(w.request.AfterRevision, response.Revision)
+	maps.DeleteFunc(w.ahead, func(_, revision uint64) bool { return revision <= covered })
+	for _, update := range response.Updates {
+		if job := update.GetJob(); job.GetRevision() > covered && len(w.ahead) < maxAhead {
+			w.ahead[job.Id] = job.Revision
+		}
+	}
 }
 
 // fatal returns nil for an error that trying again may cure.
