@@ -92,8 +92,15 @@ func (l *lane) standBy(ctx context.Context, otherAlive bool) error {
 	if otherAlive {
 		reserve = lastResort
 	}
-	until := time.Now().Add(min(l.remaining()-reserve, maxStandby))
-	for (g.congestion.present() || l.committee.congestion.present()) && time.Now().Before(until) {
+	for began := time.Now(); time.Since(began) < maxStandby; {
+		left := l.remaining()
+		congested := left > reserve && (g.congestion.present() || l.committee.congestion.present())
+		// However late it is, a copy that races the backlog of an outage can cost a
+		// whole batch of originals their turn.
+		racing := left > 0 && otherAlive && g.backlog.unsettled()
+		if !congested && !racing {
+			break
+		}
 		if err := sleep.For(ctx, standbyStep); err != nil {
 			return err
 		}

@@ -53,7 +53,9 @@ func (l *lane) attempt(ctx context.Context, entries []*entry) (again []*entry) {
 		l.finish(entries, nil, err)
 		return nil
 	}
+	answered := l.gateway.backlog.admit(ctx, l.remaining())
 	response, err := l.gateway.ledger.SubmitBatch(ctx, request)
+	answered()
 	reason := api.ReasonOf(err)
 	switch {
 	case err == nil:
@@ -91,8 +93,14 @@ func (l *lane) recordRefusal(ctx context.Context, err error) {
 	}
 	closed := l.closed
 	l.mu.Unlock()
-	if !closed {
-		l.refresh(ctx) // another gateway is taking this job's ballots: learn which
+	// Another gateway is taking this job's ballots: learn which. Near the close there
+	// is no time to wait for that, and the refusal has named those in this batch.
+	switch {
+	case closed:
+	case refusal.GetReason() == api.Reason_REASON_ALREADY_VOTED && l.remaining() < urgentWithin:
+		go l.refresh(l.gateway.ctx)
+	default:
+		l.refresh(ctx)
 	}
 }
 

@@ -66,6 +66,7 @@ type gateway struct {
 	lanes      *lanes
 	congestion congestion
 	priority   priority
+	backlog    backlog
 	operators  *operators
 
 	verifying, held, standing, queued, gathering, lookingUp slots
@@ -167,7 +168,8 @@ func (g *gateway) checkReplicas() {
 		for i := range g.relayed.Pool.Len() {
 			g.relayed.Pool.Check(i)
 		}
-		if g.ledger.Pool.Out() {
+		out := g.ledger.Pool.Out()
+		if g.backlog.noteLedger(out); out {
 			g.congestion.foresee() // even a gateway with no batches of its own knows that others' are stuck
 		}
 		g.ledger.Check()
