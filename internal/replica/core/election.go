@@ -40,12 +40,14 @@ type electionTimer struct {
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
 	withdrawn     bool // from its latest campaign, in favour of a rival
+	// favourite is set until its first campaign, on the member whose log the others copy.
+	favourite bool
 }
 
 // startElectionTimer gives the first turn to the given member.
 func (n *Node) startElectionTimer(first int) {
 	// If there is a leader, an early pre-vote does not disturb it.
-	n.election = electionTimer{campaignAt: n.turnAfter(first - 1)}
+	n.election = electionTimer{campaignAt: n.turnAfter(first - 1), favourite: first == n.cfg.Self}
 }
 
 // turnAfter orders the members in a ring, starting after the given one.
@@ -59,7 +61,7 @@ func (n *Node) upTo(d time.Duration) time.Duration {
 }
 
 func (n *Node) heardLeader(leader int) {
-	n.election.silence = 0
+	n.election.silence, n.election.favourite = 0, false
 	n.election.campaignAt = patience + n.turnAfter(leader)
 }
 
@@ -133,7 +135,11 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	}
 	if e.silence >= e.campaignAt && !n.diskStuck() {
 		n.postponeCampaign()
-		e.withdrawn = false
+		if e.favourite {
+			// Its request waits at the others' gates. To begin again would void their answers.
+			e.campaignAt += patience
+		}
+		e.withdrawn, e.favourite = false, false
 		_ = n.raft.Campaign()
 		n.countEndorsements()
 	}

@@ -351,3 +351,29 @@ func TestAStaleEndorsementCountsForNothing(t *testing.T) {
 		}
 	})
 }
+
+// The favourite once gave up just before its voters were through the gate, and began again.
+func TestTheFavouriteWaitsForVotersWhoAreSlowAtTheGate(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	for _, members := range []int{3, 5} {
+		scenario(t, members, func(w *world) {
+			w.weather.distance, w.handshakes = roundTrip/2, true
+			term := w.leader().node.vote.Term
+			w.leader().propose()
+			w.run(moment) // only the leader has it
+			for _, m := range w.machines {
+				m.crash()
+			}
+			w.run(2 * time.Second)
+			started := w.now
+			w.intercept = func(m Message) bool {
+				return w.now < started+roundTrip || m.Control.GetLogChunk() != nil && w.now < started+3*roundTrip
+			}
+			w.bootAll()
+			w.run(3 * time.Second)
+			if now := w.leader().node.vote.Term; now != term+1 {
+				violated("it took %d terms", now-term)
+			}
+		})
+	}
+}
