@@ -211,6 +211,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 // asks no more than which process is running.
 func (n *Node) Connected(peer int, boot uint64) {
 	n.pingPeer(peer)
+	n.resendLost(peer)
 	if n.polledBy[peer] != 0 {
 		n.answerPoll(peer) // its stream may have been ready before ours
 	}

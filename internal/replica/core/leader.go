@@ -127,15 +127,25 @@ func (n *Node) appendQueued() {
 	n.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(n.cfg.Self)), Entries: entries})
 	if !l.begun {
 		l.begun = true
-		n.resendAppends()
+		// Raft has just sent its own empty entry, and would send no more until that
+		// was answered. This gets the first stamp out a round trip sooner.
+		for peer := range n.peers {
+			n.resendAppends(peer)
+		}
 	}
 }
 
-// resendAppends gets a new leader's first stamp out a round trip sooner. Raft has
-// just sent its own empty entry, and would send no more until that was answered.
-// An answer to a heartbeat lifts that pause, and acknowledges no entry and no read.
-func (n *Node) resendAppends() {
-	for peer := range n.peers {
-		n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raftID(peer)), Term: new(n.leading.term)})
+// resendAppends lifts raft's pause on a peer that has yet to answer, as an answer to
+// a heartbeat would. That acknowledges no entry and no read.
+func (n *Node) resendAppends(peer int) {
+	n.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(raftID(peer)), Term: new(n.leading.term)})
+}
+
+// resendLost sends all that a peer has not acknowledged, since its last stream may
+// have dropped any of it. Raft would take two round trips to find that out.
+func (n *Node) resendLost(peer int) {
+	if n.leading != nil {
+		n.raft.ReportUnreachable(raftID(peer))
+		n.resendAppends(peer)
 	}
 }

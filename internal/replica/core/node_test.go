@@ -377,3 +377,25 @@ func TestTheFavouriteWaitsForVotersWhoAreSlowAtTheGate(t *testing.T) {
 		})
 	}
 }
+
+// A leader once took three round trips to find out what a broken stream had lost.
+func TestALeaderSendsAgainAsSoonAsAStreamIsBack(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
+	scenario(t, 3, func(w *world) {
+		w.weather.distance = roundTrip / 2
+		w.run(2 * time.Second)
+		leader := w.leader()
+		w.intercept = func(Message) bool { return true }
+		id := leader.propose()
+		w.run(2 * roundTrip)
+		w.intercept = nil
+		leader.step(func(n *Node) {
+			for peer := range n.peers {
+				n.Connected(peer, w.machines[peer].node.boot)
+			}
+		})
+		if !w.runUntil(roundTrip*3/2, func() bool { return leader.confirmed[id] }) {
+			violated("the lost entry took more than one round trip")
+		}
+	})
+}
