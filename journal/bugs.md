@@ -55,3 +55,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - lab: a replica's rollback came seconds late, and with a younger folder than it should, because the lab began to copy every replica's folder, one after another, only at the moment for the snapshot. It now begins 15 s earlier, and side by side. Found by `storm` in the last check. Test: `storm`, and `TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier` for the longer life of a copy.
 - cli: `poll watch` repeated its line for each anchor. Found by a new user. Test: `TestWatchShowsALineOnlyOnce`.
 - cli: `demo` closed its poll after 12 s on any machine, so on a slow one it ended with `KeyGenTimeout`. It now allows six times what the network took to start, if that is more. Found by running the tests on one core. Test: `TestDemo`, and `TestTheDemoGivesASlowMachineMoreTime`.
+- replica: a burst of blobs that the peers needed more than 10 s for could go unconfirmed for good. Every put gave up at 10 s and its retry sent the blob again, and an upload was cut off after 15 s even while it made progress. Found by `TestABurstEndsUpOnEveryReplica` on half a core. Tests: `blob.TestAPutOutwaitsSlowPeersButNotFailingOnes`, `peer.TestOnlyAnUploadThatStallsIsEnded`.
+- replica: time in which a replica was itself paused or starved counted toward its peers' 3 s of silence, so it dropped good sessions, with every transfer under way, and could go a minute without a commit. It has no test of its own, since a test cannot stop its own process: [the figures](changed-tests.md#the-ledgers-and-the-replicas-tests-on-a-slow-machine) are from four of `replica`'s tests, frozen from outside.

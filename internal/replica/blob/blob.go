@@ -29,7 +29,8 @@ const (
 	// maxPendingBytes bounds the blobs that are waiting for their majority.
 	maxPendingBytes = 256 << 20
 	putOverhead     = 1 << 10
-	putTimeout      = 10 * time.Second
+	// putTimeout bounds a put's wait for the disk, and for peers that are failing.
+	putTimeout = 10 * time.Second
 )
 
 // ErrNotFound means that no replica within reach has the blob.
@@ -100,21 +101,23 @@ func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
 	if s.pending.Add(size) > maxPendingBytes {
 		return Hash{}, core.ErrOverloaded
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
+	forDisk, cancel := context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
 	defer cancel()
 
 	hash := sha256.Sum256(data)
 	s.burst.add(time.Now(), len(data))
 	// The local copy comes first, so that a peer which acknowledges the blob and
 	// then loses its disk finds it in our list.
-	durable, err := s.files.add(ctx, hash, data)
+	durable, err := s.files.add(forDisk, hash, data)
 	if err != nil {
 		return Hash{}, err
 	}
 	if err := s.spreader.spread(ctx, hash, data, !s.burst.bursting(time.Now())); err != nil {
 		return Hash{}, err
 	}
-	return hash, await(ctx, durable)
+	forDisk, cancel = context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
+	defer cancel()
+	return hash, await(forDisk, durable)
 }
 
 // Get reads a blob from the disk or, failing that, from a peer. The caller must

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/replica/core"
 	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
@@ -45,8 +46,9 @@ type lane struct {
 	member  int
 	offered chan struct{}
 
-	queue []*put
-	usual time.Duration // a moving average of its successful pushes
+	queue   []*put
+	usual   time.Duration // a moving average of its successful pushes
+	failing bool          // its latest push to end did not succeed
 }
 
 func newSpreader(members []int, send func(context.Context, int, []*put) error) *spreader {
@@ -75,6 +77,9 @@ func (s *spreader) run(ctx context.Context) {
 
 // spread returns once the peers that make a majority with this replica have a
 // blob. The rest are sent it if toAll is set and they are free to take it by then.
+//
+// It gives up only on peers that fail. If it gave up on slow ones, a burst that
+// they need longer for would be sent again and again, and never be confirmed.
 func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll bool) error {
 	majority := len(s.lanes) / 2
 	if majority == 0 {
@@ -94,7 +99,31 @@ func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll boo
 	s.mu.Unlock()
 
 	defer s.settle(p)
-	return await(ctx, p.replicated)
+	for {
+		select {
+		case <-p.replicated:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-time.After(putTimeout):
+			if s.working() < majority {
+				return core.ErrNoLeader
+			}
+		}
+	}
+}
+
+// working counts the peers that take pushes, however slowly. A push that makes no
+// progress soon fails.
+func (s *spreader) working() (count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.lanes {
+		if !l.failing {
+			count++
+		}
+	}
+	return count
 }
 
 // settle also shortens the queues of peers that have stopped taking from them.
@@ -145,6 +174,7 @@ func (s *spreader) push(ctx context.Context, l *lane, batch []*put) error {
 		return nil
 	}
 	s.mu.Lock()
+	l.failing = true
 	for _, p := range batch {
 		p.takenBy &^= 1 << l.member
 	}
@@ -170,6 +200,7 @@ func (s *spreader) patience() time.Duration {
 func (s *spreader) acknowledge(l *lane, batch []*put, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	l.failing = false
 	l.usual += (took - l.usual) / 4
 	for _, p := range batch {
 		if p.needed--; p.needed == 0 {

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/replica/core"
 	"github.com/quorumglass/quorumglass/internal/sleep"
 )
 
@@ -146,6 +147,29 @@ func TestBlobsWaitForAMajorityToReturn(t *testing.T) {
 				s.peers[1] = prompt
 			})
 			s.burst(t, 100, false)
+		})
+	}
+}
+
+// A put once gave up after putTimeout whatever the peers did, and its retry started over.
+func TestAPutOutwaitsSlowPeersButNotFailingOnes(t *testing.T) {
+	slow := fakePeer{delay: 5 * putTimeout / 2}
+	for _, test := range []struct {
+		peers []fakePeer
+		want  error
+		after time.Duration
+	}{
+		{[]fakePeer{slow, down}, nil, slow.delay},
+		{[]fakePeer{prompt, slow, paused, down}, nil, slow.delay},
+		{[]fakePeer{paused, down}, core.ErrNoLeader, putTimeout},
+		{[]fakePeer{slow, paused, down, down}, core.ErrNoLeader, putTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			err := startSpreading(t, test.peers...).spread(t.Context(), Hash{}, nil, true)
+			if took := time.Since(began); err != test.want || took != test.after {
+				t.Errorf("with the peers %v it returned %v after %v", test.peers, err, took)
+			}
 		})
 	}
 }

@@ -34,6 +34,9 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 	}
 	watchdog := time.AfterFunc(stallAfter, cancel)
 	defer watchdog.Stop()
+	if body != nil {
+		body = upload{body, watchdog}
+	}
 
 	request, err := n.request(ctx, s, method, name, body)
 	if err != nil {
@@ -46,6 +49,17 @@ func (n *Network) Do(ctx context.Context, member int, method, name string, body 
 		return nil, err
 	}
 	return &Body{Size: response.ContentLength, body: response.Body, watchdog: watchdog, release: release}, nil
+}
+
+// An upload is a request's body. That more of it is asked for is progress.
+type upload struct {
+	body     io.Reader
+	watchdog *time.Timer
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	u.watchdog.Reset(stallAfter)
+	return u.body.Read(p)
 }
 
 // do takes an answer only from the session's own process. The connection for

@@ -123,8 +123,8 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	defer client.CloseIdleConnections()
 	defer s.bulk.CloseIdleConnections()
 	defer s.end(nil)
-	watchdog := time.AfterFunc(deadAfter, func() { s.end(errSilent) })
-	defer watchdog.Stop()
+	receipt := make(chan struct{}, 1)
+	go s.endIfSilent(receipt)
 
 	request, err := l.n.request(s.ctx, s, "POST", "stream", s.outbox)
 	if err != nil {
@@ -149,11 +149,29 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	l.n.cfg.Connected(l.member, s.boot)
 
 	// The peer answers with a byte now and then, for as long as it is reading.
-	for receipts := make([]byte, 64); err == nil; watchdog.Reset(deadAfter) {
+	for receipts := make([]byte, 64); err == nil; sleep.Wake(receipt) {
 		_, err = response.Body.Read(receipts)
 	}
 	s.end(err)
 	return true, context.Cause(s.ctx)
+}
+
+// endIfSilent counts deadAfter in steps, so that time in which this process was
+// paused or starved counts for little. A receipt may well be waiting by then, and
+// to end the session would lose every transfer under way.
+func (s *session) endIfSilent(receipt <-chan struct{}) {
+	const step = deadAfter / 6
+	for silence := time.Duration(0); silence < deadAfter; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-receipt:
+			silence = 0
+		case <-time.After(step):
+			silence += step
+		}
+	}
+	s.end(errSilent)
 }
 
 // connectBulk gets the second connection's handshakes done before the gate needs it.

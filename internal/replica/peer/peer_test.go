@@ -114,3 +114,26 @@ func TestBulkAnswersComeFromOneProcess(t *testing.T) {
 		t.Error("a new session went unnoticed")
 	}
 }
+
+func TestOnlyAnUploadThatStallsIsEnded(t *testing.T) {
+	for _, pause := range []time.Duration{stallAfter - time.Second, stallAfter + time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var ended bool
+			n := New(t.Context(), Config{Identities: make([]ed25519.PublicKey, 2), Configured: []string{"here:1", "there:1"}})
+			n.links[1].session.Store(&session{ctx: t.Context(), address: "there:1", boot: 0xa, bulk: &http.Client{
+				Transport: answering(func(r *http.Request) *http.Response {
+					for range 3 {
+						r.Body.Read(make([]byte, 1))
+						time.Sleep(pause)
+					}
+					ended = r.Context().Err() != nil
+					return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{bootHeader: {"a"}}, Body: http.NoBody}
+				}),
+			}})
+			n.Do(t.Context(), 1, "POST", "blobs", strings.NewReader("abc"))
+			if ended != (pause > stallAfter) {
+				t.Errorf("with a byte taken every %v, ended is %v", pause, ended)
+			}
+		})
+	}
+}
