@@ -151,3 +151,34 @@ No assertion, fault or number of ballots changed.
 
 `TestRunbook`'s clock sees a process that gets no processor and a disk that stalls. It does not see work that is merely slower, so the
 outage can still overrun its nine seconds on such a machine.
+
+## The ledger's and the replica's tests on a slow machine
+
+We read the tests of the packages that need no operators, and ran them as above, and under the race detector on 1.5 cores' worth. No workload, seed or
+limit of a promise changed. "Broken" says what was done to the product to see that the new test still fails.
+
+| Test | What was wrong | Why it is as strict |
+|---|---|---|
+| `replica.TestABurstEndsUpOnEveryReplica` | It called `Fatal` from a goroutine, and took a failed request for a missing copy. | Stricter: it looks on the peers' own disks the moment that each put returns, not after the whole burst. Nothing keeps a blob until all are checked, so repair cannot help. Broken: a put that does not wait. |
+| `TestABurstOutlivesEveryDisk` | A put that timed out was dropped, so half of the burst might never come. It too counted a failed request as a lost copy. | All 60 must now be confirmed, and each is looked for on the disks, once. |
+| `TestPowerLoss` | A peer that was out of reach for a moment made a blob "lost". | The blob must be on some disk at once. Only the reading through a peer is retried. |
+| `TestLostQuorumIsNamedAndMarked` | A leader that was held up just after its peers stopped stamped one more entry, late, which split the outage in two. | The same second of slack, counted from when the leader takes the first write. Broken: a third of the outage marked. |
+| The seven of `ledger`'s tests that close a poll | All that comes before the close had 8 or 16 s. | The poll has ten minutes, and then every replica's clock is put forward to 1.5 s before the close. The ledger still prepares for it, and closes by its own timer. |
+| `TestAnchoredShares`, `TestCatchingUpFromASnapshot`, `TestReplacingAReplicaAtANewAddress`, the huge message | A call to one replica was not repeated after `Unavailable`. | It is repeated at that replica only, and the same answer is wanted. |
+| The watches' tests, `TestHostileRequestsGetNamedAnswers` | A replica that stalls for 2 s rightly ends its watches, and after 5 s refuses reads. | A witness reads from the replica ten times a second. Only if it got no answer for a second is the watch resumed, or the same request sent again. Broken: watches ended for no reason; a handler that panics once. |
+| `TestWatchDetailAndTotal` | The same. | A resumed watch begins with whole records, so then the first step is done again with a new poll. Its streams now last 2 s on a quiet machine, not 8. |
+| `TestPresence` | Heartbeats began only once all four had registered, and four seconds could also pass between a heartbeat and the look at it. A replica that the machine holds up truly hears nobody. | The silent operator must have exactly three changes. The others must have none, unless the witness saw their replica answer nothing for 2.6 s, the test's own outage apart. Broken: news of heartbeats ignored. |
+| `TestBadEnvelopesAndAccounts` | The stranger's heartbeat, good for 15 s, was signed before 21 other writes were sent. | It is signed when it is sent. |
+| `TestWithoutAQuorum` | The status had one second to come. | The same status is wanted. |
+
+**Two failures were the product's** ([bugs.md](bugs.md)). These are the two burst tests, `TestSizeLimits` and `TestPausedReplicaHoldsUpNothingAndCatchesUp`,
+side by side under the race detector on 0.3 of a core, frozen for 2 s every 4 to 12 s. Each line is two runs of the four.
+
+| | Passed, of 8 |
+|---|---|
+| the mended tests alone | 0 |
+| and puts wait for slow peers | 2 |
+| and a replica's own pauses are not its peers' silence | 8 |
+
+What still needs some speed: each wait for an event ends after a minute or two; `TestPresence` needs 4 s with no stall of 3 s, twice;
+`TestUnwantedBlobsAreCollected` would count a reference twice after a stall of 10 s; and `procpace` needs 5 s in which its process is never kept waiting for 25 ms.
