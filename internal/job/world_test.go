@@ -206,7 +206,13 @@ type world struct {
 	disk, reloadDisk, lazyDisk *disk
 	revision                   uint64
 	log                        []*api.Event
+	applied                    []applied
 	watch                      watcher
+}
+
+type applied struct {
+	entry  job.Entry
+	result job.Result
 }
 
 func newWorld(t failer, g *genesis.Genesis) *world {
@@ -234,6 +240,7 @@ func (w *world) apply(command *jobpb.Command, outage time.Duration) job.Result {
 		w.t.Fatalf("the first leaf is %d in a log of %d", result.FirstLeaf, len(w.log))
 	}
 	w.log = append(w.log, result.Events...)
+	w.applied = append(w.applied, applied{entry, result})
 
 	if command != nil && !deadlineDue {
 		if checked != nil || checkErr != nil {
