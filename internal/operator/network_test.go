@@ -30,7 +30,7 @@ import (
 const patience = 90 * time.Second
 
 // briefly is how long a poll stays open that a test needs to see closed. It must
-// be enough, on a slow machine, to make the key and cast the ballots.
+// be enough, on a slow machine, to make the key and cast a round or two of ballots.
 const briefly = 30 * time.Second
 
 func TestMain(m *testing.M) {

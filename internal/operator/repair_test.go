@@ -73,7 +73,7 @@ func (n *network) files(node *devnet.Node) []string {
 
 func TestWipedMembersRepairThemselves(t *testing.T) {
 	n := start(t, devnet.Config{}, 10)
-	p := n.open(10, 6, briefly, patience)
+	p := n.open(10, 6, 2*briefly, patience)
 	p.vote(6, 4)
 
 	// In the end no piece is left that a gateway brought: first while the poll
@@ -113,7 +113,7 @@ func TestDamageIsMendedWithoutARestart(t *testing.T) {
 
 func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
 	n := start(t, devnet.Config{}, 9, "--repair-every", "500ms")
-	p := n.open(9, 6, briefly, patience)
+	p := n.open(9, 6, 2*briefly, patience)
 	p.vote(4, 3)
 	p.expectTally()
 
