@@ -144,13 +144,14 @@ No assertion, fault or number of ballots changed.
 |---|---|---|
 | `client`, `audit`, `gateway.TestRefusalsAndResending`, `cli`'s scripts and documents, the browser's, `drand`: polls stay open 15 to 60 s | The key, the ballots and the anchors had to be done in a few seconds. | Nothing is asserted of that time. The waits in `client` that catch a hang end as long after the close as before, or 2 s sooner. |
 | `operator`: polls stay open 30 s, or 50 to 60 s for anchors or many rounds of ballots, not 6 to 16 s | The same. | These have faults, but the time only has to hold what prepares them. What follows a fault is waited for with the same `patience`, decrypt windows and retention. More of the repairs and erasures that are meant for an open poll now meet one. |
-| `TestClient/streams` has a simulated clock | A stall made the sound stream miss its keepalive and begin again, which counted as a second stream. | It wants exactly one watch at the sound gateway, over 15 s and at least three tries of the broken one. |
+| `TestClient/streams` has a simulated clock | A stall made the sound stream miss its keepalive and begin again, which counted as a second stream. | It wants exactly one watch at the sound gateway, over 15 s and at least three tries of the broken one. With both streams given both gateways, it failed five times in five. |
 | `mistakes.txtar`, `failures.txtar`, `curl` in `api.md` | A refused connection had 200 ms to show, a completion 2 s, and a watch 3 s. | The same output is wanted. |
 | `drand.TestRealChain` waits for the daemons to end | It only cancelled their context, so they could still make the round that must never come. | Stricter. |
 | `deploy.TestRunbook` keeps its limits on a clock that stops while the machine does | It started polls at a fixed rate, and wanted their ballots in by fixed times, whatever the machine was given. On one core 40 or so polls failed, and a longer restart meant more polls to read back. | The pace, the 12 s and the 10.5 s are the same on a machine that keeps up. The test now checks each receipt against them, and the real close is twice as far off. So there are about 20 more polls to recover in the outage, and no ballot is hurried for being near its close. |
 
 `TestRunbook`'s clock sees a process that gets no processor, a disk that stalls, and what the host steals. Without the last, the outage left 2.7 s to spare
 on six cores of which the host stole nearly half, and with it 5.1 s. It does not see work that is merely slower, so the outage can still overrun on such a machine.
+Where the host steals, the limits are longer by the real clock and the test is too: three times as long, at worst, in our runs.
 
 ## The ledger's and the replica's tests on a slow machine
 
