@@ -170,7 +170,7 @@ limit of a promise changed. "Broken" says what was done to the product to see th
 | `TestWatchDetailAndTotal` | The same. | A resumed watch begins with whole records, so then the first step is done again with a new poll. Its streams now last 2 s on a quiet machine, not 8. |
 | `TestPresence` | Heartbeats began only once all four had registered, and four seconds could also pass between a heartbeat and the look at it. A replica that the machine holds up truly hears nobody. | The silent operator must have exactly three changes. The others must have none, unless the witness saw their replica answer nothing for 2.6 s, the test's own outage apart. Broken: news of heartbeats ignored. |
 | `TestBadEnvelopesAndAccounts` | The stranger's heartbeat, good for 15 s, was signed before 21 other writes were sent. | It is signed when it is sent. |
-| `TestWithoutAQuorum` | The status had one second to come. | The same status is wanted. |
+| `TestWithoutAQuorum`, `settle` | A status had one second to come. | The same status is wanted, and `settle` still gives up after a minute. |
 
 **Two failures were the product's** ([bugs.md](bugs.md)). These are the two burst tests, `TestSizeLimits` and `TestPausedReplicaHoldsUpNothingAndCatchesUp`,
 side by side under the race detector on 0.3 of a core, frozen for 2 s every 4 to 12 s. Each line is two runs of the four.
@@ -183,3 +183,5 @@ side by side under the race detector on 0.3 of a core, frozen for 2 s every 4 to
 
 What still needs some speed: each wait for an event ends after a minute or two; `TestPresence` needs 4 s with no stall of 3 s, twice;
 `TestUnwantedBlobsAreCollected` would count a reference twice after a stall of 10 s; and `procpace` needs 5 s in which its process is never kept waiting for 25 ms.
+On half a core under the race detector, with eight of `ledger`'s tests at once, `TestAResumedWatchWaitsForAStartingLedger` failed in the one run: its
+replicas could not connect within the 3 s that a session has for that, and stayed at the gate for a minute. That limit is the product's, and we left it.

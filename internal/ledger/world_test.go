@@ -102,7 +102,7 @@ func only[Request, Response any](w *world, replica int, call func(context.Contex
 
 // status asks exactly one replica, and returns nil if that does not answer.
 func (w *world) status(replica int) *api.GetStatusResponse {
-	ctx, cancel := context.WithTimeout(failover.Pin(w.ctx, replica), time.Second)
+	ctx, cancel := context.WithTimeout(failover.Pin(w.ctx, replica), 10*time.Second)
 	defer cancel()
 	status, _ := w.client.Status(ctx)
 	return status
