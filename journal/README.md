@@ -41,6 +41,7 @@ before this repository and is not in it.
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
+| [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
 
 | Testing | |

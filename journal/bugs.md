@@ -57,3 +57,10 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - cli: `demo` closed its poll after 12 s on any machine, so on a slow one it ended with `KeyGenTimeout`. It now allows six times what the network took to start, if that is more. Found by running the tests on one core. Test: `TestDemo`, and `TestTheDemoGivesASlowMachineMoreTime`.
 - replica: a burst of blobs that the peers needed more than 10 s for could go unconfirmed for good. Every put gave up at 10 s and its retry sent the blob again, and an upload was cut off after 15 s even while it made progress. Found by `TestABurstEndsUpOnEveryReplica` on half a core. Tests: `blob.TestAPutOutwaitsSlowPeersButNotFailingOnes`, `peer.TestOnlyAnUploadThatStallsIsEnded`.
 - replica: time in which a replica was itself paused or starved counted toward its peers' 3 s of silence, so it dropped good sessions, with every transfer under way, and could go a minute without a commit. It has no test of its own, since a test cannot stop its own process: [the figures](changed-tests.md#the-ledgers-and-the-replicas-tests-on-a-slow-machine) are from four of `replica`'s tests, frozen from outside.
+- replica: log entries that had been compacted away stayed in memory, 28 KB a poll up to 32 MiB. Found by [the soak](soak-memory.md), like the next five. Test: `core.TestCompactedEntriesLeaveMemory`.
+- ledger: a job's slices, anchors and blobs stayed in memory for five minutes after it had ended, and 96 MiB of that showed in no metric. Tests: `TestTheCachesLetGoOfAJobThatHasEnded`, `cache.TestAValueLingersAfterItWasLastNeededOrUsed`.
+- bfv, proof: an operator that held an anchor also kept the scratch memory of every dealing and anchor that it made meanwhile, 5 MB at the standard profile. Test: `TestAWarmedProverKeepsNoOtherWorksMemory`.
+- operator: a job's key stayed in memory for two minutes after its close. Test: `TestAClosedJobIsRefusedWithoutKeepingItsKey`.
+- gateway: a lane stayed for five to ten minutes after its poll's close. Test: `TestALaneGoesSoonAfterItsPollsClose`.
+- transport: the two ends of a connection kept 620 KB for good once it had carried a large message each way. Test: `TestAConnectionKeepsLittleOfItsLargestMessage`.
+- job: operators that had left stayed in every replica's memory for good. Known from review. Tests: the invariants of `TestRandomEntries`, `TestHowEntriesAreGroupedChangesNothing`, `ledger.TestAnOperatorThatHasLeftIsStillKnown`.

@@ -102,7 +102,7 @@ collects only once, so it also counts scratch that is on its way out; that would
 
 That run broke no promise and had no late fault, and its operators were level. But **it failed too, on a replica's heap**: 142.4 to 145.7 MB, which is 4,771 bytes
 a poll against a limit of 4,096. Replicas were not profiled, and ran with a finer profiling rate than usual. The two soaks before it also rose by about 2 MB, within
-the limit, so a slow leak there is not ruled out.
+the limit, so a slow leak there is not ruled out. [It was later traced](soak-memory.md) to the log's cache.
 
 ## What held
 

@@ -97,4 +97,5 @@ can still shut out the poor, for as long as it keeps writing.
 
 Empty accounts now leave memory. Their rows stay on disk, where the ledger looks before it treats a signer as a stranger.
 Two things still grow without bound: accounts that hold a little money, and operators that have left, whose last epoch
-must be kept. The first costs an attacker a coin each, and the second a 39 KB key.
+must be kept. The first costs an attacker a coin each, and the second a 39 KB key. (Operators that have left have since
+[moved to the disk](soak-memory.md).)

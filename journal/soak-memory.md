@@ -1,0 +1,77 @@
+# What the soak's heaps held
+
+**The problem.** [The soak](../docs/lab.md#the-soak) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
+replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. The soak
+does not yet pass reliably: a fresh seed failed on the operators' heap, and on one receipt.**
+
+We played seed 511493958 with `GODEBUG=memprofilerate=32768`, and took every node's heap profile each three minutes. That run, of the old code, passed.
+
+## Replicas
+
+| MB, mean of three, at minute | 9 | 12 | 15 | 18 | 21 | 27 | Now, at 27 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| small blobs, anchors and the 8 MiB write buffer | 109 | 116 | 113 | 116 | 116 | 115 | 25 |
+| **the consensus log's newest entries** | **10** | **19** | **28** | **29** | **30** | **29** | 4.6 |
+| slices (were reported) | 18 | 24 | 26 | 25 | 22 | 27 | 6.0 |
+| the database (was reported) | 75 | 75 | 77 | 77 | 80 | 79 | 78 |
+| all | 243 | 267 | 285 | 283 | 282 | 296 | 141 |
+
+- **The rise was the log's cache.** It kept 32 MiB of entries, even those that had been compacted away and could never be read. At 28 KB a poll it was full
+  nine minutes after a restart, which can be the soak's 15th. The floor of the second third is read from the 13th, so the verdict hung on when the last restart came.
+  Compacted entries now leave at once. With a long retention the cache still fills, to its limit.
+- **The 140 MB were mostly the cache of small blobs**, which no metric showed. Like slices and anchors, they stayed five minutes after their last use.
+  They now stay 30 s, as does all that was worked out for a job that has ended.
+- **Operators that had left stayed for good.** The soak has none. Only a `Register` or a `Leave` depends on such a record, so the ledger now reads it from the disk
+  and hands it to the rules with the command. No answer and no stored byte changes, so the rules keep their edition.
+
+Both caches now have metrics. The soak's gauge subtracts every reported cache, so **that makes it more lenient**; the lab's table gives the rise both ways.
+They hold about 19 MB, and with them the floor wanders by 2 MB or so.
+
+## Gateways
+
+67 of the 93 MB are the ballast, which nothing touches and which costs no real memory. About 10 were the lanes of polls that had closed five to ten minutes before;
+they now go after 30 s. And 8 were buffers and header tables of HTTP/2 connections, which grow to the largest frame that each has carried. In the soak that
+took nine minutes. Frames are now 32 KiB and not 128, and the table of sent headers 1 KiB and not 4; those 8 MB are 4.
+
+## Operators
+
+Profiles show no leak, before or after: 4.4, 4.6, 4.2, 4.2, 4.8 and 4.2 MB from the 12th minute to the 27th, against 5.3 to 5.8 before. Two things were held too long.
+A closed job's key stayed for two minutes. And while an operator held an anchor, it kept all scratch memory, a dealing's too. A warmed share now has pools of its own,
+which hold 1.1 MB at the standard profile, where a dealing and an anchor used to add 5.4.
+
+**Yet the gauge rose by 2,159, 2,601 and 4,814 bytes a poll**, against 4,096 allowed. The limit is 0.41 MB in all. What we found:
+
+- **The gauge counts its own garbage.** It asks for a heap profile to force a collection, and reads the heap after that profile has been written. Asking and reading
+  allocate about 1.8 MB in a new operator, 2.4 MB in one five minutes old and 3.0 MB at 24 minutes, because the runtime has sampled more stacks.
+  That is about 2,000 bytes a poll.
+- **A floor is a rare reading**, 2.5 MB under the median. Over the operators of one run, the rise has a standard error of 1,100 to 1,550 bytes a poll.
+- The failing seed gives operators 9% more seats in the last third than in the second.
+
+These could account for the failure, but that run was not profiled, and the old code's run above did not rise at all. Reading the runtime's `/gc/heap/live:bytes` would remove the first.
+We left the gauge's code and its limits alone.
+
+## The receipt
+
+In seed 506240410, a ballot for poll 2117 was sent 0.35 s before all replicas were paused for 7.9 s, and the poll's close fell in the pause. It was refused as `TooLate`.
+The checker owed it a receipt, since a little under 5 s of the pause lay before the close. It came 35 ms after another ballot of its poll, so we think that it was waiting out
+the gateway's 500 ms between batches. That rule is older than these changes. It is not mended.
+
+## What it cost
+
+With AVX-512 off, on an 8-core virtual machine, old and new code side by side:
+
+| CPU, before → after | |
+|---|---|
+| one message of 150 KiB over loopback, both ends; median of 15, in turn | 509 → 649 µs |
+| one of 1,200 KiB | 2,935 → 3,438 µs |
+| all nodes, `rush` cut to 200 operators and 30 polls; one run | 62.2 → 63.1 s |
+| all nodes, 3,762 ballots in 8 polls; two runs | 34.4 → 34.8 s, 29.7 → 30.0 s |
+
+So smaller frames cost 0.4 to 0.9 ns a byte, and all the changes together about 1%. We kept them because a connection then keeps 234 KB, not 620. On a shared machine,
+before the frames were changed, `BenchmarkFinishWarmedShare` took 0.86 ms before and 0.89 after (medians of five, which ranged from 0.6 to 1.3), and the operators' CPU in
+the cut `rush` was the same within 0.5% in three runs.
+
+## Wrong guesses
+
+- That the replicas' rise was the caches of ended jobs. With only those mended, the floor still climbed from 38 to 68 MB between the 9th minute and the 17th.
+- That kept scratch memory was what moved the operators' floor. It is smaller now, and the floor moves as much.
