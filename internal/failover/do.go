@@ -215,12 +215,10 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 	p.mu.Lock()
 	p.strain.note(sent, err == nil)
 	if err == nil {
-		s.heard, p.unreachable = time.Now(), false
+		s.heard = time.Now()
 		if !r.probe && s.suspect && sent.Sub(s.probed) > lostAfter*p.strain.stretch() {
 			s.giveUp()
 		}
-	} else if !r.probe {
-		p.unreachable = true
 	}
 	p.mu.Unlock()
 	if err != nil {

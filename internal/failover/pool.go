@@ -69,9 +69,7 @@ type Pool struct {
 	back chan struct{}
 	// reprobed is when a suspect was last probed.
 	reprobed time.Time
-	// unreachable is set from a caller's failure to reach a server until the next answer from any.
-	unreachable bool
-	strain      strain
+	strain   strain
 }
 
 type server struct {
@@ -150,9 +148,6 @@ func (p *Pool) Order(ctx context.Context) []int {
 		} else {
 			fit = append(fit, i)
 		}
-	}
-	if len(fit) == 0 && p.unreachable {
-		return suspect // the caller's own attempt will tell as much as a probe
 	}
 	unprobed := slices.DeleteFunc(slices.Clone(suspect), func(i int) bool { return p.servers[i].probing })
 	if len(unprobed) > 0 && time.Since(p.reprobed) > reprobeAfter*p.strain.stretch() {

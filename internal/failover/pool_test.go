@@ -341,43 +341,6 @@ func TestALostProbeIsGivenUp(t *testing.T) {
 	}
 }
 
-// Each of a watch's attempts at a dead ledger once came with a probe, which was refused as well.
-func TestDeadServersAreNotProbedBesideACallersOwnAttempts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool, fakes := newPool()
-		const attempts = 30
-		attempt := func(i int) {
-			pool.Order(t.Context())
-			get(Pin(t.Context(), i%len(fakes)), pool, "/call")
-			time.Sleep(time.Second)
-		}
-		for i, f := range fakes {
-			f.dead.Store(true)
-			get(Pin(t.Context(), i), pool, "/call")
-			f.requests.Store(0)
-		}
-		for i := range attempts {
-			attempt(i)
-		}
-		var requests int32
-		for _, f := range fakes {
-			requests += f.requests.Load()
-			f.dead.Store(false)
-		}
-		if requests != attempts {
-			t.Errorf("%d attempts made %d requests", attempts, requests)
-		}
-		for i := range 1 + len(fakes) {
-			attempt(i)
-		}
-		for i := range fakes {
-			if pool.Down(i) == nil {
-				t.Errorf("server %d is back, and still suspect", i)
-			}
-		}
-	})
-}
-
 // A gateway whose one replica had ever failed took the ledger to be out from then on.
 func TestALoneServerIsNeverOut(t *testing.T) {
 	pool := New(Config{Servers: make([]Server, 1)})
