@@ -64,3 +64,10 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: a lane stayed for five to ten minutes after its poll's close. Test: `TestALaneGoesSoonAfterItsPollsClose`.
 - transport: the two ends of a connection kept 620 KB for good once it had carried a large message each way. Test: `TestAConnectionKeepsLittleOfItsLargestMessage`.
 - job: operators that had left stayed in every replica's memory for good. Known from review. Tests: the invariants of `TestRandomEntries`, `TestHowEntriesAreGroupedChangesNothing`, `ledger.TestAnOperatorThatHasLeftIsStillKnown`.
+- replica: after a power cut, connecting waited for the folder to be read, and the election for a round of pre-votes; and a leader took three round trips to resend what a broken stream had lost. Found by `deadlines-200`, which [can still fail](coming-back.md#a-second-round). Tests: `TestTheFirstSessionsGetClientsThatHaveAlreadyDialled`, `core.TestRoundTripsFromAPowerCutToTheFirstStamp`, `TestTheFavouriteWaitsForVotersWhoAreSlowAtTheGate`, `TestALeaderSendsAgainAsSoonAsAStreamIsBack`.
+- ledgerclient: a word that came in the second half of a keepalive's slack did not stop the watch from leaving its replica. Found in a trace of `deadlines-200`. Test: `TestAWatchLeavesOnlyAReplicaThatStaysSilent`.
+- ledgerclient: a watch that broke between two parts of over 256 KB of news could be shown an older record by a replica that lagged. Test: `TestAWatchThatBreaksBetweenTwoPartsDoesNotGoBack`.
+- gateway: after an outage of the ledger, closing polls' batches waited among all the others, and copies raced them. Found by `outages` and `backlog`. Tests: `TestClosingPollsReachAReturningLedgerFirst`, `TestACopyDoesNotRaceTheBacklogOfAnOutage`, `TestASpoiledBatchGoesAgainAtOnceNearTheClose`.
+- failover: a lost probe kept its server suspect for 8 s, though it had moved or was answering again. Test: `TestALostProbeIsGivenUp`.
+- failover: once a lone replica had failed, a gateway took the ledger to be out for good, and held copies back. Found by reading. Test: `TestALoneServerIsNeverOut`.
+- audit: it printed "1 valid ballots". Test: `TestOneBallotIsNotPlural`.

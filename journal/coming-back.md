@@ -35,7 +35,7 @@ round trip. That alone left the worst of 100 simulated partitions at 2.3 s; with
 long the folders take to read, and on whether the watch is at the leader; missing blobs would cost a round trip more. The last run also took 2.15 s
 after the partition, though the poll had ended at 1.14 s. We have not traced that. `deadlines-80` gave 0.96 s again at that commit.
 
-Two more savings were weighed and not built. Dialling while the folder is read would save up to 0.2 s, but the addresses are in the folder.
+Two more savings were weighed, and not built until [the second round](#a-second-round). Dialling while the folder is read would save up to 0.2 s, but the addresses are in the folder.
 Skipping the pre-vote would save a round trip, but a replica that polled the candidate afterward would spend its vote in the new term.
 
 20,000 schedules of the simulation pass, and every weakened gate is caught by its script. Random schedules alone, 3,000 of them,
@@ -94,7 +94,64 @@ The backlog reaches the ledger in no order: 4,300 of the first 5,565 receipts we
 
 Both lost ballots were poll 29's, sent at 46.9 s. Of the 17 sent to it from then until 48.2, 15 were refused, which looks like one batch. The other two were each counted out of turn.
 Copies leave their standby at 51.0, which was before any receipt. Our guess is that those two were copies, and spoiled the batch too late for it to be
-certified again. Gateways do not log batches, so that is not proved. Neither an order at the ledger nor a later standby has been tried.
+certified again. Gateways do not log batches, so that is not proved. An order at the ledger and a later standby came [afterward](#the-backlog-at-the-ledger).
 
 These machines were slower: a ballot cost 7.5 ms of processor against 5.3, and during the replicas' return the host withheld 18% of one replica's time and 27% of
 one voting machine's. The rule makes no excuse for that.
+
+## A second round
+
+Before is d867c22, and after is 4d4f1fd. Runs were on eight cores of the workstation, with its data in memory (`--dir /dev/shm/...`), beside stress tests on the
+other cores. **The host withheld half to three quarters of the time that those eight wanted to run**, so these are figures of a very slow machine, and we have none of a quiet one.
+
+| Change | Saves |
+|---|---|
+| A replica dials the addresses in its settings while it reads its folder | the reading, up to about two round trips |
+| A replica whose poll finds no quorum gives the best log its pre-vote unasked, and a request for the vote waits at the gate | half a round trip, or one if the log must be copied |
+| That favourite waits 0.8 s longer before it begins again | a second election, which the change above had caused in one run |
+| A leader sends all that is unacknowledged as soon as a stream is back | two round trips, after a pause or a cut that it outlasts |
+| A watch no longer leaves a replica whose word came late but within the slack | a new connection, just when it had reached a replica |
+| A watch with frequent keepalives probes every replica in an outage | the handshakes, if it has to move; not measured by itself |
+
+The gate's four steps and their argument are unchanged. Raft is safe with no pre-vote at all, and a request that waits at the gate is only a late message.
+Unlike skipping the pre-vote, this raises no term until a majority has finished polling. 3,000 schedules of the simulation pass, and every weakened gate is still caught.
+
+| `deadlines-200`, alternately; the limit is 2 s | Before | After |
+|---|---|---|
+| all replicas killed: a leader | 1.79, 1.75, 1.90 | 1.26, 1.42, 1.74 |
+| and the failure is seen | **2.12, 2.31, 2.53** | 1.69, 1.95, **2.48** |
+| all paused | 1.63, 1.44, 1.49 | 1.42, 1.38, 1.07 |
+| all cut off | 1.68, 1.59, 1.87 | 1.83, 1.62, 1.05 |
+
+**So it is better by about 0.4 s, and on this host still a miss.** Eight earlier runs of the old code all failed, at 2.15 to 3.91. Six runs with only some of the changes gave 1.86, 2.02,
+2.12, 2.14, 2.89 and 3.04. The 2.89 and the 3.91 had four cores, and two of the old runs shared theirs with our own tests. Four traced runs of the first fault alone, with fewer polls, gave 1.76 to 1.81. `deadlines-80` passed, at 0.95.
+
+In those traces every step took its round trips and little more. Seven and a half are left, or 1.5 s: three to connect, the second poll, half for the pre-votes, the vote, the entry, and one to reach a watch
+at a follower. A favourite that lacks blobs adds up to one, and starting five processes took 0.1 to 0.2 s. In the run that failed the watch had the news 0.74 s after the election, where 0.4 is usual.
+We did not find why. To take out more would mean sending on a stream before it is accepted, or copying the log before the poll has ended, and both touch what keeps the gate safe.
+
+### The backlog at the ledger
+
+`workloads/backlog.json` is a likeness of the fifth run: five replicas come back 2.6, 2.2 and 1.8 s before three closes. A first version, with two and a half times the ballots,
+was too much for these cores, and the old code lost hundreds in both of its runs. It was cut down before the new code was tried.
+
+| Change | |
+|---|---|
+| A batch with over 10 s left is not sent while the ledger is out, nor until the closing polls' batches have been answered | for 10 s at most; it cost those ballots about 0.4 s against the closing polls' |
+| A copy whose first gateway is alive waits until the ledger has been back for 0.7 s, and this gateway's own closing batches are through | the price: if that gateway lies, and the ledger returns in the last second or so, the copy may be too late |
+| Near the close, a batch that was spoiled is certified again at once | it had first waited to read the job afresh |
+
+| | Before, three runs | After, four runs |
+|---|---|---|
+| verdict | all fail | all pass |
+| owed ballots lost | 31, 12, 2 | none |
+| from the leader to the closing polls' median receipt, for each outage | 0.33 to 0.94 s | 0.37 to 0.62 s, and once 1.25 |
+
+Two of the four were of an earlier build, with all of these changes but only some of those above. The old code's 31 were lost when its election alone took 2.2 s, which no order would have mended.
+These runs do not tell the gateway's part from the quicker election's. `power-cuts` and `disks` passed, once each. **`outages` has not been run again.**
+
+### What did not work
+
+A watch's attempt at a dead ledger comes with a probe, so we left the probe out (f137997). With 200 operators and a ledger that was dead for 38 s of 48, they used 30.4 s of
+processor where they had used 31.8, in one run each. That is no gain that we can claim, so it was taken out again, after the runs above. Longer waits between attempts would save more, but
+they would come out of the 5 s in which a member must answer.

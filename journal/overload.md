@@ -68,8 +68,8 @@ answered, where all had been before. Addresses now take turns (`59d417c`), and a
 On a host that took a quarter of the CPU, [the next check](last-check.md) had `whale` and `rush` pass. `rush-20` got every key and still failed.
 
 Voters do not slow down. Half of `rush`'s ballots come in its last 11 s, and with fewer than about ten cores some of them are too late.
-While every replica is down, 2,000 operators spend four cores or more on trying to connect.
+While every replica is down, 2,000 operators spend four cores or more on trying to connect. [One attempt](coming-back.md#what-did-not-work) to lessen that failed.
 
-A probe that is lost, and not just late, now hides its server's return for up to 8 s, where it was 2. That takes a replica that has moved
-away from a silent address, or a gateway reached over a new connection for each request. Calls still try a suspect last. And one replica's word
+A probe that is lost, and not just late, is given up when its server moves, or answers a later request. If no request goes there, because
+other servers are well or because the probe is a voter's of a gateway, it can still keep its server last in line for 8 s. And one replica's word
 that it is swamped slows a caller's leaving of any replica, for up to 5 s. Both were found by reading, and not measured.
