@@ -165,6 +165,9 @@ func TestWatchDetailAndTotal(t *testing.T) {
 	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 1)
 	detailed.until(func() bool { return detailed.latest[id].Job.Turnout.GetBallots() == 1 })
 
+	// A watch must outlast the time limits of other requests.
+	voted := time.Now()
+	detailed.until(func() bool { return time.Since(voted) > 8*time.Second })
 	p.close()
 	for _, r := range []*reader{detailed, plain} {
 		r.until(func() bool { return r.latest[id].Job.Stage == api.Stage_STAGE_DECRYPTING })

@@ -250,6 +250,9 @@ func (p *play) close() {
 	closes := time.UnixMilli(p.job.Spec().ClosesMs)
 	p.skipped.Add(int64(closes.Sub(p.now()) - 3*prepareInterval))
 	p.await(api.Stage_STAGE_DECRYPTING)
+	if early := closes.Sub(time.UnixMilli(p.job.Closed.TimeMs)); early > 0 {
+		p.t.Errorf("the job closed %v early", early)
+	}
 }
 
 func (p *play) member(number int) *member {
