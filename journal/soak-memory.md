@@ -2,7 +2,7 @@
 
 **The problem.** [The soak](../docs/lab.md#the-soak) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
 replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. The soak
-does not yet pass reliably: a fresh seed failed on the operators' heap, and on one receipt.**
+does not yet pass reliably: one fresh seed failed on the operators' heap and on one receipt, and another on the replicas' disk.**
 
 We played seed 511493958 with `GODEBUG=memprofilerate=32768`, and took every node's heap profile each three minutes. That run, of the old code, passed.
 
@@ -39,7 +39,7 @@ Profiles show no leak, before or after: 4.4, 4.6, 4.2, 4.2, 4.8 and 4.2 MB from 
 A closed job's key stayed for two minutes. And while an operator held an anchor, it kept all scratch memory, a dealing's too. A warmed share now has pools of its own,
 which hold 1.1 MB at the standard profile, where a dealing and an anchor used to add 5.4.
 
-**Yet the gauge rose by 2,159, 2,601 and 4,814 bytes a poll**, against 4,096 allowed. The limit is 0.41 MB in all. What we found:
+**Yet the gauge rose by 2,159, 2,601, 4,814 and 794 bytes a poll**, against 4,096 allowed. The limit is 0.41 MB in all. What we found:
 
 - **The gauge counts its own garbage.** It asks for a heap profile to force a collection, and reads the heap after that profile has been written. Asking and reading
   allocate about 1.8 MB in a new operator, 2.4 MB in one five minutes old and 3.0 MB at 24 minutes, because the runtime has sampled more stacks.
@@ -55,6 +55,12 @@ We left the gauge's code and its limits alone.
 In seed 506240410, a ballot for poll 2117 was sent 0.35 s before all replicas were paused for 7.9 s, and the poll's close fell in the pause. It was refused as `TooLate`.
 The checker owed it a receipt, since a little under 5 s of the pause lay before the close. It came 35 ms after another ballot of its poll, so we think that it was waiting out
 the gateway's 500 ms between batches. That rule is older than these changes. It is not mended.
+
+## The disk
+
+Seed 728157794 had level heaps and broke no promise, but the floor of a replica's folders went from 319 to 419 MB: 139 KiB a poll, against 100 allowed and 43 to 65
+in the other runs. One replica's folders went from 492 MB to 284 in the last minutes, so some of that was waiting to be freed. We did not find what. None of the changes
+above touches what is stored.
 
 ## What it cost
 
