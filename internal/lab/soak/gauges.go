@@ -30,7 +30,8 @@ type Reading struct {
 	Pid  int       `json:"pid"`
 
 	// Heap is the bytes that were live just after a collection, less Caches: those
-	// in caches that the node reports, each of which has a fixed limit.
+	// in a replica's caches for verifying and for its database, which have fixed limits.
+	// Its other caches count, since they should level off within minutes.
 	Heap       float64 `json:"heap"`
 	Caches     float64 `json:"caches"`
 	Resident   float64 `json:"resident"`
@@ -105,10 +106,8 @@ func read(client *http.Client, node *devnet.Node, address string) (Reading, erro
 	for lines.Scan() {
 		name, value, _ := strings.Cut(lines.Text(), " ")
 		metrics[name], _ = strconv.ParseFloat(value, 64)
-		if strings.HasPrefix(name, "quorumglass_") && strings.HasSuffix(name, "_cache_bytes") {
-			r.Caches += metrics[name]
-		}
 	}
+	r.Caches = metrics["quorumglass_ledger_cache_bytes"] + metrics["quorumglass_ledger_database_cache_bytes"]
 	r.Heap, r.Resident = metrics["go_memstats_heap_alloc_bytes"]-r.Caches, metrics["process_resident_memory_bytes"]
 	r.Goroutines, r.Files = metrics["go_goroutines"], metrics["process_open_fds"]
 	r.Disk = float64(usage.FolderSize(node.KeysDir) + usage.FolderSize(node.DataDir))
