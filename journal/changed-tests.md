@@ -167,7 +167,7 @@ limit of a promise changed. "Broken" says what was done to the product to see th
 | The seven of `ledger`'s tests that close a poll | All that comes before the close had 8 or 16 s. | The poll has ten minutes, and then every replica's clock is put forward to 1.5 s before the close. The ledger still prepares for it, and closes by its own timer. |
 | `TestAnchoredShares`, `TestCatchingUpFromASnapshot`, `TestReplacingAReplicaAtANewAddress`, the huge message | A call to one replica was not repeated after `Unavailable`. | It is repeated at that replica only, and the same answer is wanted. |
 | The watches' tests, `TestHostileRequestsGetNamedAnswers` | A replica that stalls for 2 s rightly ends its watches, and after 5 s refuses reads. | A witness reads from the replica ten times a second. Only if it got no answer for a second is the watch resumed, or the same request sent again. Broken: watches ended for no reason; a handler that panics once. |
-| `TestWatchDetailAndTotal` | The same. | A resumed watch begins with whole records, so then the first step is done again with a new poll. Its streams now last 2 s on a quiet machine, not 8. |
+| `TestWatchDetailAndTotal` | The same. | A resumed watch begins with whole records, so then the first step is done again with a new poll. |
 | `TestPresence` | Heartbeats began only once all four had registered, and four seconds could also pass between a heartbeat and the look at it. A replica that the machine holds up truly hears nobody. | The silent operator must have exactly three changes. The others must have none, unless the witness saw their replica answer nothing for 2.6 s, the test's own outage apart. Broken: news of heartbeats ignored. |
 | `TestBadEnvelopesAndAccounts` | The stranger's heartbeat, good for 15 s, was signed before 21 other writes were sent. | It is signed when it is sent. |
 | `TestWithoutAQuorum`, `settle` | A status had one second to come. | The same status is wanted, and `settle` still gives up after a minute. |
@@ -185,3 +185,27 @@ What still needs some speed: each wait for an event ends after a minute or two; 
 `TestUnwantedBlobsAreCollected` would count a reference twice after a stall of 10 s; and `procpace` needs 5 s in which its process is never kept waiting for 25 ms.
 On half a core under the race detector, with eight of `ledger`'s tests at once, `TestAResumedWatchWaitsForAStartingLedger` failed in the one run: its
 replicas could not connect within the 3 s that a session has for that, and stayed at the gate for a minute. That limit is the product's, and we left it.
+
+## A check of the last two sections
+
+Somebody who wrote none of these changes read them, and broke the product on purpose. The old tests were wrong: they failed a right product on a slow machine.
+Three checks had become less strict about behaviour, and are mended. None of the mending depends on speed.
+
+| What was broken, or changed | Old | New | Mended |
+|---|---|---|---|
+| The ledger closes polls 30 s early. | failed | **passed**, since the clock skips those seconds | fails: each close's stamp is checked |
+| A replica ends every watch after 5 s. | failed | **passed**, since no watch lasted that long | fails: one is held for 8 s |
+| Replicas report their caches of the log and of small blobs, which the soak's gauge then subtracted. | counted them | **could not see the very rise that had failed it** | counts them again |
+
+Those two caches are bounded (32 and 96 MiB), and fairly reported: the log's is 120 bytes an entry too high for small entries, and within 4% from 3 to 9 KB.
+The three soaks in [lab.md](../docs/lab.md#the-soak) that were read both ways are within the replicas' limit with them counted. No soak has been run with the mended gauge.
+
+| Test | Verdict |
+|---|---|
+| `replica`'s bursts, `TestPowerLoss`, `TestLostQuorumIsNamedAndMarked` | As strict, and the bursts stricter. One fails if a put does not wait for a peer, and the other if a blank replica copies no blobs. |
+| `replica/core` | The simulation is unchanged, and one limit is a round trip tighter. It also passed 4,000 schedules that it had not seen. |
+| `operator` | As strict: only the time before the close is longer, and anchors are still due halfway to it. |
+| `ledger`'s hour before a member is away | As strict. No test asserted the 30 s, and `TestPresence` sets its own. |
+| `TestPresence`, the watches' tests, `TestHostileRequestsGetNamedAnswers` | As strict, but for one thing: the witness cannot tell why a replica was silent. A stall of the product's own making is excused too, if it does not come again. `TestPresence` fails if news of heartbeats is ignored. |
+| `deploy.TestRunbook` | As strict about what happens: no poll fails, and every ballot is counted and audited. **It is less strict about time where the host steals**, since its clock then also discounts time in which the product only waits. With a second that took 2.4, blank replicas that slept for 10 s at their start passed, which the old test could not have allowed. With 25 s it failed, by 0.6 s. Its ballots also no longer come near a close; the lab's workloads cover that. |
+| `.ci/run` | No check is dropped, and no test skipped. Fewer packages at once load each other less. On four cores the race detector sees fewer interleavings than on many, but judges each by the same rule, and its option only changes how it clears its own memory. |

@@ -24,7 +24,7 @@ We played seed 511493958 with `GODEBUG=memprofilerate=32768`, and took every nod
 - **Operators that had left stayed for good.** The soak has none. Only a `Register` or a `Leave` depends on such a record, so the ledger now reads it from the disk
   and hands it to the rules with the command. No answer and no stored byte changes, so the rules keep their edition.
 
-Both caches now have metrics. The soak's gauge subtracts every reported cache, so **that makes it more lenient**; the lab's table gives the rise both ways.
+Both caches now have metrics. The soak's gauge then subtracted every reported cache, so **that made it more lenient**, and it has since been told which to subtract; the lab's table gives the rise both ways.
 They hold about 19 MB, and with them the floor wanders by 2 MB or so.
 
 ## Gateways
