@@ -16,6 +16,12 @@ to a fifth of the time left to vote. It was 250 ms at first, and was doubled to 
 of `full-poll`'s receipt p99 of 0.52 s, so it cannot be doubled again. A congested lane with four
 batches under way [spaces them by 1.5 s](scaling-out.md), until the close is near.
 
+**Unless the gateway has little to do.** A soak lost a ballot that came 35 ms after its lane's last batch, and
+0.35 s before every replica was paused until after the close. The spacing had saved nothing there. So a gateway
+that has had at most 15 ballots a second for two seconds does not space its batches, unless the committee is slow.
+That costs at most 15 batches a second, and a busy gateway nothing. It makes such a loss rarer and cannot end it: the rule on
+receipts owes one to a ballot that had any time at all before an outage of just under 5 s.
+
 **Ask t members, not n.** Asking all n and keeping the first t answers is simpler, and hides a slow
 member completely. At 6 of 10 it is also two thirds more verifying and two thirds more disk, for every
 ballot, to hide what happens to a few. We ask the t with the least work outstanding, and one more for

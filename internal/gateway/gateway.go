@@ -67,6 +67,7 @@ type gateway struct {
 	congestion congestion
 	priority   priority
 	backlog    backlog
+	traffic    traffic
 	operators  *operators
 
 	verifying, held, standing, queued, gathering, lookingUp slots

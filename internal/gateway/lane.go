@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A batch costs the network about as much as three ballots do, so a busy
-	// lane spaces its batches out. A ballot that finds it quiet does not wait.
+	// A batch costs the network about as much as three ballots do, so a busy gateway
+	// spaces each lane's batches out. A ballot that finds its lane quiet does not wait.
 	maxSpacing = 500 * time.Millisecond
 	minSpacing = 10 * time.Millisecond
 
@@ -192,10 +192,13 @@ func (l *lane) dispatch() {
 // untilDue returns how long a batch that is not full must wait. It needs l.mu held.
 func (l *lane) untilDue() time.Duration {
 	spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
-	if l.inFlight >= maxWhenCongested && spacing == maxSpacing && l.committee.congestion.present() {
+	switch congested := l.committee.congestion.present(); {
+	case !congested && l.gateway.traffic.light():
+		spacing = minSpacing
+	case congested && l.inFlight >= maxWhenCongested && spacing == maxSpacing:
 		spacing = congestedSpacing
 	}
-	return spacing - time.Since(l.lastSent)
+	return spacing - min(time.Since(l.lastSent), spacing) // which is centuries in a new lane
 }
 
 func (l *lane) dispatchAfter(change func()) {

@@ -29,6 +29,7 @@ func (l *lane) verify(serial uint32, data []byte) (*ballot.Ballot, error) {
 	if verified := l.pendingCopy(serial, data); verified != nil {
 		return verified, nil
 	}
+	l.gateway.traffic.noteBallot()
 	g, place, ripe := l.join(data)
 	if ripe {
 		l.verifyGroup(g)
