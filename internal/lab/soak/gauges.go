@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -91,11 +92,13 @@ func (g *Gauges) Run(ctx context.Context, interval time.Duration, log io.Writer)
 
 func read(client *http.Client, node *devnet.Node, address string) (Reading, error) {
 	r := Reading{Time: time.Now(), Node: node.Name, Kind: string(node.Kind), Pid: node.Pid()}
-	collected, err := client.Get("http://" + address + "/debug/pprof/heap?gc=1")
-	if err != nil {
-		return r, err
+	for range 2 { // what has been put back in a sync.Pool outlives one collection
+		collected, err := client.Get("http://" + address + "/debug/pprof/heap?gc=1")
+		if err != nil {
+			return r, err
+		}
+		collected.Body.Close()
 	}
-	collected.Body.Close()
 	response, err := client.Get("http://" + address + "/metrics")
 	if err != nil {
 		return r, err
@@ -108,7 +111,11 @@ func read(client *http.Client, node *devnet.Node, address string) (Reading, erro
 		metrics[name], _ = strconv.ParseFloat(value, 64)
 	}
 	r.Caches = metrics["quorumglass_ledger_cache_bytes"] + metrics["quorumglass_ledger_database_cache_bytes"]
-	r.Heap, r.Resident = metrics["go_memstats_heap_alloc_bytes"]-r.Caches, metrics["process_resident_memory_bytes"]
+	live := metrics["go_gc_heap_live_bytes"]
+	if live == 0 {
+		return r, errors.New("the node does not report its live heap")
+	}
+	r.Heap, r.Resident = live-r.Caches, metrics["process_resident_memory_bytes"]
 	r.Goroutines, r.Files = metrics["go_goroutines"], metrics["process_open_fds"]
 	r.Disk = float64(usage.FolderSize(node.KeysDir) + usage.FolderSize(node.DataDir))
 	return r, lines.Err()
