@@ -137,6 +137,7 @@ func (s *Store) pebbleOptions() *pebble.Options {
 		L0StopWritesThreshold:       100,
 		LBaseMaxBytes:               512 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Cleaner:                     deleteAll{},
 		Logger:                      pebbleLogger{s},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { s.cfg.Logger.Error("database", "error", err) },
@@ -153,6 +154,16 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+// deleteAll deletes old write-ahead logs too. Pebble would keep five to write over,
+// which saves a little on each fsync but slowly comes to hold 160 MB. It does not if
+// its cleaner archives, so this one has that mark, and the methods of one that deletes.
+type deleteAll struct {
+	pebble.DeleteCleaner
+	archives
+}
+
+type archives struct{ pebble.ArchiveCleaner }
 
 // tableEnd keeps keys with different first bytes in different files, and the
 // log's deleted start apart from its new end. Then a file of log entries
