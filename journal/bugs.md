@@ -71,6 +71,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - failover: a lost probe kept its server suspect for 8 s, though it had moved or was answering again. Test: `TestALostProbeIsGivenUp`.
 - failover: once a lone replica had failed, a gateway took the ledger to be out for good, and held copies back. Found by reading. Test: `TestALoneServerIsNeverOut`.
 - audit: it printed "1 valid ballots". Test: `TestOneBallotIsNotPlural`.
-- gateway: a ballot waited out the spacing of batches at an idle gateway, and missed the ledger, which was then paused until after the close. Found by a soak. Test: `TestOnlyABusyGatewaySpacesItsBatches`.
+- gateway: a ballot waited out the spacing of batches at an idle gateway, and missed the ledger, which was then paused until after the close. Found by a soak, which [still loses it](last-check.md#what-failed). Test: `TestOnlyABusyGatewaySpacesItsBatches`.
 - gateway: if a poll's first ballot at a gateway came in its last 150 ms, a duration overflowed, and the request was never answered. Found when the spacing was shortened. Test: `TestALanesFirstBallotNeverWaits`.
 - replica/store: the database's five spare write-ahead logs grew by 150 MB, over twenty minutes. Found by a soak. Test: `TestOldWriteAheadLogsAreDeleted`.

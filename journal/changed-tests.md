@@ -149,9 +149,9 @@ No assertion, fault or number of ballots changed.
 | `drand.TestRealChain` waits for the daemons to end | It only cancelled their context, so they could still make the round that must never come. | Stricter. |
 | `deploy.TestRunbook` keeps its limits on a clock that stops while the machine does | It started polls at a fixed rate, and wanted their ballots in by fixed times, whatever the machine was given. On one core 40 or so polls failed, and a longer restart meant more polls to read back. | The pace, the 12 s and the 10.5 s are the same on a machine that keeps up. The test now checks each receipt against them, and the real close is twice as far off. So there are about 20 more polls to recover in the outage, and no ballot is hurried for being near its close. |
 
-`TestRunbook`'s clock sees a process that gets no processor, a disk that stalls, and what the host steals. Without the last, the outage left 2.7 s to spare
-on six cores of which the host stole nearly half, and with it 5.1 s. It does not see work that is merely slower, so the outage can still overrun on such a machine.
-Where the host steals, the limits are longer by the real clock and the test is too: three times as long, at worst, in our runs.
+`TestRunbook`'s clock is the real one, except that it stops while the test's process gets no processor, or the disk stalls, for more than a tick of 50 ms.
+It does not see work that is merely slower, so the outage can still overrun on such a machine. For a while it also left out what the host steals, which made the test
+less strict and up to three times as long; that was [taken out again](#the-check-of-the-last-four-changes).
 
 ## The ledger's and the replica's tests on a slow machine
 
@@ -198,7 +198,7 @@ Three checks had become less strict about behaviour, and are mended. None of the
 | Replicas report their caches of the log and of small blobs, which the soak's gauge then subtracted. | counted them | **could not see the very rise that had failed it** | counts them again |
 
 Those two caches are bounded (32 and 96 MiB), and fairly reported: the log's is 120 bytes an entry too high for small entries, and within 4% from 3 to 9 KB.
-The four soaks in [lab.md](../docs/lab.md#the-soak) that were read both ways are within the limit on a replica's heap with them counted. No soak has been run with the mended gauge.
+The four soaks in [lab.md](../docs/lab.md#the-soak) that were read both ways are within the limit on a replica's heap with them counted.
 
 | Test | Verdict |
 |---|---|
@@ -207,5 +207,42 @@ The four soaks in [lab.md](../docs/lab.md#the-soak) that were read both ways are
 | `operator` | As strict: only the time before the close is longer, and anchors are still due halfway to it. |
 | `ledger`'s hour before a member is away | As strict. No test asserted the 30 s, and `TestPresence` sets its own. |
 | `TestPresence`, the watches' tests, `TestHostileRequestsGetNamedAnswers` | As strict, but for one thing: the witness cannot tell why a replica was silent. A stall of the product's own making is excused too, if it does not come again. `TestPresence` fails if news of heartbeats is ignored. |
-| `deploy.TestRunbook` | As strict about what happens: no poll fails, and every ballot is counted and audited. **It is less strict about time where the host steals**, since its clock then also discounts time in which the product only waits. With a second that took 2.4, blank replicas that slept for 10 s at their start passed, which the old test could not have allowed. With 25 s it failed, by 0.6 s. Its ballots also no longer come near a close; the lab's workloads cover that. |
+| `deploy.TestRunbook` | As strict about what happens: no poll fails, and every ballot is counted and audited. **It was less strict about time where the host steals**, until bef39fc, since its clock then also discounted time in which the product only waits. With a second that took 2.4, blank replicas that slept for 10 s at their start passed, which the old test could not have allowed. With 25 s it failed, by 0.6 s. Its ballots also no longer come near a close; the lab's workloads cover that. |
 | `.ci/run` | No check is dropped, and no test skipped. Fewer packages at once load each other less. On four cores the race detector sees fewer interleavings than on many, but judges each by the same rule, and its option only changes how it clears its own memory. |
+
+## The check of the last four changes
+
+By somebody who wrote none of them, on quiet virtual machines. Each case was run once.
+
+**The soak's gauge (deb3845) was wrong, and the new one is as strict, but for memory that only a `sync.Pool` holds.** A process with the nodes' own admin endpoints leaked 4 MiB, and each gauge
+took the least of eight readings before and after. Each case was run idle, and while making garbage. The limits and the test of the floors are unchanged.
+
+| | Old gauge | New |
+|---|---|---|
+| The heap before the leak | 1.7 to 2.5 MB, most of it the gauge's own | 0.46 to 0.50 MB |
+| Rise with no leak, as a share of 4 MiB | under 1% | 0.3% |
+| Small slices, one large one, a linked list, a map, timers, sleeping goroutines | 100 to 105% | 100 to 104% |
+| A buffer that is taken from a pool and put back ten times a second | 21% and 81% | **under 1%** |
+
+The gauge's two collections empty a pool, so a pooled buffer that grew for ever would now be missed, where it was partly seen. We read the product's pools, and
+none appends to what a buffer already holds: each is of a fixed size, or grows only to fit a message or a proof. Scratch that an operator *keeps* is still counted.
+
+**`TestRunbook`'s clock (bef39fc) fails the 10 s sleep, as the test at d867c22 does, unless the machine stands still meanwhile.** The version before it was too loose, as the last section found. Blank replicas were made to sleep at their start:
+
+| Machine | Sleep | The test at d867c22 | Now |
+|---|---|---|---|
+| quiet | none | not run | passes, 6.6 s to spare |
+| quiet | 6 s | passes | passes, 0.25 s to spare |
+| quiet | 8 s; 10 s | fails; fails | fails by 0.7 s; by 2.1 s |
+| two cores, shared with four busy loops | 10 s | fails | fails by 3.05 s |
+| stopped for 30 ms in every 50, like a host that steals | 10 s | not run | fails by 2.85 s |
+| stopped for 4 s in every 8 | 10 s | fails | **passes**, 0.3 s to spare |
+
+With no sleep it passed on all four machines, and only on the last did its clock lose time. There the sleep runs on while the clock stands, which no clock that excuses a standstill can avoid.
+Its clock also stands for a disk that the product itself has stalled. Neither stopping failed the test at d867c22 with no sleep, so that it was wrong rests on the runs [above](#tests-of-whole-networks-that-raced-the-clock).
+These hosts stole nothing, so real steal was not tried.
+
+**The ledger's two tests (4f17603) had been too loose, and are stricter.** `TestWatchDetailAndTotal` passes with the product as it is. With polls that close 1 s early, or watches that end after 5 s,
+it passed before that commit and fails after it.
+
+**The gauge's caches (4728dc6): it had been too loose, and is as strict as at d867c22.** By reading: it subtracts two metrics by name, which are the only two that the old pattern matched at d867c22.

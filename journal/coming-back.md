@@ -148,7 +148,7 @@ was too much for these cores, and the old code lost hundreds in both of its runs
 | from the leader to the closing polls' median receipt, for each outage | 0.33 to 0.94 s | 0.37 to 0.62 s, and once 1.25 |
 
 Two of the four were of an earlier build, with all of these changes but only some of those above. The old code's 31 were lost when its election alone took 2.2 s, which no order would have mended.
-These runs do not tell the gateway's part from the quicker election's. `power-cuts` and `disks` passed, once each. **`outages` has not been run again.**
+These runs do not tell the gateway's part from the quicker election's. `power-cuts` and `disks` passed, once each. **`outages` was [run again later](last-check.md#what-failed), and lost 24.**
 
 ### What did not work
 

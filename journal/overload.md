@@ -6,7 +6,7 @@ those side by side in a row compare well.
 
 ## The problem
 
-In [an independent check](last-check.md), `whale` and `rush-20` failed on a busy host: polls ended as `LedgerUnavailable` with no replica
+In [an independent check](last-check.md#the-first-check-at-f47e9cb), `whale` and `rush-20` failed on a busy host: polls ended as `LedgerUnavailable` with no replica
 under a fault. We had blamed a change to the backoff. That was a wrong guess. A busy host is a small machine, and `whale` on five cores
 fails in just that way. `rush` on eight stopped at the 18th second with 130 polls unkeyed, and had not moved 100 s later.
 
@@ -65,7 +65,7 @@ answered, where all had been before. Addresses now take turns (`59d417c`), and a
 
 ## What is left
 
-On a host that took a quarter of the CPU, [the next check](last-check.md) had `whale` and `rush` pass. `rush-20` got every key and still failed.
+On a host that took a quarter of the CPU, [the next check](last-check.md#the-check-before-at-07919b3) had `whale` and `rush` pass. `rush-20` got every key and still failed.
 
 Voters do not slow down. Half of `rush`'s ballots come in its last 11 s, and with fewer than about ten cores some of them are too late.
 While every replica is down, 2,000 operators spend four cores or more on trying to connect. [One attempt](coming-back.md#what-did-not-work) to lessen that failed.
