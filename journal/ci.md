@@ -51,3 +51,25 @@ What is left is the machine. Seven trials failed at four moments when other work
 probe saw one `fsync` after another take 0.5 to 1.5 s. In the first, which struck four networks at once, a lone replica took over a
 second for each commit. The trials' limits are promises, so they stay. Sixteen `dishonest-members` at once on ten cores fail too.
 Run `.ci/run` with nothing beside it. The rapid tests are still unseeded: they passed 2,000 job histories, 200,000 draws and 300,000 fees.
+
+## The race detector on a crowded machine
+
+`.ci/run` failed a second time, in four tests under the race detector, on a virtual machine whose host was taking 30 to 50% of its processors.
+The logs looked like a slow disk: two seconds to read an empty folder. That guess was wrong. `internal/replica` alone failed in the same way, with 83 s of
+user time and 420 s in the kernel, and a profile put 94% of the samples in page faults. The detector reads each fresh page of its own memory and then writes
+it, and the kernel must then interrupt every core that the process is on, and wait for those that the host has put aside.
+
+| `internal/replica -race -short`, once each | Time | In the kernel | |
+|---|--:|--:|---|
+| 16 processors | 175 s | 420 s | failed |
+| 16, two tests at a time | 201 s | 502 s | passed |
+| 4 | 82 s | 80 s | passed |
+| 4, with that memory cleared in place, beside three other packages | 48 s | | passed |
+
+So the race step gives each package four processors, and both steps run fewer packages at once. The host's load changed between these runs, so they show only the direction.
+
+We then ran the other packages' tests on one core that froze for 2 s every 4 to 12 s, and mended those that raced a clock by accident;
+[changed-tests.md](changed-tests.md) has each. That found two faults in the product: a replica gave up on peers that were only slow, and took its own pauses for their silence.
+The lab's package passed on four cores with up to 44% stolen, and with freezes of 0.5 s. With freezes of 1.2 s it does not always: its limits are promises.
+
+After that `.ci/run` passed on clean clones in 873 s and 711 s, with up to 60% stolen. `TestRunbook` and `TestAResumedWatchWaitsForAStartingLedger` still need some speed.

@@ -110,7 +110,10 @@ These runs were made to find the cause, and are not among the 41:
 | the same, in turn with those | bef39fc | pass | 1.07, 0.39 | | 40, 34 | |
 
 So the older product fails `rush` there in the same way, and the two are alike on a quiet machine. We think that it was the host. **That is not proved:** the older
-product never failed `whale`, the newer used more processor time in the one pair of `rush`es, and no `rush` of bef39fc has been run on a quiet machine, or has passed.
+product never failed `whale`, the newer used more processor time in the one pair of `rush`es, and no `rush` of bef39fc passed in this check.
+
+An author ran bef39fc on a quiet 32-core machine meanwhile. `rush` passed three times of three, and `whale`, `rush-leader`, `rush-20` and `full-poll` once each;
+[docs/performance.md](../docs/performance.md) has the figures.
 
 ## What held
 

@@ -1,8 +1,8 @@
 # What the soak's heaps held
 
 **The problem.** [The soak](../docs/lab.md#the-soak) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
-replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. The soak
-does not yet pass reliably: one fresh seed failed on the operators' heap and on one receipt, and another on the replicas' disk.**
+replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. Four soaks
+[since](last-check.md) all levelled off, but two of them lost ballots that were owed a receipt.**
 
 We played seed 511493958 with `GODEBUG=memprofilerate=32768`, and took every node's heap profile each three minutes. That run, of the old code, passed.
 
@@ -47,20 +47,31 @@ which hold 1.1 MB at the standard profile, where a dealing and an anchor used to
 - **A floor is a rare reading**, 2.5 MB under the median. Over the operators of one run, the rise has a standard error of 1,100 to 1,550 bytes a poll.
 - The failing seed gives operators 9% more seats in the last third than in the second.
 
-These could account for the failure, but that run was not profiled, and the old code's run above did not rise at all. Reading the runtime's `/gc/heap/live:bytes` would remove the first.
-We left the gauge's code and its limits alone.
+These could account for the failure, but that run was not profiled, and the old code's run above did not rise at all. The gauge now reads the runtime's `/gc/heap/live:bytes`, after two
+collections, which removes the first (deb3845, [checked](changed-tests.md) by somebody else). Its limits are the same.
 
 ## The receipt
 
 In seed 506240410, a ballot for poll 2117 was sent 0.35 s before all replicas were paused for 7.9 s, and the poll's close fell in the pause. It was refused as `TooLate`.
 The checker owed it a receipt, since a little under 5 s of the pause lay before the close. It came 35 ms after another ballot of its poll, so we think that it was waiting out
-the gateway's 500 ms between batches. That rule is older than these changes. It is not mended.
+the gateway's 500 ms between batches. That rule is older than these changes. We stopped [spacing batches in light traffic](gateway-batches.md), and **the seed lost that ballot again**:
+the traffic then was not light enough, or the committee counted as slow. It is not mended.
 
 ## The disk
 
 Seed 728157794 had level heaps and broke no promise, but the floor of a replica's folders went from 319 to 419 MB: 139 KiB a poll, against 100 allowed and 43 to 65
-in the other runs. One replica's folders went from 492 MB to 284 in the last minutes, so some of that was waiting to be freed. We did not find what. None of the changes
-above touches what is stored.
+in the other runs. One replica's folders went from 492 MB to 284 in the last minutes, so some of that was waiting to be freed. We first suspected blobs that
+a skipped sweep had left. Sizing the folders by kind of file every 20 s, at three times the soak's rate, showed another cause: one replica's write-ahead logs
+grew steadily to 153 MB in five files, while its peers' stayed at 61 MB in two. Pebble keeps up to five old logs to write over. A replica that starts can
+fill that pool with the tiny logs of its first memtables, and each then grows to 32 MB in its turn, which at the soak's rate takes about twenty minutes.
+
+| Option | |
+|---|---|
+| memtables of half the size | halves the growth, and also the room for a burst; not built |
+| fewer memtables, and so a smaller pool | writes stall sooner; not built |
+| **delete old logs** | an `fdatasync` of 13 KB that lengthens a file took 0.57 ms here, and one that writes over it 0.2 |
+
+With that, four soaks kept at most 30 MB of such logs, and rose by at most 73 KiB a poll; seed 728157794 was among them.
 
 ## What it cost
 
