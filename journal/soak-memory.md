@@ -72,6 +72,7 @@ fill that pool with the tiny logs of its first memtables, and each then grows to
 | **delete old logs** | an `fdatasync` of 13 KB that lengthens a file took 0.57 ms here, and one that writes over it 0.2 |
 
 With that, four soaks kept at most 30 MB of such logs, and rose by at most 73 KiB a poll; seed 728157794 was among them.
+It may have a price: [the ledger's benchmark](../docs/ledger.md) then gave a p99 of 28, 204 and 56 ms, where it had given 21, 41 and 71 on another day. The two have yet to be run in turn.
 
 ## What it cost
 
