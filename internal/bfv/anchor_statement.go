@@ -2,6 +2,7 @@ package bfv
 
 import (
 	"errors"
+
 	"github.com/quorumglass/quorumglass/internal/field"
 	"github.com/quorumglass/quorumglass/internal/proof"
 )
