@@ -17,7 +17,7 @@ With 5,000, the three replicas took another 0.73 cores between them, and 1.2 GB 
 Later the profile of a close showed the runtime's monitor thread, which naps for 20 µs at a time whenever anything runs. Operators now
 ask the kernel for 2 ms of timer slack. The next measurement, again one run on a shared machine, was **0.88 cores in all**: 0.44 for
 the operators and 0.44 for the replicas, at 0.9 GB each. The replicas' share fell too, so a quieter moment accounts for some of that.
-At bef39fc, once, on a quiet machine of another kind, it was **1.06 cores, a miss again**: 0.58 for the operators, 0.46 for the replicas at 0.67 GB each,
+At bef39fc, once, on another, quiet machine, it was **1.06 cores, a miss again**: 0.58 for the operators, 0.46 for the replicas at 0.67 GB each,
 and 0.02 for two gateways. We did not find out whether the machine or the code accounts for that.
 
 - **Threads.** I guessed that `GOMAXPROCS=1` would be enough. At 6.5 each, 5,000 would have needed 32,500. Three of them are

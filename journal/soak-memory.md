@@ -63,7 +63,7 @@ Seed 728157794 had level heaps and broke no promise, but the floor of a replica'
 in the other runs. One replica's folders went from 492 MB to 284 in the last minutes, so some of that was waiting to be freed. We first suspected blobs that
 a skipped sweep had left. Sizing the folders by kind of file every 20 s, at three times the soak's rate, showed another cause: one replica's write-ahead logs
 grew steadily to 153 MB in five files, while its peers' stayed at 61 MB in two. Pebble keeps up to five old logs to write over. A replica that starts can
-fill that pool with the tiny logs of its first memtables, and each then grows to 32 MB in its turn, which at the soak's rate takes about twenty minutes.
+fill that pool with the tiny logs of its first memtables, and each then grows to 32 MB in its turn, which at the soak's rate we reckon takes about twenty minutes. The run that failed had not been sized so.
 
 | Option | |
 |---|---|
