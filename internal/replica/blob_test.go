@@ -73,6 +73,36 @@ func TestBlobsOutliveEveryDisk(t *testing.T) {
 	}
 }
 
+// The peers share the copying, so a blank replica is offered many a blob by the
+// wrong one first. No entry names these, so repair cannot help.
+func TestABlankReplicaCopiesPastADamagedPeer(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.check()
+	c.stop(2)
+	blobs, hashes := make([][]byte, 200), make([]Hash, 200)
+	var puts errgroup.Group
+	for i := range blobs {
+		blobs[i] = randomBytes(4000)
+		puts.Go(func() (err error) {
+			hashes[i], err = c.processes[0].put(t.Context(), blobs[i])
+			return err
+		})
+	}
+	if err := puts.Wait(); err != nil {
+		t.Fatalf("putting a blob: %v", err)
+	}
+	scribble(t, c.configs[0].Dir+"/blobs/*")
+	c.wipe(2)
+	c.start(2)
+	c.check()
+	for i, hash := range hashes {
+		if !c.processes[2].has(hash, blobs[i]) {
+			t.Fatalf("blob %d was not copied", i)
+		}
+	}
+}
+
 func TestDamagedBlobIsRepaired(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

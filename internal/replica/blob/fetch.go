@@ -24,8 +24,9 @@ const (
 	// hedgeAfter is how long one peer gets before the next is asked as well.
 	hedgeAfter = 100 * time.Millisecond
 	// shunFor is how long a peer that took longer than that is asked last.
-	shunFor         = 3 * time.Second
-	fetchesInFlight = 16
+	shunFor = 3 * time.Second
+	// copiesInFlight is for each peer. Most of them are waiting for one fsync.
+	copiesInFlight = 48
 )
 
 func hexOf(hash Hash) string { return hex.EncodeToString(hash[:]) }
@@ -136,14 +137,13 @@ func (s *Store) promptestFirst() []int {
 }
 
 // CopyFrom makes durable here every blob that the given peers hold. They are all
-// asked at once: each takes a new connection, and after a power cut the whole
-// ledger waits for this.
+// asked at once, and share the work: after a power cut the whole ledger waits for this.
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 	copies, ctx := errgroup.WithContext(ctx)
-	var turns hashLocks
+	c := &copying{Store: s, members: members}
 	for _, member := range members {
 		copies.Go(func() error {
-			if err := s.copyFrom(ctx, member, &turns); err != nil {
+			if err := c.copyListed(ctx, member); err != nil {
 				return fmt.Errorf("replica %d: %w", member+1, err)
 			}
 			return nil
@@ -152,16 +152,19 @@ func (s *Store) CopyFrom(ctx context.Context, members []int) error {
 	return copies.Wait()
 }
 
-// hashLocks keep a blob that several peers list from being fetched from each.
-// Lists are sorted, so a hash's last byte is the one that tells neighbours apart.
-type hashLocks [256]sync.Mutex
+// A copying is one call of CopyFrom.
+type copying struct {
+	*Store
+	members []int
+	// claimed holds the hashes that are on their way. The peers' lists are much the
+	// same, so each blob comes from whichever gets to it first, and the rest pass on.
+	claimed sync.Map
+}
 
-func (l *hashLocks) of(hash Hash) *sync.Mutex { return &l[hash[len(hash)-1]] }
-
-func (s *Store) copyFrom(ctx context.Context, member int, turns *hashLocks) error {
+func (c *copying) copyListed(ctx context.Context, member int) error {
 	fetches, ctx := errgroup.WithContext(ctx)
-	fetches.SetLimit(fetchesInFlight)
-	body, err := s.cfg.Network.Do(ctx, member, "GET", "blobs", nil)
+	fetches.SetLimit(copiesInFlight)
+	body, err := c.cfg.Network.Do(ctx, member, "GET", "blobs", nil)
 	if err != nil {
 		return err
 	}
@@ -174,23 +177,30 @@ func (s *Store) copyFrom(ctx context.Context, member int, turns *hashLocks) erro
 		} else if err != nil {
 			return errors.Join(fetches.Wait(), err)
 		}
-		if s.files.has(hash) {
+		if c.files.has(hash) {
 			continue
 		}
-		fetches.Go(func() error {
-			turns.of(hash).Lock()
-			defer turns.of(hash).Unlock()
-			if s.files.has(hash) {
-				return nil
-			}
-			data, err := s.fetch(ctx, member, hash)
-			if errors.Is(err, peer.ErrNotFound) {
-				return nil // swept or found damaged since it was listed
-			}
-			if err != nil {
-				return err
-			}
-			return s.files.save(ctx, hash, data)
-		})
+		if _, taken := c.claimed.LoadOrStore(hash, true); !taken {
+			fetches.Go(func() error {
+				defer c.claimed.Delete(hash)
+				return c.copyOne(ctx, member, hash)
+			})
+		}
 	}
+}
+
+// copyOne turns to the other peers if the first one's copy has been swept or found
+// damaged since it was listed, because they may have passed over the blob in their lists.
+func (c *copying) copyOne(ctx context.Context, first int, hash Hash) error {
+	place := slices.Index(c.members, first)
+	for _, member := range slices.Concat(c.members[place:], c.members[:place]) {
+		data, err := c.fetch(ctx, member, hash)
+		if err == nil {
+			return c.files.save(ctx, hash, data)
+		}
+		if !errors.Is(err, peer.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
