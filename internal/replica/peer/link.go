@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -21,12 +22,16 @@ const (
 	// deadAfter ends a session whose peer has stopped reading, and with it
 	// everything that is queued for that peer or waiting on it.
 	deadAfter = 3 * time.Second
-	minRedial = 20 * time.Millisecond
-	maxRedial = 250 * time.Millisecond
+	// A new session has as long for its handshakes and first receipt, and twice as
+	// long after each that ran out of time. Slow machines would otherwise never connect.
+	maxOpening = 4 * deadAfter
+	minRedial  = 20 * time.Millisecond
+	maxRedial  = 250 * time.Millisecond
 )
 
 var (
 	errSilent    = errors.New("no answer for " + deadAfter.String())
+	errNotOpened = errors.New("no answer to a new connection")
 	errRestarted = errors.New("it has restarted")
 )
 
@@ -70,11 +75,11 @@ func newLink(n *Network, member int) *link {
 
 func (l *link) run(fail func(error)) {
 	log := l.n.cfg.Logger.With("replica", l.member+1)
-	failures, lastReport := 0, time.Time{}
+	failures, opening, lastReport := 0, deadAfter, time.Time{}
 	for {
 		candidates := l.n.book.candidates(l.member)
 		address := candidates[failures%len(candidates)]
-		accepted, err := l.stream(address)
+		accepted, err := l.stream(address, opening)
 		if l.n.ctx.Err() != nil {
 			return
 		}
@@ -84,6 +89,11 @@ func (l *link) run(fail func(error)) {
 		}
 		if failures++; accepted {
 			failures = 0
+		}
+		if errors.Is(err, errNotOpened) {
+			opening = min(2*opening, maxOpening)
+		} else if accepted {
+			opening = deadAfter
 		}
 		if time.Since(lastReport) > 10*time.Second {
 			lastReport = time.Now()
@@ -113,7 +123,7 @@ func (l *link) called(boot uint64, address string) {
 }
 
 // stream runs one session to its end.
-func (l *link) stream(address string) (accepted bool, err error) {
+func (l *link) stream(address string, opening time.Duration) (accepted bool, err error) {
 	identity := l.n.cfg.Identities[l.member]
 	client := l.n.cfg.NewClient(identity)
 	s := &session{address: address, bulk: l.n.cfg.NewClient(identity)}
@@ -124,7 +134,7 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	defer s.bulk.CloseIdleConnections()
 	defer s.end(nil)
 	receipt := make(chan struct{}, 1)
-	go s.endIfSilent(receipt)
+	go s.endIfSilent(receipt, opening, time.After)
 
 	request, err := l.n.request(s.ctx, s, "POST", "stream", s.outbox)
 	if err != nil {
@@ -135,6 +145,8 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	response, err := client.Do(request)
 	if err == nil {
 		err = refusal(response)
+	} else {
+		err = cmp.Or(context.Cause(s.ctx), err)
 	}
 	if err != nil {
 		return false, err
@@ -156,22 +168,24 @@ func (l *link) stream(address string) (accepted bool, err error) {
 	return true, context.Cause(s.ctx)
 }
 
-// endIfSilent counts deadAfter in steps, so that time in which this process was
-// paused or starved counts for little. A receipt may well be waiting by then, and
-// to end the session would lose every transfer under way.
-func (s *session) endIfSilent(receipt <-chan struct{}) {
+// endIfSilent waits for the first receipt until opening, and for each other until
+// deadAfter. It counts in steps, so that time in which this process was paused or
+// starved counts for little. A receipt may well be waiting by then, and to end the
+// session would lose every transfer under way.
+func (s *session) endIfSilent(receipt <-chan struct{}, opening time.Duration, after func(time.Duration) <-chan time.Time) {
 	const step = deadAfter / 6
-	for silence := time.Duration(0); silence < deadAfter; {
+	limit, cause := opening, errNotOpened
+	for silence := time.Duration(0); silence < limit; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-receipt:
-			silence = 0
-		case <-time.After(step):
+			silence, limit, cause = 0, deadAfter, errSilent
+		case <-after(step):
 			silence += step
 		}
 	}
-	s.end(errSilent)
+	s.end(cause)
 }
 
 // connectBulk gets the second connection's handshakes done before the gate needs it.
