@@ -49,6 +49,7 @@ func (n *Node) deliver(m Message) {
 	if m.To == n.cfg.Self {
 		n.step(m.Raft)
 	} else {
+		n.remember(m)
 		n.out.Messages = append(n.out.Messages, m)
 	}
 }

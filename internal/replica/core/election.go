@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 // Raft's own election timer draws from crypto/rand, which no seed can replay,
@@ -39,9 +40,12 @@ type electionTimer struct {
 	silence       time.Duration // since a leader was last heard
 	campaignAt    time.Duration // the silence at which to campaign
 	nextHeartbeat time.Duration
-	withdrawn     bool // from its latest campaign, in favour of a rival
+	withdrawn     bool // from its latest campaign, in favour of a rival or of a fresh turn
+	resigned      bool // it led, and has heard no leader since
 	// favourite is set until its first campaign, on the member whose log the others copy.
 	favourite bool
+	// sent is the latest that each member was sent since a leader was last heard.
+	sent [maxMembers]struct{ request, answer *raftpb.Message }
 }
 
 // startElectionTimer gives the first turn to the given member.
@@ -61,16 +65,59 @@ func (n *Node) upTo(d time.Duration) time.Duration {
 }
 
 func (n *Node) heardLeader(leader int) {
-	n.election.silence, n.election.favourite = 0, false
+	n.election.silence, n.election.favourite, n.election.resigned = 0, false, false
 	n.election.campaignAt = patience + n.turnAfter(leader)
+	clear(n.election.sent[:])
 }
 
 // Disconnected reports that a peer closed its connection, as happens at once
 // when its process dies. If it was the leader, the election need not wait.
-func (n *Node) Disconnected(peer int) {
-	if e := &n.election; peer == n.leader && e.silence < loyalty {
-		e.silence = loyalty
-		e.campaignAt = loyalty + 2*tickInterval + n.turnAfter(peer)
+func (n *Node) Disconnected(peer int) { n.abandon(peer) }
+
+// abandon ends all loyalty to a member that no longer leads, if it is the leader here.
+// The end of a cut brings a leader's old heartbeats and the news of its fall together.
+// So raft is asked, and not n.leader, which may be as of the last Output.
+func (n *Node) abandon(member int) {
+	if n.raft == nil || n.raft.BasicStatus().Lead != raftID(member) {
+		return
+	}
+	_ = n.raft.ForgetLeader() // fails for no follower
+	n.election.silence = max(n.election.silence, loyalty)
+	n.election.campaignAt = n.election.silence + 2*tickInterval + n.turnAfter(member)
+}
+
+// resign has a leader that has fallen, with no successor known, canvass soon. Until
+// it does, its followers stay loyal to it. A rival is given the time to win.
+func (n *Node) resign(toRival bool) {
+	e := &n.election
+	e.resigned, e.campaignAt = true, e.silence
+	if toRival {
+		e.campaignAt += n.distance + turn/2
+	}
+}
+
+func isCanvass(kind raftpb.MessageType) bool {
+	return kind == raftpb.MsgPreVote || kind == raftpb.MsgVote
+}
+
+// remember keeps a message for resendElection, if it is part of an election.
+func (n *Node) remember(m Message) {
+	switch kind := m.Raft.GetType(); {
+	case isCanvass(kind):
+		n.election.sent[m.To].request = proto.CloneOf(m.Raft)
+	case kind == raftpb.MsgPreVoteResp || kind == raftpb.MsgVoteResp:
+		n.election.sent[m.To].answer = proto.CloneOf(m.Raft)
+	}
+}
+
+// resendElection repeats what a peer may have missed while its stream was down, so
+// that nobody waits for the next campaign. To raft these are only duplicates.
+func (n *Node) resendElection(peer int) {
+	sent := n.election.sent[peer]
+	for _, m := range []*raftpb.Message{sent.request, sent.answer} {
+		if m != nil {
+			n.deliver(Message{From: n.cfg.Self, To: peer, Raft: m})
+		}
 	}
 }
 
@@ -81,8 +128,12 @@ func (n *Node) heardFrom(peer int) {
 	n.heardAt[peer] = n.now.Mono
 	if e := &n.election; wasCutOff && n.hearsMajority() && e.silence >= loyalty {
 		e.campaignAt = min(e.campaignAt, e.silence+n.turnAfter(-1))
-		if n.now.Mono > n.recoversBy+recoveryTime { // or a flapping link would keep callers waiting for ever
+		// Only now and then, or a flapping link would keep callers waiting, and void every campaign.
+		if n.now.Mono > n.recoversBy+recoveryTime {
 			n.recoversBy = n.now.Mono + recoveryTime
+			// Everybody's old requests may now arrive together, and split the vote.
+			// Only the last leader's stand, since its log is the best.
+			e.withdrawn = e.withdrawn || !e.resigned
 		}
 	}
 }

@@ -99,13 +99,16 @@ func (n *Node) receiveRaft(from int, m *raftpb.Message) {
 		n.endorsements[from] = m
 	}
 	if n.raft == nil {
-		if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
+		if isCanvass(kind) {
 			n.canvass = m
 		}
 		return
 	}
 	if kind == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn {
 		return
+	}
+	if isCanvass(kind) && m.GetTerm() > n.raft.BasicStatus().GetTerm() {
+		n.abandon(from) // a leader does not canvass
 	}
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if !fromLeader {
@@ -207,6 +210,9 @@ func (n *Node) noteRole() {
 	}
 	switch {
 	case n.leader != n.cfg.Self:
+		if n.leading != nil && n.leader < 0 {
+			n.resign(term > n.leading.term)
+		}
 		n.leading = nil
 	case n.leading == nil || n.leading.term != term:
 		n.leading = newLeadership(term, n.now.Mono)

@@ -212,6 +212,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 func (n *Node) Connected(peer int, boot uint64) {
 	n.pingPeer(peer)
 	n.resendLost(peer)
+	n.resendElection(peer)
 	if n.polledBy[peer] != 0 {
 		n.answerPoll(peer) // its stream may have been ready before ours
 	}

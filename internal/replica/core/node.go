@@ -20,6 +20,9 @@ import (
 // tickInterval is how often a Node that is waiting for something looks at its timers.
 const tickInterval = 10 * time.Millisecond
 
+// maxMembers is the size of the largest ledger.
+const maxMembers = 5
+
 // Config is what stays fixed over a Node's life.
 type Config struct {
 	Self, Members int

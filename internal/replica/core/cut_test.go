@@ -1,0 +1,97 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// streamLife is how long package peer bears with a stream that is not read.
+const streamLife = 3 * time.Second
+
+// cutAll parts all the machines for a time, as a pulled cable does: what they send
+// is not lost, but comes late and in order. A stream that outlives streamLife is
+// given up. Its contents and its end still come, and a new one takes three round trips.
+func (w *world) cutAll(length time.Duration) {
+	var held [5][5][]Message
+	var upAt [5][5]time.Duration
+	began, flowing := w.now, [5][5]bool{}
+	w.weather.delay = 0
+	w.intercept = func(m Message) bool {
+		if !flowing[m.From][m.To] && w.now < began+streamLife {
+			held[m.From][m.To] = append(held[m.From][m.To], m)
+		}
+		return !flowing[m.From][m.To] || w.now < upAt[m.From][m.To]
+	}
+	w.run(length)
+	for from, sender := range w.machines {
+		for to := range sender.node.peers {
+			w.after(w.upTo(2*time.Millisecond), func() {
+				flowing[from][to] = true
+				broken := length > streamLife
+				// All in one turn of the loop, as a burst is.
+				w.machines[to].later(w.weather.distance, func(n *Node) {
+					for _, m := range held[from][to] {
+						n.Receive(m)
+					}
+					if broken {
+						n.Disconnected(from)
+					}
+				})
+				if broken {
+					handshakes := 6*w.weather.distance + w.upTo(10*time.Millisecond)
+					upAt[from][to] = w.now + handshakes
+					sender.later(handshakes, func(n *Node) { n.Connected(to, w.machines[to].node.boot) })
+				}
+			})
+		}
+	}
+}
+
+// A leader's old heartbeats once came at the end of a cut, and held its followers for
+// 0.8 s though it had stepped down. And what was sent before a new stream was up was lost.
+func TestRoundTripsFromTheEndOfACutToACommit(t *testing.T) {
+	const ms = time.Millisecond
+	for _, members := range []int{3, 5} {
+		for _, roundTrip := range []time.Duration{ms, 80 * ms, 200 * ms} {
+			for _, length := range []time.Duration{1000 * ms, 2000 * ms, 2900 * ms, 4800 * ms} {
+				// A heartbeat or a pre-vote, the vote, and the entry; and perhaps new streams first.
+				limit := 7*roundTrip/2 + heartbeatInterval
+				if length > streamLife {
+					limit += 3 * roundTrip
+				}
+				scenario(t, members, func(w *world) {
+					w.weather.distance = roundTrip / 2
+					w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
+					term := w.leader().node.vote.Term
+					w.cutAll(length)
+					healed := genesisTime.Add(w.now)
+					w.judge.deadlines = append(w.judge.deadlines, healed)
+					for _, m := range w.machines {
+						m.node.deadline = healed // so that a leader has something to commit
+					}
+					if !w.runUntil(limit, func() bool { return !w.judge.entries[len(w.judge.entries)-1].Time.Before(healed) }) {
+						violated("nothing new was applied within %v of a cut of %v, at round trips of %v", limit, length, roundTrip)
+					}
+					w.run(time.Second)
+					if now := w.leader().node.vote.Term; now > term+1 {
+						violated("it took %d terms", now-term)
+					}
+				})
+			}
+		}
+	}
+}
+
+// A leader that can speak and not hear canvasses for ever, and must hold nobody back.
+func TestADeafLeaderIsReplaced(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		scenario(t, members, func(w *world) {
+			leader, follower := w.leader(), w.follower()
+			forFollowers(w, func(m *machine) { w.cut[m.id][leader.id] = true })
+			w.run(2 * quorumCheckInterval)
+			if !follower.commit(time.Second) {
+				violated("nothing commits")
+			}
+		})
+	}
+}
