@@ -36,6 +36,14 @@ const (
 	voteEvery  = 500 * time.Millisecond
 )
 
+const (
+	// How long the outage takes depends on the machine, but not how long the nodes sit
+	// idle in it. The voters' own pauses after it account for 1.5 s of that.
+	idleInOutage = 7 * time.Second
+	// The poll that straddles it is open for twice this, which catches a hang.
+	straddleWithin = 30 * time.Second
+)
+
 // TestRunbook founds a network and, while polls are requested, voted on and
 // closed, restarts every node and replaces a replica. Then it recovers from a
 // total outage. No poll may fail, and every ballot must be counted and kept.
@@ -64,20 +72,21 @@ func TestRunbook(t *testing.T) {
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
-	// This poll takes half its ballots after the outage, which leaves nine seconds for that and them.
-	straddling, err := p.open(voters/2*voteEvery + 9*time.Second)
+	straddling, err := p.open(straddleWithin)
 	check(t, err)
 	check(t, p.vote(straddling, 0, voters/2))
-	s.totalOutage()
-	check(t, p.vote(straddling, voters/2, voters))
-	t.Logf("the outage left %v to spare", straddling.due-s.clock.now())
-	check(t, p.tally(straddling))
-
-	for _, id := range p.tallied {
-		if report, err := audit.Live(p.ctx, p.client, id, audit.Options{}); err != nil || report.Verdict != audit.OK {
-			t.Errorf("auditing poll %d: %+v, %v", id, report, err)
-		}
+	idle := s.idleDuring(func() {
+		s.totalOutage()
+		check(t, p.vote(straddling, voters/2, voters))
+	})
+	t.Logf("from the outage to the last receipt, every node was idle for %v", idle)
+	if idle > idleInOutage {
+		t.Errorf("that is over %v: some node waits when it could go on", idleInOutage)
 	}
+
+	p.audit(p.tallied...)
+	check(t, p.tally(straddling))
+	p.audit(straddling.Job.GetId())
 	t.Logf("%d polls of %d ballots; a second took %v", len(p.tallied), voters, s.clock.real(time.Second))
 	s.doctor()
 	s.checkLogs()
@@ -122,7 +131,7 @@ func (s *site) totalOutage() {
 		m.kill()
 	}
 	for _, m := range s.ledgers[1:3] {
-		must(0, os.RemoveAll(m.path("data")))
+		must(0, os.Rename(m.path("data"), m.path("lost")))
 	}
 	for _, m := range s.ledgers[:4] {
 		m.start()
@@ -288,4 +297,12 @@ func (p *public) tally(poll timedPoll) error {
 		close(p.closing)
 	}
 	return nil
+}
+
+func (p *public) audit(ids ...uint64) {
+	for _, id := range ids {
+		if report, err := audit.Live(p.ctx, p.client, id, audit.Options{}); err != nil || report.Verdict != audit.OK {
+			p.t.Errorf("auditing poll %d: %+v, %v", id, report, err)
+		}
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -58,6 +59,7 @@ type machine struct {
 	*site
 	kind, host, root string
 	process          *exec.Cmd
+	pid              atomic.Int64 // the process's, for other goroutines
 }
 
 func newSite(t *testing.T, ledgers, gateways, operators int) *site {
@@ -182,6 +184,7 @@ func (m *machine) start() {
 	}
 	m.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(0, m.process.Start())
+	m.pid.Store(int64(m.process.Process.Pid))
 }
 
 // stop does as systemd does, and expects a clean exit.
