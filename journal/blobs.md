@@ -65,3 +65,20 @@ Three changes, in 341f4b7 and 17fec42. We have no figures for them one by one, b
 
 The price is that after a burst its blobs are on a bare majority until repair catches up. That is all that was ever promised, and the gate
 copies every blob from its peers before a replica with a lost disk counts again.
+
+## Copying to a blank replica
+
+`deploy.TestRunbook` failed because two blank replicas took about 6 s to copy the blobs of a hundred toy polls, while the ledger had had a leader for 5 of them. We first
+suspected the gateways' back-off, and a timeline showed that to be wrong. Six copies of the test on 16 busy cores failed six times of six.
+
+Every peer was asked for its list at once, 16 blobs at a time, and a lock on each hash kept a blob from being fetched twice. But the lists are the same and
+sorted, so all four peers' workers queued for the same 16 hashes, and each 16 waited for two fsyncs. Now a worker claims a hash, and the others pass on.
+
+| Six tests at once, two blank replicas in each | The copy | The unchanged test |
+|---|---|---|
+| a lock on each hash, 16 to a peer | 7.0 to 7.6 s | failed 6 of 6 |
+| the same, with its folders in memory | 2.0 and 2.2 s (one test's) | passed 6 of 6 |
+| claims, 48 to a peer | 0.9 to 1.9 s | passed 6 of 6 |
+
+Passing on has a price: if the claimed copy turns out to be damaged, nobody else will fetch that blob. So the claimer then asks the other peers itself.
+We did not try leaving all the syncing to the end, which would need another bound on the memory for claims.

@@ -74,3 +74,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: a ballot waited out the spacing of batches at an idle gateway, and missed the ledger, which was then paused until after the close. Found by a soak, which [still loses it](last-check.md#what-failed). Test: `TestOnlyABusyGatewaySpacesItsBatches`.
 - gateway: if a poll's first ballot at a gateway came in its last 150 ms, a duration overflowed, and the request was never answered. Found when the spacing was shortened. Test: `TestALanesFirstBallotNeverWaits`.
 - replica/store: the database's five spare write-ahead logs grew by 150 MB, over twenty minutes. Found by a soak. Test: `TestOldWriteAheadLogsAreDeleted`.
+- replica/blob: a blank replica copied only 16 blobs at a time, however many peers it had. Found by `deploy.TestRunbook`, which [failed for it](blobs.md#copying-to-a-blank-replica). `TestABlankReplicaCopiesPastADamagedPeer` guards the new way.

@@ -246,3 +246,13 @@ These hosts stole nothing, so real steal was not tried.
 it passed before that commit and fails after it.
 
 **The gauge's caches (4728dc6): it had been too loose, and is as strict as at d867c22.** By reading: it subtracts two metrics by name, which are the only two that the old pattern matched at d867c22.
+
+## The runbook's outage, in idle time (c840f70)
+
+`.ci/run` failed because `TestRunbook`'s total outage, with the three ballots after it, took 0.55 s more than its nine. [The product was slow, and was mended](blobs.md#copying-to-a-blank-replica);
+the unchanged test then passed under the load that had failed it six times of six. But it passed with only 1 to 2 s to spare. Those nine seconds
+are promised nowhere, and most of them go on starting processes and copying files, so the limit asserted the machine's speed.
+
+What the limit caught in the product was waiting: a timeout, a back-off or a sleep. So the test now limits that. It looks at every node's threads
+each 50 ms, and counts the time in which no node has been running, runnable or waiting for the disk three times in a row. That may come to 7 s, the voters' own 1.5 s included.
+The poll is given 30 s, and closes after 60. The lost disks are renamed and not deleted, since the test's own deleting would count as idle time. The limits under load are unchanged.
