@@ -30,18 +30,20 @@ import (
 // These go by the site's clock.
 const (
 	// A poll starts, and so later closes, at least once for each node that restarts.
-	pace       = 600 * time.Millisecond
-	voteWithin = 12 * time.Second
-	voters     = 6
-	voteEvery  = 500 * time.Millisecond
+	pace      = 600 * time.Millisecond
+	voters    = 6
+	voteEvery = 500 * time.Millisecond
+	// The closes only catch a hang.
+	openUnderLoad = 30 * time.Second
+	openForOutage = time.Minute
 )
 
+// How long a poll's ballots take depends on the machine, but not how long all nodes
+// sit idle meanwhile. These limit that, from the request to the last receipt, and
+// the voters' own pauses are 2.5 s of it.
 const (
-	// How long the outage takes depends on the machine, but not how long the nodes sit
-	// idle in it. The voters' own pauses after it account for 1.5 s of that.
-	idleInOutage = 7 * time.Second
-	// The poll that straddles it is open for twice this, which catches a hang.
-	straddleWithin = 30 * time.Second
+	idleUnderLoad = 10 * time.Second
+	idleInOutage  = 8 * time.Second
 )
 
 // TestRunbook founds a network and, while polls are requested, voted on and
@@ -72,17 +74,12 @@ func TestRunbook(t *testing.T) {
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
-	straddling, err := p.open(straddleWithin)
+	straddling, err := p.open(openForOutage, idleInOutage)
 	check(t, err)
 	check(t, p.vote(straddling, 0, voters/2))
-	idle := s.idleDuring(func() {
-		s.totalOutage()
-		check(t, p.vote(straddling, voters/2, voters))
-	})
-	t.Logf("from the outage to the last receipt, every node was idle for %v", idle)
-	if idle > idleInOutage {
-		t.Errorf("that is over %v: some node waits when it could go on", idleInOutage)
-	}
+	s.totalOutage()
+	check(t, p.vote(straddling, voters/2, voters))
+	t.Logf("the outage left %v of idleness to spare", straddling.due-s.idleness.soFar())
 
 	p.audit(p.tallied...)
 	check(t, p.tally(straddling))
@@ -170,6 +167,7 @@ type public struct {
 	t        *testing.T
 	ctx      context.Context
 	clock    *clock
+	idleness *idleness
 	client   *client.Client
 	observer *client.Observer
 	key      ed25519.PrivateKey
@@ -191,7 +189,7 @@ func (s *site) newPublic() *public {
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Minute)
 	s.t.Cleanup(cancel)
-	p := &public{t: s.t, ctx: ctx, clock: s.clock, client: must(client.New(config)), closing: make(chan struct{})}
+	p := &public{t: s.t, ctx: ctx, clock: s.clock, idleness: s.idleness, client: must(client.New(config)), closing: make(chan struct{})}
 	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
 	s.t.Cleanup(p.observer.Close)
 	return p
@@ -222,7 +220,7 @@ func (p *public) load() (stop func()) {
 }
 
 func (p *public) run() error {
-	poll, err := p.open(voteWithin)
+	poll, err := p.open(openUnderLoad, idleUnderLoad)
 	if err != nil {
 		return err
 	}
@@ -232,16 +230,15 @@ func (p *public) run() error {
 	return p.tally(poll)
 }
 
-// A timedPoll must have all its ballots by a time on the site's clock.
+// A timedPoll must have all its ballots before the site's idleness has come to due.
 type timedPoll struct {
 	*client.Poll
 	due time.Duration
 }
 
-// open requests a poll whose ballots are due within some time. Its close goes by
-// the real clock, and so is put well beyond that.
-func (p *public) open(within time.Duration) (timedPoll, error) {
-	due, lasts := p.clock.now()+within, 2*p.clock.real(within)
+// open requests a poll that lasts for some time, and whose ballots are due within some idleness.
+func (p *public) open(lasts, within time.Duration) (timedPoll, error) {
+	due := p.idleness.soFar() + within
 	id, err := p.client.Request(p.ctx, p.key, &api.JobSpec{
 		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 		Committee:       5,
@@ -250,7 +247,7 @@ func (p *public) open(within time.Duration) (timedPoll, error) {
 		MaxVoters:       voters,
 		MaxWeight:       1<<voters - 1,
 		MinBallots:      voters,
-		ClosesMs:        time.Now().Add(lasts).UnixMilli(),
+		ClosesMs:        time.Now().Add(p.clock.real(lasts)).UnixMilli(),
 		KeygenWindowMs:  60_000,
 		DecryptWindowMs: 60_000,
 		Fee:             100,
@@ -272,8 +269,8 @@ func (p *public) vote(poll timedPoll, from, to uint32) error {
 			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
 				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
 			}
-			if late := p.clock.now() - poll.due; late > 0 {
-				return fmt.Errorf("poll %d, serial %d: the receipt came %v late", id, serial, late)
+			if late := p.idleness.soFar() - poll.due; late > 0 {
+				return fmt.Errorf("poll %d, serial %d: the nodes sat idle for %v too long before its receipt", id, serial, late)
 			}
 			return nil
 		})

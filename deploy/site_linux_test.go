@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,6 +49,7 @@ func find(pattern, text string) string {
 type site struct {
 	t                            *testing.T
 	clock                        *clock
+	idleness                     *idleness
 	binary, dir, subnet          string
 	prepared                     int
 	ledgers, gateways, operators []*machine
@@ -59,12 +59,11 @@ type machine struct {
 	*site
 	kind, host, root string
 	process          *exec.Cmd
-	pid              atomic.Int64 // the process's, for other goroutines
 }
 
 func newSite(t *testing.T, ledgers, gateways, operators int) *site {
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
-	s.clock = startClock(t)
+	s.clock, s.idleness = startClock(t), watchIdleness(t)
 	for range ledgers {
 		s.ledgers = append(s.ledgers, s.prepare("ledger"))
 	}
@@ -184,7 +183,7 @@ func (m *machine) start() {
 	}
 	m.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(0, m.process.Start())
-	m.pid.Store(int64(m.process.Process.Pid))
+	m.idleness.include(m.process.Process.Pid)
 }
 
 // stop does as systemd does, and expects a clean exit.

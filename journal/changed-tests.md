@@ -247,12 +247,18 @@ it passed before that commit and fails after it.
 
 **The gauge's caches (4728dc6): it had been too loose, and is as strict as at d867c22.** By reading: it subtracts two metrics by name, which are the only two that the old pattern matched at d867c22.
 
-## The runbook's outage, in idle time (c840f70)
+## The runbook's limits, in idle time
 
 `.ci/run` failed because `TestRunbook`'s total outage, with the three ballots after it, took 0.55 s more than its nine. [The product was slow, and was mended](blobs.md#copying-to-a-blank-replica);
-the unchanged test then passed under the load that had failed it six times of six. But it passed with only 1 to 2 s to spare. Those nine seconds
-are promised nowhere, and most of them go on starting processes and copying files, so the limit asserted the machine's speed.
+the unchanged test then passed under the load that had failed it six times of six. But it passed with only 1 to 2 s to spare. And with four whole test suites on 16 cores, where one replica took 13 s to read
+its folder, one run of four overran the 12 s that a poll's ballots had during the restarts. Neither time is promised anywhere, and both limits asserted the machine's speed.
 
-What the limit caught in the product was waiting: a timeout, a back-off or a sleep. So the test now limits that. It looks at every node's threads
-each 50 ms, and counts the time in which no node has been running, runnable or waiting for the disk three times in a row. That may come to 7 s, the voters' own 1.5 s included.
-The poll is given 30 s, and closes after 60. The lost disks are renamed and not deleted, since the test's own deleting would count as idle time. The limits under load are unchanged.
+What they caught in the product was waiting: a timeout, a back-off or a sleep. So the test now limits that. It looks at every node's threads
+each 50 ms, and counts the time in which no node has been running, runnable or waiting for the disk three times in a row.
+
+| From a poll's request to its last receipt | Was | Is |
+|---|---|---|
+| during the restarts | 12 s; the poll closes after 24 | 10 s of idleness; it closes after 30 |
+| across the outage | 10.5 s; 21 | 8 s of idleness; 60 |
+
+The lost disks are renamed and not deleted, since the test's own deleting would count as idleness. The faults, the pace and all that is asserted of the results are unchanged.
