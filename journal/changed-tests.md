@@ -184,7 +184,7 @@ side by side under the race detector on 0.3 of a core, frozen for 2 s every 4 to
 What still needs some speed: each wait for an event ends after a minute or two; `TestPresence` needs 4 s with no stall of 3 s, twice;
 `TestUnwantedBlobsAreCollected` would count a reference twice after a stall of 10 s; and `procpace` needs 5 s in which its process is never kept waiting for 25 ms.
 On half a core under the race detector, with eight of `ledger`'s tests at once, `TestAResumedWatchWaitsForAStartingLedger` failed in the one run: its
-replicas could not connect within the 3 s that a session has for that, and stayed at the gate for a minute. That limit is the product's, and we left it.
+replicas could not connect within the 3 s that a session has for that, and stayed at the gate for a minute. That limit is the product's, and [has since been eased](coming-back.md#slow-handshakes).
 
 ## A check of the last two sections
 

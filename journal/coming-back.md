@@ -155,3 +155,65 @@ These runs do not tell the gateway's part from the quicker election's. `power-cu
 A watch's attempt at a dead ledger comes with a probe, so we left the probe out (f137997). With 200 operators and a ledger that was dead for 38 s of 48, they used 30.4 s of
 processor where they had used 31.8, in one run each. That is no gain that we can claim, so it was taken out again, after the runs above. Longer waits between attempts would save more, but
 they would come out of the 5 s in which a member must answer.
+
+## The end of a cut
+
+[A soak](last-check.md#what-failed) lost two ballots because the ledger had a leader only 0.85 s after a cut of 4.8 s. The rule on receipts excuses no outage under
+5 s, so all of that time is a window in which it can be broken. The simulation had said 0.44 s at worst, but its cuts lose messages. A real cut, and the lab's, holds them, and delivers them
+all at its end. `cutAll` now does that, and showed three causes:
+
+| Cause | Change (da10b5f) |
+|---|---|
+| The leader steps down 1.5 to 3 s into the cut. At the end its old heartbeats arrive, and its followers then refuse everybody for 0.7 s | a leader that falls canvasses at once, and a follower that its own leader canvasses is free |
+| After 3 s the streams are dialled again. Old messages start a campaign before the new streams are up, and the next is up to 1.6 s off | the latest request and answer are sent again when a stream is back |
+| Everybody's old requests arrive together, and split the vote | all but the last leader withdraw, and take turns afresh; at most once in 5 s, so that a starved replica can still win |
+
+None touches the gate, votes or reads: they change when a replica canvasses or listens to a canvass, and repeat messages. No timer is shorter while a leader leads.
+25,000 schedules of the simulation pass, and every weakened gate is still caught.
+
+| Simulated seconds from the end to a new entry, with 5 replicas: median, worst | Before | First change, in part | First two | All three |
+|---|---|---|---|---|
+| cuts of 1.5 to 3 s, round trips of 1 ms | 0.01, 1.40 | 0.01, 1.40 | 0.01, 0.33 | 0.00, 0.01 |
+| the same, 80 ms | 0.98, 1.14 | 0.24, 0.32 | 0.24, 0.32 | 0.24, 0.32 |
+| the same, 200 ms | 1.42, 1.63 | 0.60, 0.70 | 0.60, 0.70 | 0.60, 0.70 |
+| cuts of 3 to 5 s, 80 ms | 0.56, 0.58 | 0.56, 0.59 | 0.45, 0.49 | 0.45, 0.49 |
+| the same, 200 ms | 1.32, 1.57 | 1.44, 1.64 | 1.11, 1.21 | 1.11, 1.21 |
+
+Those are of 100 or 200 seeds each. In the second column only a leader that had lost its quorum canvassed, and not one that a rival had unseated.
+
+In the lab, each row below is one run with 14 outages of all replicas, of 0.5 to 4.8 s, 3.2 s apart, under 1 to 14 ballots a second at the toy profile. The five ran together on
+eight cores of a busy machine, and it was busier for the second column.
+
+| Seconds from the end to the first receipt: median, worst | Before | After |
+|---|---|---|
+| `cut`, 3 replicas | 0.29, 1.25 | 0.16, 0.26 |
+| `cut`, 5 replicas | 0.54, 1.15 | 0.23, 0.54; run alone, 0.15, 0.22 |
+| `cut`, 5 replicas, 80 ms | 1.01, 1.47 | 0.60, 0.93 |
+| `pause`, 3 replicas | 0.04, 0.17 | 0.05, 0.20 |
+| `pause`, 5 replicas | 0.06, 0.17 | 0.08, 0.19 |
+
+A pause was never the trouble, since the leader outlasts it. Nor were the clients: the first receipt follows the leader by about 0.05 s, or 0.3 s at 80 ms, as it did.
+
+**The window is smaller, and not closed.** A ballot can still be refused if a cut of nearly 5 s ends within about 0.2 s of the close, or 0.7 s at 80 ms. The soak's seed was not
+played again. Where streams come back unevenly the election can still take two terms: one of 800 simulated cuts did, and one in `deadlines-80`, which took 0.9 s.
+
+Two other ways were weighed and not built. A leader that never steps down would save the election's round trip, but one that can speak and not hear would hold its followers for good.
+Keeping streams for over 5 s would save the three round trips of the handshakes in the lab, whose cuts end cleanly; real TCP backs off, and an old connection may stay silent for seconds more.
+
+### Slow handshakes
+
+A session had 3 s to connect, so on [a very slow machine](changed-tests.md) none ever did. That time now doubles, to 12 s, after each attempt that ran out of it, and
+is 3 s again once one has worked (c956322). The first attempt after a broken stream is as it was, so no outage under 5 s meets a longer wait. TLS's own limit of 5 s remains.
+
+### The workloads afterward
+
+While these ran, other work overloaded the machine on purpose; in the four controls its host took about half of these cores' time.
+
+| | Before | After |
+|---|---|---|
+| `smoke`, `replica-at-close` | not run | pass |
+| `disks` | pass | **FAIL**; then, as a control with logs, pass |
+| `deadlines-80` | **FAIL**, by 0.23 s | **FAIL** twice, by 0.12 and 0.09 s |
+
+In the failed `disks` next to no receipt was given for 38 s after all replicas were killed. The lab itself was up to 42 s late then, and the machine's load was near 200. We think that was the cause, but no logs were kept.
+Each `deadlines-80` was late only after all replicas were killed. In the two with logs, reading the folders took 1 s of the 2.
