@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -29,19 +28,12 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	digest := ballot.Digest(data)
 	ours := func(receipt *api.Receipt) bool { return bytes.Equal(receipt.GetBallotDigest(), digest[:]) }
 
-	var holders sync.Map // the gateways that have the ballot, and have yet to answer
+	var holders holders
 	receipt, err := ask(ctx, c, question[*api.Receipt]{
 		first:    credential.Job + uint64(credential.Serial/serialsPerGateway),
 		patience: castPatience,
 		put: func(ctx context.Context, g *gateway) (*api.Receipt, error) {
-			request := &api.CastRequest{Ballot: data}
-			for other := range holders.Range {
-				request.Hedged = true
-				request.OtherAlive = request.OtherAlive || other.(*gateway).alive()
-			}
-			holders.Store(g, nil)
-			defer holders.Delete(g)
-			response, err := g.ballots.Cast(ctx, request)
+			response, err := holders.cast(ctx, g, data)
 			if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 				return c.earlierReceipt(ctx, g, credential)
 			}
