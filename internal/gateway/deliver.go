@@ -22,22 +22,31 @@ const (
 	stuckAfter = 2 * time.Second
 )
 
-// deliver gets every entry of a batch an answer. The ledger takes a batch whole
-// or not at all, so after a refusal the rest are certified again without the
-// offenders; and after another, one by one, so that a voter who keeps casting
-// at several gateways at once cannot keep spoiling other people's batches.
+// deliver gets every entry of a batch an answer.
 func (l *lane) deliver(entries []*entry) {
 	ctx, cancel := context.WithTimeout(l.gateway.ctx, deliverTimeout)
 	defer cancel()
 	defer l.committee.congestion.track()()
 	defer l.gateway.congestion.track()()
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.Serial, b.Serial) })
-	if entries = l.attempt(ctx, entries); len(entries) == 0 {
-		return
+	l.persist(entries, func(batch []*entry) []*entry { return l.attempt(ctx, batch) })
+}
+
+// persist makes attempts until every entry is finished. The ledger takes a batch whole
+// or not at all, so after a refusal the rest are certified again without the
+// offenders; and after another, one by one, so that a voter who keeps casting
+// at several gateways at once cannot keep spoiling other people's batches.
+//
+// From lastChance on they go one by one at once. Copies are then leaving their standby
+// and would spoil a second batch too, and there is no time for a third.
+func (l *lane) persist(entries []*entry, attempt func([]*entry) (again []*entry)) {
+	entries = attempt(entries)
+	if len(entries) > 0 && l.remaining() > lastChance {
+		entries = attempt(entries)
 	}
 	var singly sync.WaitGroup
-	for _, e := range l.attempt(ctx, entries) {
-		singly.Go(func() { l.attempt(ctx, []*entry{e}) })
+	for _, e := range entries {
+		singly.Go(func() { attempt([]*entry{e}) })
 	}
 	singly.Wait()
 }

@@ -67,7 +67,6 @@ type gateway struct {
 	congestion congestion
 	priority   priority
 	backlog    backlog
-	traffic    traffic
 	operators  *operators
 
 	verifying, held, standing, queued, gathering, lookingUp slots

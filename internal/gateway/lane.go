@@ -15,10 +15,19 @@ import (
 )
 
 const (
-	// A batch costs the network about as much as three ballots do, so a busy gateway
+	// A batch costs the network about as much as three ballots do, so a gateway
 	// spaces each lane's batches out. A ballot that finds its lane quiet does not wait.
 	maxSpacing = 500 * time.Millisecond
 	minSpacing = 10 * time.Millisecond
+
+	// A ballot that is sent owedLead before the close is owed a receipt, unless an
+	// outage takes owedLead of what is left. So all the time that it can count on is
+	// what it has beyond owedLead, and one with little of that has none for waiting.
+	// The bounds allow for a batch's way to the ledger, and a ballot's way here.
+	owedLead     = 5 * time.Second
+	hurryFrom    = owedLead + time.Second
+	hurryUntil   = owedLead - 500*time.Millisecond
+	hurrySpacing = 25 * time.Millisecond
 
 	maxBatchesInFlight = 24
 	// With so many in flight, a congested lane sends fewer and larger batches. It
@@ -192,12 +201,26 @@ func (l *lane) dispatch() {
 // untilDue returns how long a batch that is not full must wait. It needs l.mu held.
 func (l *lane) untilDue() time.Duration {
 	spacing := min(max(l.remaining()/5, minSpacing), maxSpacing)
-	switch congested := l.committee.congestion.present(); {
-	case !congested && l.gateway.traffic.light():
-		spacing = minSpacing
-	case congested && l.inFlight >= maxWhenCongested && spacing == maxSpacing:
+	if l.inFlight < maxWhenCongested {
+		return min(l.untilSpaced(spacing), l.untilHurried())
+	}
+	// Hurrying is no use now, and in an outage would fill every place with a tiny batch.
+	if spacing == maxSpacing && l.committee.congestion.present() {
 		spacing = congestedSpacing
 	}
+	return l.untilSpaced(spacing)
+}
+
+// untilHurried returns the longest wait that the rule on receipts allows. It needs l.mu held.
+func (l *lane) untilHurried() time.Duration {
+	left := l.remaining()
+	if left < hurryUntil {
+		return maxSpacing
+	}
+	return max(left-hurryFrom, l.untilSpaced(hurrySpacing))
+}
+
+func (l *lane) untilSpaced(spacing time.Duration) time.Duration {
 	return spacing - min(time.Since(l.lastSent), spacing) // which is centuries in a new lane
 }
 

@@ -29,7 +29,6 @@ func (l *lane) verify(serial uint32, data []byte) (*ballot.Ballot, error) {
 	if verified := l.pendingCopy(serial, data); verified != nil {
 		return verified, nil
 	}
-	l.gateway.traffic.noteBallot()
 	g, place, ripe := l.join(data)
 	if ripe {
 		l.verifyGroup(g)
@@ -68,9 +67,11 @@ func (l *lane) join(data []byte) (g *group, place int, ripe bool) {
 	return g, place, ripe
 }
 
-// untilRipe does not follow a congested lane's long spacing, which may end at any
-// moment. It needs l.mu held.
-func (l *lane) untilRipe() time.Duration { return min(l.untilDue(), maxSpacing) - groupLead }
+// untilRipe does not count on the longer waits of a lane with many batches in
+// flight, which may end at any moment. It needs l.mu held.
+func (l *lane) untilRipe() time.Duration {
+	return min(l.untilDue(), maxSpacing, l.untilHurried()) - groupLead
+}
 
 func (l *lane) verifyIfOpen(g *group) {
 	l.mu.Lock()
