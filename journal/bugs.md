@@ -80,3 +80,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - replica/peer: a replica took its own pause for its peers' silence, and ended its sessions (mended in ede9df1). Test: `TestOwnPauseIsNotThePeersSilence`.
 - client: a gateway that was late with one probe was taken for dead by every copy sent meanwhile, for good. Seconds later those copies spoiled its batches. Found by `outages`. Test: `testACopySaysWhetherTheFirstGatewayIsAlive`.
 - gateway: in a poll's last seconds, copies spoiled a batch and then its second attempt, and there was no time for the third. Found by `outages`. Test: `TestCopiesSpoilOnlyOneAttemptNearTheClose`.
+- gateway: just after a pause it could let a copy go before it had found that the ledger was out. Found by reading. Test: `TestACopyWaitsForWordFromTheLedger`.

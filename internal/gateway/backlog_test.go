@@ -87,6 +87,24 @@ func TestACopyDoesNotRaceTheBacklogOfAnOutage(t *testing.T) {
 	}
 }
 
+// A gateway that woke from a pause once let copies go before it had found the ledger to be out.
+func TestACopyWaitsForWordFromTheLedger(t *testing.T) {
+	const outage = 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		g := &gateway{ledger: new(ledgerclient.Client), standing: make(slots, 1)}
+		l := &lane{gateway: g, committee: new(committee), closes: time.Now().Add(time.Hour)}
+		noteSeen := func() { g.ledgerSeen.Store(new(time.Now())) }
+		noteSeen()
+		time.Sleep(2 * time.Second)
+		time.AfterFunc(outage, noteSeen)
+		began := time.Now()
+		err := l.standBy(t.Context(), true)
+		if waited := time.Since(began); err != nil || waited < outage || waited > outage+standbyStep {
+			t.Errorf("the copy went ahead after %v (%v)", waited, err)
+		}
+	})
+}
+
 // distantLedger takes a second to show a job.
 type distantLedger struct{ apiconnect.LedgerServiceClient }
 

@@ -97,7 +97,7 @@ func (l *lane) standBy(ctx context.Context, otherAlive bool) error {
 		congested := left > reserve && (g.congestion.present() || l.committee.congestion.present())
 		// However late it is, a copy that races the backlog of an outage can cost a
 		// whole batch of originals their turn.
-		racing := left > 0 && otherAlive && g.backlog.unsettled()
+		racing := left > 0 && otherAlive && (g.backlog.unsettled() || g.ledgerSilent())
 		if !congested && !racing {
 			break
 		}

@@ -177,6 +177,13 @@ func (g *gateway) checkReplicas() {
 	}
 }
 
+// ledgerSilent reports whether the ledger has missed a turn to show that it serves.
+// That is known sooner than that every replica is out, and at once after a pause.
+func (g *gateway) ledgerSilent() bool {
+	seen := g.ledgerSeen.Load()
+	return seen != nil && time.Since(*seen) > 2*statusEvery
+}
+
 func (g *gateway) ready() error {
 	if seen := g.ledgerSeen.Load(); seen == nil || time.Since(*seen) > unreadyAfter {
 		return errors.New("no ledger with a quorum is in reach")
