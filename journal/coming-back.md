@@ -159,13 +159,13 @@ they would come out of the 5 s in which a member must answer.
 ## The end of a cut
 
 [A soak](last-check.md#what-failed) lost two ballots because the ledger had a leader only 0.85 s after a cut of 4.8 s. The rule on receipts excuses no outage under
-5 s, so all of that time is a window in which it can be broken. The simulation had said 0.44 s at worst, but its cuts lose messages. A real cut, and the lab's, holds them, and delivers them
+5 s, so all of that time is a window in which it can be broken. The simulation's test allows 0.44 s, and passed, but its cuts lose messages. A real cut, and the lab's, holds them, and delivers them
 all at its end. `cutAll` now does that, and showed three causes:
 
 | Cause | Change (da10b5f) |
 |---|---|
 | The leader steps down 1.5 to 3 s into the cut. At the end its old heartbeats arrive, and its followers then refuse everybody for 0.7 s | a leader that falls canvasses at once, and a follower that its own leader canvasses is free |
-| After 3 s the streams are dialled again. Old messages start a campaign before the new streams are up, and the next is up to 1.6 s off | the latest request and answer are sent again when a stream is back |
+| After 3 s the streams are dialled again. Old messages start a campaign before the new streams are up, and the next is 0.2 s or more off | the latest request and answer are sent again when a stream is back |
 | Everybody's old requests arrive together, and split the vote | all but the last leader withdraw, and take turns afresh; at most once in 5 s, so that a starved replica can still win |
 
 None touches the gate, votes or reads: they change when a replica canvasses or listens to a canvass, and repeat messages. No timer is shorter while a leader leads.
@@ -182,15 +182,15 @@ None touches the gate, votes or reads: they change when a replica canvasses or l
 Those are of 100 or 200 seeds each. In the second column only a leader that had lost its quorum canvassed, and not one that a rival had unseated.
 
 In the lab, each row below is one run with 14 outages of all replicas, of 0.5 to 4.8 s, 3.2 s apart, under 1 to 14 ballots a second at the toy profile. The five ran together on
-eight cores of a busy machine, and it was busier for the second column.
+eight cores of a busy machine, and it was busier for the second column. For the third, only the three cuts ran, and less else.
 
-| Seconds from the end to the first receipt: median, worst | Before | After |
-|---|---|---|
-| `cut`, 3 replicas | 0.29, 1.25 | 0.16, 0.26 |
-| `cut`, 5 replicas | 0.54, 1.15 | 0.23, 0.54; run alone, 0.15, 0.22 |
-| `cut`, 5 replicas, 80 ms | 1.01, 1.47 | 0.60, 0.93 |
-| `pause`, 3 replicas | 0.04, 0.17 | 0.05, 0.20 |
-| `pause`, 5 replicas | 0.06, 0.17 | 0.08, 0.19 |
+| Seconds from the end to the first receipt: median, worst | Before | After | After, later |
+|---|---|---|---|
+| `cut`, 3 replicas | 0.29, 1.25 | 0.16, 0.26 | 0.11, 0.16 |
+| `cut`, 5 replicas | 0.54, 1.15 | 0.23, 0.54 | 0.13, 0.24 |
+| `cut`, 5 replicas, 80 ms | 1.01, 1.47 | 0.60, 0.93 | 0.60, 0.81 |
+| `pause`, 3 replicas | 0.04, 0.17 | 0.05, 0.20 | |
+| `pause`, 5 replicas | 0.06, 0.17 | 0.08, 0.19 | |
 
 A pause was never the trouble, since the leader outlasts it. Nor were the clients: the first receipt follows the leader by about 0.05 s, or 0.3 s at 80 ms, as it did.
 
@@ -207,13 +207,16 @@ is 3 s again once one has worked (c956322). The first attempt after a broken str
 
 ### The workloads afterward
 
-While these ran, other work overloaded the machine on purpose; in the four controls its host took about half of these cores' time.
+Other work was overloading the machine on purpose, except for the last column. Where it was measured, the host took over half of the time that these eight cores wanted, in that column too.
 
-| | Before | After |
-|---|---|---|
-| `smoke`, `replica-at-close` | not run | pass |
-| `disks` | pass | **FAIL**; then, as a control with logs, pass |
-| `deadlines-80` | **FAIL**, by 0.23 s | **FAIL** twice, by 0.12 and 0.09 s |
+| | After | Controls: before | after | After the overload |
+|---|---|---|---|---|
+| `smoke`, `replica-at-close` | pass | | | |
+| `disks` | **FAIL** | pass | pass | pass |
+| `deadlines-80` | **FAIL**, by 0.12 s | **FAIL**, by 0.23 | **FAIL**, by 0.09 | **FAIL**, by 0.06 |
+| `deadlines-200` | | | | **FAIL**, by under 0.01 |
 
 In the failed `disks` next to no receipt was given for 38 s after all replicas were killed. The lab itself was up to 42 s late then, and the machine's load was near 200. We think that was the cause, but no logs were kept.
-Each `deadlines-80` was late only after all replicas were killed. In the two with logs, reading the folders took 1 s of the 2.
+
+The `deadlines` runs were late only after all replicas were killed, and not after a cut or a pause. Where logs were kept, reading the folders took 0.9 to 1.2 s of the 2 at 80 ms, and 0.6 to 0.7 at 200.
+It had taken 0.2 s in `outages`. We did not find where that time goes, and **it is not mended**.
