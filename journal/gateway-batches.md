@@ -16,11 +16,7 @@ to a fifth of the time left to vote. It was 250 ms at first, and was doubled to 
 of `full-poll`'s receipt p99 of 0.52 s, so it cannot be doubled again. A congested lane with four
 batches under way [spaces them by 1.5 s](scaling-out.md), until the close is near.
 
-**Unless the gateway has little to do.** A soak lost a ballot that came 35 ms after its lane's last batch, and
-0.35 s before every replica was paused until after the close. The spacing had saved nothing there. So a gateway
-that has had at most 15 ballots a second for two seconds does not space its batches, unless the committee is slow.
-The 15 was a guess, between the soak's mean rate and `rush`'s; no other number was tried. It costs at most 15 batches a second, and a busy gateway nothing. It makes such a loss rarer and cannot end it: the rule on
-receipts owes one to a ballot that had any time at all before an outage of just under 5 s. **It did not save that ballot:** the same seed [lost it again](last-check.md#what-failed).
+**Except from 6 s to 4.5 s before the close**, when [the rule on receipts leaves a ballot no time to wait](owed-receipts.md#a-ballot-that-waited).
 
 **Ask t members, not n.** Asking all n and keeping the first t answers is simpler, and hides a slow
 member completely. At 6 of 10 it is also two thirds more verifying and two thirds more disk, for every

@@ -79,7 +79,7 @@ of 07919b3 all 81 were refused. That product passed `trickle` too, so `trickle` 
 
 - **`outages` refused 24 ballots that were owed a receipt**, where it had refused 2 at df1fcbf and 97 before that. All replicas were back at 49.0 s, for a close at 52.
   The ledger is now quicker: it had a leader at 49.75 (it was 50.4) and gave its first new receipt at 50.4 (51.6). But three polls each lost 7 to 9 ballots
-  that were sent between 45.2 and 47 s, while ballots sent later to the same polls were counted by 51.1. That looks like one late or spoiled batch a poll; gateways do not log batches, so it is a guess.
+  that were sent between 45.2 and 47 s, while ballots sent later to the same polls were counted by 51.1. That looks like one late or spoiled batch a poll; gateways do not log batches, but [the cause was found later](owed-receipts.md#copies-that-took-a-live-gateway-for-dead).
   Of the 4,807 receipts given by 52.3, only 1,403 were for the closing polls. One replica, which had also lost power 22 s earlier, opened only at 54.0.
   In those seconds one of the two gateways' machines was 13% idle, with 9% stolen. The other four faults broke no promise.
 - **The soak of seed 506240410 lost the very ballot that [it had lost before](soak-memory.md#the-receipt)**, so 2dc7cb8 did not mend that. It was sent 35 ms after its

@@ -54,8 +54,8 @@ collections, which removes the first (deb3845, [checked](changed-tests.md) by so
 
 In seed 506240410, a ballot for poll 2117 was sent 0.35 s before all replicas were paused for 7.9 s, and the poll's close fell in the pause. It was refused as `TooLate`.
 The checker owed it a receipt, since a little under 5 s of the pause lay before the close. It came 35 ms after another ballot of its poll, so we think that it was waiting out
-the gateway's 500 ms between batches. That rule is older than these changes. We stopped [spacing batches in light traffic](gateway-batches.md), and **the seed lost that ballot again**:
-the traffic then was not light enough, or the committee counted as slow. It is not mended.
+the gateway's 500 ms between batches. That rule is older than these changes. We stopped spacing batches in light traffic, and **the seed lost that ballot again**:
+the traffic then was not light enough, or the committee counted as slow. [The spacing has been changed again](owed-receipts.md#a-ballot-that-waited) since.
 
 ## The disk
 
