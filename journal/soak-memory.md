@@ -93,3 +93,14 @@ the cut `rush` was the same within 0.5% in three runs.
 
 - That the replicas' rise was the caches of ended jobs. With only those mended, the floor still climbed from 38 to 68 MB between the 9th minute and the 17th.
 - That kept scratch memory was what moved the operators' floor. It is smaller now, and the floor moves as much.
+
+### What that cost
+
+The ledger's benchmark then missed its p99 in two runs of three, so we ran the choices in turn on a quiet machine of 8 cores: `BenchmarkCommands` of
+`internal/replica`, 1,500 commands of 14 KB a second. The medians were all 0.8 to 1.0 ms. We had judged the price by one small fsync, which was the wrong measure: it is in the tail.
+
+| Old logs | p99, ms | Kept on disk |
+|---|---|---|
+| Pebble keeps five | 3.0, 4.6, 5.0, 4.5; 3.8, 3.8, 4.2 | up to 160 MB |
+| all are deleted (5b1e500) | 11.4, 13.2, 11.9, 15.5; 13.6, 11.5, 12.4 | none |
+| **one is kept, while logs fill within 30 s** | 2.7, 2.9, 4.7 | 32 MB under load, and none when quiet |

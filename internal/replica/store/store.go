@@ -129,7 +129,7 @@ func (s *Store) open() (core.State, error) {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.cfg.Disk,
+		FS:                          newLogReuser(s.cfg.Disk, s.path(dbName)),
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		CacheSize:                   192 << 20, // the memtables are taken out of it
 		MemTableSize:                32 << 20,
@@ -154,16 +154,6 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
-
-// deleteAll deletes old write-ahead logs too. Pebble would keep five to write over,
-// which saves a little on each fsync but slowly comes to hold 160 MB. It does not if
-// its cleaner archives, so this one has that mark, and the methods of one that deletes.
-type deleteAll struct {
-	pebble.DeleteCleaner
-	archives
-}
-
-type archives struct{ pebble.ArchiveCleaner }
 
 // tableEnd keeps keys with different first bytes in different files, and the
 // log's deleted start apart from its new end. Then a file of log entries

@@ -225,19 +225,3 @@ func TestALaterFormatIsRefused(t *testing.T) {
 		t.Errorf("the folder was opened as %+v", state)
 	}
 }
-
-// Pebble's spare logs once grew by 150 MB in the twenty minutes after a restart.
-func TestOldWriteAheadLogsAreDeleted(t *testing.T) {
-	dir := t.TempDir()
-	s, _ := mustOpen(t, config(vfs.Default, dir))
-	for index := range uint64(8) {
-		s.Write([]core.Write{{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, 500_000)}}}})
-	}
-	if err := s.DB().Flush(); err != nil {
-		t.Fatal(err)
-	}
-	s.Close()
-	if logs, _ := filepath.Glob(filepath.Join(dir, "*", "*.log")); len(logs) != 1 {
-		t.Errorf("the write-ahead logs are %q", logs)
-	}
-}
