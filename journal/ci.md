@@ -72,4 +72,18 @@ We then ran the other packages' tests on one core that froze for 2 s every 4 to 
 [changed-tests.md](changed-tests.md) has each. That found two faults in the product: a replica gave up on peers that were only slow, and took its own pauses for their silence.
 The lab's package passed on four cores with up to 44% stolen, and with freezes of 0.5 s. With freezes of 1.2 s it does not always: its limits are promises.
 
-After that `.ci/run` passed on clean clones in 873 s and 711 s, with up to 60% stolen. `TestRunbook` and `TestAResumedWatchWaitsForAStartingLedger` still need some speed.
+After that `.ci/run` passed on clean clones in 873 s and 711 s, with up to 60% stolen. We noted that `TestRunbook` still needed some speed.
+
+## Finding the margin
+
+`.ci/run` failed a third time, in that very test. Four passes had told us nothing of how near it was to failing. Running several copies at once does: six of `TestRunbook` on 16 cores
+all failed, which showed [a slow copy in the product](blobs.md#copying-to-a-blank-replica) and [limits that asserted speed](changed-tests.md#the-runbooks-limits-in-idle-time).
+So we loaded everything in that way, on a host that was stealing over half of what we used.
+
+| At once, on 16 cores | Cores to a copy | Failures |
+|---|--:|---|
+| two of `make test` | 8 | none |
+| four of `make test` | 4 | `TestRunbook` in one, by the limit that was then replaced too |
+| three of the race step | 5 | none |
+
+Do this after adding a test that runs in real time. What is known to remain: the lab's trials fail if the machine stands still for over a second at the wrong moment.

@@ -72,7 +72,17 @@ fill that pool with the tiny logs of its first memtables, and each then grows to
 | **delete old logs** | an `fdatasync` of 13 KB that lengthens a file took 0.57 ms here, and one that writes over it 0.2 |
 
 With that, four soaks kept at most 30 MB of such logs, and rose by at most 73 KiB a poll; seed 728157794 was among them.
-It may have a price: [the ledger's benchmark](../docs/ledger.md) then gave a p99 of 28, 204 and 56 ms, where it had given 21, 41 and 71 on another day. The two have yet to be run in turn.
+
+### What that cost
+
+[The ledger's benchmark](../docs/ledger.md) then gave a p99 of 28, 204 and 56 ms, where it had given 21, 41 and 71 on another day. So we ran the choices in turn on a quiet machine of 8 cores: `BenchmarkCommands` of
+`internal/replica`, 1,500 commands of 14 KB a second. The medians were all 0.8 to 1.0 ms. We had judged the price by one small fsync, which was the wrong measure: it is in the tail.
+
+| Old logs | p99, ms | Kept on disk |
+|---|---|---|
+| Pebble keeps five | 3.0, 4.6, 5.0, 4.5; 3.8, 3.8, 4.2 | up to 160 MB |
+| all are deleted (5b1e500) | 11.4, 13.2, 11.9, 15.5; 13.6, 11.5, 12.4 | none |
+| **one is kept, while logs fill within 30 s** | 2.7, 2.9, 4.7 | 32 MB under load, and none when quiet |
 
 ## What it cost
 
@@ -93,14 +103,3 @@ the cut `rush` was the same within 0.5% in three runs.
 
 - That the replicas' rise was the caches of ended jobs. With only those mended, the floor still climbed from 38 to 68 MB between the 9th minute and the 17th.
 - That kept scratch memory was what moved the operators' floor. It is smaller now, and the floor moves as much.
-
-### What that cost
-
-The ledger's benchmark then missed its p99 in two runs of three, so we ran the choices in turn on a quiet machine of 8 cores: `BenchmarkCommands` of
-`internal/replica`, 1,500 commands of 14 KB a second. The medians were all 0.8 to 1.0 ms. We had judged the price by one small fsync, which was the wrong measure: it is in the tail.
-
-| Old logs | p99, ms | Kept on disk |
-|---|---|---|
-| Pebble keeps five | 3.0, 4.6, 5.0, 4.5; 3.8, 3.8, 4.2 | up to 160 MB |
-| all are deleted (5b1e500) | 11.4, 13.2, 11.9, 15.5; 13.6, 11.5, 12.4 | none |
-| **one is kept, while logs fill within 30 s** | 2.7, 2.9, 4.7 | 32 MB under load, and none when quiet |
