@@ -33,17 +33,22 @@ func TestBatchesAreSpacedUnlessHurryingHelps(t *testing.T) {
 		for _, test := range []struct {
 			left     time.Duration
 			inFlight int
+			slow     bool // the committee
 			spacing  time.Duration
 		}{
-			{time.Hour, 0, maxSpacing},
-			{hurryFrom + maxSpacing, 0, maxSpacing},
-			{owedLead, 0, hurrySpacing},
-			{owedLead, maxWhenCongested, maxSpacing},
-			{hurryUntil - time.Millisecond, 0, maxSpacing},
-			{time.Second, 0, time.Second / 5},
+			{time.Hour, 0, false, maxSpacing},
+			{time.Hour, 0, true, maxSpacing},
+			{hurryFrom + maxSpacing, 0, false, maxSpacing},
+			{owedLead, 0, false, hurrySpacing},
+			{owedLead, maxWhenCongested, false, maxSpacing},
+			{hurryUntil - time.Millisecond, 0, false, maxSpacing},
+			{time.Second, 0, false, time.Second / 5},
 		} {
 			l := &lane{gateway: &gateway{ledger: new(ledgerclient.Client)}, committee: new(committee)}
 			l.closes, l.lastSent, l.inFlight = time.Now().Add(test.left), time.Now(), test.inFlight
+			if test.slow {
+				l.committee.congestion.foresee()
+			}
 			if l.untilDue() != test.spacing {
 				t.Errorf("%v before the close, with %d in flight, batches are %v apart", test.left, test.inFlight, l.untilDue())
 			}
