@@ -33,7 +33,7 @@ func TestAtMostOneOldLogIsKept(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Close()
-	if logs := logsIn(fs, s.path(dbName)); len(logs) > 2 {
+	if logs := logsIn(fs, s.path(dbName)); len(logs) == 0 || len(logs) > 2 {
 		t.Errorf("the write-ahead logs are %q", logs)
 	}
 }
