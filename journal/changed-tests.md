@@ -262,3 +262,12 @@ each 50 ms, and counts the time in which no node has been running, runnable or w
 | across the outage | 10.5 s; 21 | 8 s of idleness; 60 |
 
 The lost disks are renamed and not deleted, since the test's own deleting would count as idleness. The faults, the pace and all that is asserted of the results are unchanged.
+
+## Three tests that changed with the product
+
+Somebody who wrote none of them compared each with what it replaced.
+
+- **`TestOnlyABusyGatewaySpacesItsBatches`** went with [the rule that it tested](owed-receipts.md#a-ballot-that-waited). Its two cases that still hold, a busy lane and a slow committee, are in
+  `TestBatchesAreSpacedUnlessHurryingHelps`, which had lacked the second.
+- **`testACopySaysWhetherTheFirstGatewayIsAlive`** asserts the same requests in its two old cases. It now also checks which are still held, and has a third case.
+- **`TestOldWriteAheadLogsAreDeleted`** became `TestAtMostOneOldLogIsKept`, which allows the one spare log. With Pebble's own cleaner it fails ten times of ten.
