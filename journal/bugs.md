@@ -73,7 +73,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - audit: it printed "1 valid ballots". Test: `TestOneBallotIsNotPlural`.
 - gateway: a ballot sent just over 5 s before the close waited out the spacing of batches, and missed the ledger, which was then paused until after the close. Found by a soak, twice. Test: `TestABallotDoesNotWaitAwayTheTimeThatItCanCountOn`.
 - gateway: if a poll's first ballot at a gateway came in its last 150 ms, a duration overflowed, and the request was never answered. Found when the spacing was shortened. Test: `TestALanesFirstBallotNeverWaits`.
-- replica/store: the database's five spare write-ahead logs grew by 150 MB, over twenty minutes. Found by a soak. Test: `TestAtMostOneOldLogIsKept`.
+- replica/store: the database's five spare write-ahead logs grew by 150 MB, over twenty minutes. Found by a soak. Test: `TestOldWriteAheadLogsAreDeleted`.
 - replica/blob: a blank replica copied only 16 blobs at a time, however many peers it had. Found by `deploy.TestRunbook`, which [failed for it](blobs.md#copying-to-a-blank-replica). `TestABlankReplicaCopiesPastADamagedPeer` guards the new way.
 - replica: at the end of a cut, the old heartbeats of a leader that had stepped down held its followers for 0.8 s; and requests for votes that were sent before a new stream was up were lost. [Found by a soak](coming-back.md#the-end-of-a-cut). Test: `core.TestRoundTripsFromTheEndOfACutToACommit`.
 - replica/peer: a handshake that took over 3 s was given up and begun again, for ever. Found by `ledger`'s tests on half a core. Test: `TestASlowHandshakeIsGivenLongerEachTime`.
@@ -81,4 +81,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: a gateway that was late with one probe was taken for dead by every copy sent meanwhile, for good. Seconds later those copies spoiled its batches. Found by `outages`. Test: `testACopySaysWhetherTheFirstGatewayIsAlive`.
 - gateway: in a poll's last seconds, copies spoiled a batch and then its second attempt, and there was no time for the third. Found by `outages`. Test: `TestCopiesSpoilOnlyOneAttemptNearTheClose`.
 - gateway: just after a pause it could let a copy go before it had found that the ledger was out. Found by reading. Test: `TestACopyWaitsForWordFromTheLedger`.
-- replica/store: deleting every old write-ahead log [tripled the p99 of commands](soak-memory.md#what-that-cost). Tests: `TestOnlyABusyDatabaseKeepsAnOldLog`, `TestAReusedLogSurvivesACrash`.
+- replica/store: when a write-ahead log was written over an old one, [a crash could replay a command's bytes as a record](soak-memory.md#what-that-cost). Found by review. Test: `TestACommandsBytesAreNeverReplayedAsARecord`.

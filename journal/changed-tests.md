@@ -270,4 +270,4 @@ Somebody who wrote none of them compared each with what it replaced.
 - **`TestOnlyABusyGatewaySpacesItsBatches`** went with [the rule that it tested](owed-receipts.md#a-ballot-that-waited). Its two cases that still hold, a busy lane and a slow committee, are in
   `TestBatchesAreSpacedUnlessHurryingHelps`, which had lacked the second.
 - **`testACopySaysWhetherTheFirstGatewayIsAlive`** asserts the same requests in its two old cases. It now also checks which are still held, and has a third case.
-- **`TestOldWriteAheadLogsAreDeleted`** became `TestAtMostOneOldLogIsKept`, which allows the one spare log. With Pebble's own cleaner it fails ten times of ten.
+- **`TestOldWriteAheadLogsAreDeleted`** allowed one spare log for a while, and is back as it was.

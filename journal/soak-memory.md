@@ -81,8 +81,14 @@ With that, four soaks kept at most 30 MB of such logs, and rose by at most 73 Ki
 | Old logs | p99, ms | Kept on disk |
 |---|---|---|
 | Pebble keeps five | 3.0, 4.6, 5.0, 4.5; 3.8, 3.8, 4.2 | up to 160 MB |
-| all are deleted (5b1e500) | 11.4, 13.2, 11.9, 15.5; 13.6, 11.5, 12.4 | none |
-| **one is kept, while logs fill within 30 s** | 2.7, 2.9, 4.7 | 32 MB under load, and none when quiet |
+| **all are deleted** (5b1e500) | 11.4, 13.2, 11.9, 15.5; 13.6, 11.5, 12.4 | none |
+| one is kept, while logs fill within 30 s (dc92a50) | 2.7, 2.9, 4.7 | 32 MB under load, and none when quiet |
+
+We took the third, and **took it out again within the hour**. We had reasoned that old records do no harm, since each carries its log's number. A reviewer read Pebble's reader, and found that it also
+accepts records of an older format, which carry none. Our commands hold strangers' bytes. With such a record planted in old commands, a key that nobody had written appeared after 2 of 62 crashes, and after none
+without reuse. Pebble's own reuse has the same hole, so every build before 5b1e500 had it. It was shown at the store, not through the API.
+
+So all old logs are deleted, and we pay the 8 ms. Filling the spare with zeros first should be safe, but doubles what the log writes; we did not try it.
 
 ## What it cost
 

@@ -129,7 +129,7 @@ func (s *Store) open() (core.State, error) {
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          newLogReuser(s.cfg.Disk, s.path(dbName)),
+		FS:                          s.cfg.Disk,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		CacheSize:                   192 << 20, // the memtables are taken out of it
 		MemTableSize:                32 << 20,
@@ -154,6 +154,17 @@ func (s *Store) pebbleOptions() *pebble.Options {
 	options.EnsureDefaults()
 	return options
 }
+
+// deleteAll deletes old write-ahead logs too. Pebble would keep five to write over,
+// which is quicker but unsafe: after a crash it reads on into the old bytes, and a
+// stranger's command can hold some that pass for a record. It keeps none if its
+// cleaner archives, so this one has that mark, and the methods of one that deletes.
+type deleteAll struct {
+	pebble.DeleteCleaner
+	archives
+}
+
+type archives struct{ pebble.ArchiveCleaner }
 
 // tableEnd keeps keys with different first bytes in different files, and the
 // log's deleted start apart from its new end. Then a file of log entries

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -223,5 +225,64 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	}
 	if _, state, err := Open(cfg); err == nil {
 		t.Errorf("the folder was opened as %+v", state)
+	}
+}
+
+// Pebble's spare logs once grew by 150 MB in the twenty minutes after a restart.
+func TestOldWriteAheadLogsAreDeleted(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := mustOpen(t, config(vfs.Default, dir))
+	for index := range uint64(8) {
+		s.Write([]core.Write{{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, 500_000)}}}})
+	}
+	if err := s.DB().Flush(); err != nil {
+		t.Fatal(err)
+	}
+	s.Close()
+	if logs, _ := filepath.Glob(filepath.Join(dir, "*", "*.log")); len(logs) != 1 {
+		t.Errorf("the write-ahead logs are %q", logs)
+	}
+}
+
+// forgedRecord sets a key. It is in the oldest format of Pebble's write-ahead log,
+// which does not say which log a record belongs to.
+func forgedRecord(key []byte) []byte {
+	var batch pebble.Batch
+	batch.Set(key, nil, nil)
+	payload := bytes.Clone(batch.Repr())
+	binary.LittleEndian.PutUint64(payload, 1<<40) // its sequence number
+	const wholeRecord, crcMask = 1, 0xa282ead8
+	body := append([]byte{wholeRecord}, payload...)
+	crc := crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))
+	header := binary.LittleEndian.AppendUint32(nil, (crc>>15|crc<<17)+crcMask)
+	return append(binary.LittleEndian.AppendUint16(header, uint16(len(payload))), body...)
+}
+
+// Old commands are full of forged records, and a crash ends the newest log at every
+// offset into one. If that log had been written over an old one, Pebble would replay it.
+func TestACommandsBytesAreNeverReplayedAsARecord(t *testing.T) {
+	key := []byte("forged")
+	record := forgedRecord(key)
+	for offset := range len(record) {
+		fs := vfs.NewCrashableMem()
+		s, _ := mustOpen(t, config(fs, "a"))
+		write := func(index uint64, command []byte) {
+			s.Write([]core.Write{{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: &index, Data: command}}}})
+		}
+		for index := range uint64(4) {
+			write(index+1, bytes.Repeat(record, 100))
+			if err := s.DB().Flush(); err != nil {
+				t.Fatal(err)
+			}
+			s.DB().TestOnlyWaitForCleaning()
+		}
+		write(5, make([]byte, 200+offset))
+		after, _ := mustOpen(t, config(fs.CrashClone(vfs.CrashCloneCfg{}), "a"))
+		if _, value, err := after.DB().Get(key); err == nil {
+			value.Close()
+			t.Errorf("at offset %d, a key that was never written is there", offset)
+		}
+		after.Close()
+		s.Close()
 	}
 }
