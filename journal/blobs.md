@@ -80,5 +80,6 @@ sorted, so all four peers' workers queued for the same 16 hashes, and each 16 wa
 | the same, with its folders in memory | 2.0 and 2.2 s (one test's) | passed 6 of 6 |
 | claims, 48 to a peer | 0.9 to 1.9 s | passed 6 of 6 |
 
-Passing on has a price: if the claimed copy turns out to be damaged, nobody else will fetch that blob. So the claimer then asks the other peers itself.
+Passing on has a price: if the claimed copy turns out to be damaged, nobody else will fetch that blob. At first the claimer then asked the other peers itself (1531f0d).
+A reviewer saw that a peer which was still writing the blob could deny it, and then list it while it was still claimed. So after any miss, the peers are now gone through again, one at a time.
 We did not try leaving all the syncing to the end, which would need another bound on the memory for claims.

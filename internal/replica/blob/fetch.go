@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -139,26 +140,38 @@ func (s *Store) promptestFirst() []int {
 // CopyFrom makes durable here every blob that the given peers hold. They are all
 // asked at once, and share the work: after a power cut the whole ledger waits for this.
 func (s *Store) CopyFrom(ctx context.Context, members []int) error {
-	copies, ctx := errgroup.WithContext(ctx)
-	c := &copying{Store: s, members: members}
+	c := &copying{Store: s}
+	copies, together := errgroup.WithContext(ctx)
 	for _, member := range members {
-		copies.Go(func() error {
-			if err := c.copyListed(ctx, member); err != nil {
-				return fmt.Errorf("replica %d: %w", member+1, err)
-			}
-			return nil
-		})
+		copies.Go(func() error { return c.copyFrom(together, member) })
 	}
-	return copies.Wait()
+	if err := copies.Wait(); err != nil || !c.missed.Load() {
+		return err
+	}
+	// Another peer may have a good copy, and have passed over it. Now none can.
+	for _, member := range members {
+		if err := c.copyFrom(ctx, member); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // A copying is one call of CopyFrom.
 type copying struct {
 	*Store
-	members []int
 	// claimed holds the hashes that are on their way. The peers' lists are much the
 	// same, so each blob comes from whichever gets to it first, and the rest pass on.
 	claimed sync.Map
+	// missed is set if a blob was swept or found damaged after it was listed.
+	missed atomic.Bool
+}
+
+func (c *copying) copyFrom(ctx context.Context, member int) error {
+	if err := c.copyListed(ctx, member); err != nil {
+		return fmt.Errorf("replica %d: %w", member+1, err)
+	}
+	return nil
 }
 
 func (c *copying) copyListed(ctx context.Context, member int) error {
@@ -189,18 +202,14 @@ func (c *copying) copyListed(ctx context.Context, member int) error {
 	}
 }
 
-// copyOne turns to the other peers if the first one's copy has been swept or found
-// damaged since it was listed, because they may have passed over the blob in their lists.
-func (c *copying) copyOne(ctx context.Context, first int, hash Hash) error {
-	place := slices.Index(c.members, first)
-	for _, member := range slices.Concat(c.members[place:], c.members[:place]) {
-		data, err := c.fetch(ctx, member, hash)
-		if err == nil {
-			return c.files.save(ctx, hash, data)
-		}
-		if !errors.Is(err, peer.ErrNotFound) {
-			return err
-		}
+func (c *copying) copyOne(ctx context.Context, member int, hash Hash) error {
+	data, err := c.fetch(ctx, member, hash)
+	if errors.Is(err, peer.ErrNotFound) {
+		c.missed.Store(true)
+		return nil
 	}
-	return nil
+	if err != nil {
+		return err
+	}
+	return c.files.save(ctx, hash, data)
 }
