@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -70,4 +72,11 @@ func (i *idleness) look() {
 func busy(statPath string) bool {
 	stat, _ := os.ReadFile(statPath) // the thread may have ended
 	return bytes.Contains(stat, []byte(") R ")) || bytes.Contains(stat, []byte(") D "))
+}
+
+// computed returns the processor time that the node's own code has had since it started.
+func (m *machine) computed() time.Duration {
+	const userTime, unit = 11, 10 * time.Millisecond // the field's place after the name
+	_, fields, _ := strings.Cut(read(fmt.Sprintf("/proc/%d/stat", m.process.Process.Pid)), ") ")
+	return time.Duration(must(strconv.Atoi(strings.Fields(fields)[userTime]))) * unit
 }

@@ -46,6 +46,9 @@ const (
 	idleInOutage  = 8 * time.Second
 )
 
+// spinning is processor time that a replica comes to in its recovery only if it waits in a busy loop.
+const spinning = 6 * time.Second
+
 // TestRunbook founds a network and, while polls are requested, voted on and
 // closed, restarts every node and replaces a replica. Then it recovers from a
 // total outage. No poll may fail, and every ballot must be counted and kept.
@@ -80,6 +83,11 @@ func TestRunbook(t *testing.T) {
 	s.totalOutage()
 	check(t, p.vote(straddling, voters/2, voters))
 	t.Logf("the outage left %v of idleness to spare", straddling.due-s.idleness.soFar())
+	for _, m := range s.ledgers {
+		if t.Logf("the %s has computed for %v", m, m.computed()); m.computed() > spinning {
+			t.Errorf("the %s was spinning", m)
+		}
+	}
 
 	p.audit(p.tallied...)
 	check(t, p.tally(straddling))
