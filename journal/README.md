@@ -54,5 +54,5 @@ before this repository and is not in it.
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
-| [last-check](last-check.md) | the promises, checked after the last fixes; 34 of 41 runs passed, and no answer was wrong |
+| [last-check](last-check.md) | the promises, checked after the last fixes; 35 of 40 runs passed, and no answer was wrong |
 | [bugs](bugs.md) | a line for each bug that testing found |

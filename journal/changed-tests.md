@@ -263,6 +263,26 @@ each 50 ms, and counts the time in which no node has been running, runnable or w
 
 The lost disks are renamed and not deleted, since the test's own deleting would count as idleness. The faults, the pace and all that is asserted of the results are unchanged.
 
+### The check of that
+
+Somebody who wrote neither test broke a copy of the product, and ran both against it, once each, on two cores. **The new test catches all the waiting that the old one did.
+At first it missed a busy loop, and now (d96e1fb) it also limits a replica's processor time in the outage to 6 s.**
+
+| The product | The test at 27cf2e0 | In idle time |
+|---|---|---|
+| unbroken | passes, 6.45 s to spare | passes, 4.35 s to spare |
+| blank replicas sleep for 6 s | passes, 0.45 s to spare | fails by 0.4 s |
+| for 8 s | fails by 0.6 s | fails by 1.8 s |
+| for 10 s, with four busy loops beside the test | not run | fails by 3.8 s |
+| the ledger refuses ballots for 11 s during the restarts; for 14 s | fails; fails | fails; fails |
+| blank replicas spin for 10 s | fails by 2.1 s | **passed**; at d96e1fb it fails, with 7.6 s of processor time |
+| for 5 s | not run | passes at d96e1fb, with 4.1 s |
+| unbroken, with eight busy loops beside the test | passes, 1.85 s to spare | passes at d96e1fb, 6.4 s to spare |
+
+The last row shows that the old limit shrank with the machine, and the new one does not. The old test did not fail there, so that it was wrong rests on that trend and on the runs above.
+The new one is still looser in three ways: a spin on a crowded machine gets less processor time, a spin during the restarts or in another kind of node is not limited, and on a crowded machine less waiting is counted as idle.
+The runs at d96e1fb and the last row were on a busy workstation, and the rest on a quiet virtual machine.
+
 ## Three tests that changed with the product
 
 Somebody who wrote none of them compared each with what it replaced.

@@ -148,7 +148,7 @@ was too much for these cores, and the old code lost hundreds in both of its runs
 | from the leader to the closing polls' median receipt, for each outage | 0.33 to 0.94 s | 0.37 to 0.62 s, and once 1.25 |
 
 Two of the four were of an earlier build, with all of these changes but only some of those above. The old code's 31 were lost when its election alone took 2.2 s, which no order would have mended.
-These runs do not tell the gateway's part from the quicker election's. `power-cuts` and `disks` passed, once each. **`outages` was [run again later](last-check.md#what-failed), and lost 24.**
+These runs do not tell the gateway's part from the quicker election's. `power-cuts` and `disks` passed, once each. **`outages` was [run again later](last-check.md#the-third-check-at-bef39fc), and lost 24.**
 
 ### What did not work
 
@@ -158,7 +158,7 @@ they would come out of the 5 s in which a member must answer.
 
 ## The end of a cut
 
-[A soak](last-check.md#what-failed) lost two ballots because the ledger had a leader only 0.85 s after a cut of 4.8 s. The rule on receipts excuses no outage under
+[A soak](last-check.md#the-third-check-at-bef39fc) lost two ballots because the ledger had a leader only 0.85 s after a cut of 4.8 s. The rule on receipts excuses no outage under
 5 s, so all of that time is a window in which it can be broken. The simulation's test allows 0.44 s, and passed, but its cuts lose messages. A real cut, and the lab's, holds them, and delivers them
 all at its end. `cutAll` now does that, and showed three causes:
 

@@ -1,7 +1,7 @@
 # Ballots that were owed a receipt
 
-[The last check](last-check.md#what-failed) lost such ballots in a soak and in `outages`. Here "before" is 27cf2e0, and "after" is c6dd727 or dab9de3.
-The runs were on eight cores of a busy workstation, whose host at times took over half of them. **Neither the soak nor `outages` was run for this.**
+[A check](last-check.md#the-third-check-at-bef39fc) lost such ballots in a soak and in `outages`. Here "before" is 27cf2e0, and "after" is c6dd727 or dab9de3.
+The runs were on eight cores of a busy workstation, whose host at times took over half of them. **Neither the soak nor `outages` was run for this**; [both passed later](last-check.md).
 
 ## A ballot that waited
 

@@ -2,7 +2,7 @@
 
 **The problem.** [The soak](../docs/lab.md#the-soak) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
 replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. Four soaks
-[since](last-check.md) all levelled off, but two of them lost ballots that were owed a receipt.**
+[since](last-check.md#the-third-check-at-bef39fc) all levelled off, but two of them lost ballots that were owed a receipt.**
 
 We played seed 511493958 with `GODEBUG=memprofilerate=32768`, and took every node's heap profile each three minutes. That run, of the old code, passed.
 
