@@ -83,6 +83,9 @@ bef39fc, which [passes `rush` on a quiet machine](../docs/performance.md), fails
 product passed in this check, and in both pairs of rushes it used more processor time. It also ran first in both, and fresh memory is slow on these machines. `full-poll`'s six ballots fell in the
 1.5 s in which [gateways now send more batches](owed-receipts.md#a-ballot-that-waited), which may cost something when processors are short.
 
+Afterwards the host fell quiet, and an author [ran a91b8e1 there](../docs/performance.md#the-latest-build). `whale`, `rush-leader`, `rush-20` and `full-poll` passed. `rush` ran three times in turn with
+bef39fc's: the two used about the same processor time, and each failed once.
+
 ## What held
 
 | Promise | In these 40 histories, with 346,952 acknowledged ballots |
