@@ -85,5 +85,6 @@ So we loaded everything in that way, on a host that was stealing over half of wh
 | two of `make test` | 8 | none |
 | four of `make test` | 4 | `TestRunbook` in one, by the limit that was then replaced too |
 | three of the race step | 5 | none |
+| three of `make test`, with the new `TestRunbook`, on a quieter host | 5 | none |
 
 Do this after adding a test that runs in real time. What is known to remain: the lab's trials fail if the machine stands still for over a second at the wrong moment.
