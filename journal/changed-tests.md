@@ -263,6 +263,9 @@ each 50 ms, and counts the time in which no node has been running, runnable or w
 
 The lost disks are renamed and not deleted, since the test's own deleting would count as idleness. The faults, the pace and all that is asserted of the results are unchanged.
 
+Two first tries were wrong. Counting only the ticks at which no thread at all was runnable gave 0 s on a crowded machine, where heartbeats alone keep a replica
+busy at one tick in three, so that check could not fail (it was never committed). And we first changed only the outage's limit (c840f70), taking the 12 s to be safe.
+
 ### The check of that
 
 Somebody who wrote neither test broke a copy of the product, and ran both against it, once each, on two cores. **The new test catches all the waiting that the old one did.
