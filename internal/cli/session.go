@@ -37,7 +37,7 @@ func userCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, a
 	s := new(session)
 	flags := cmd.Flags()
 	flags.StringVar(&s.genesisPath, "genesis", "genesis.json", "the network's genesis `file`")
-	flags.StringSliceVar(&s.gateways, "gateway", nil, "a gateway's `URL`; with two or more, none can mislead you alone")
+	flags.StringSliceVar(&s.gateways, "gateway", nil, "a gateway's `URL`; give several, and the next is tried when one fails")
 	flags.StringVar(&s.keyPath, "key", "", "your account's key `file`")
 	flags.DurationVar(&s.timeout, "timeout", time.Minute, "how long to keep trying to reach the network")
 	flags.BoolVar(&s.json, jsonFlag, false, "print JSON")

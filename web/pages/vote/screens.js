@@ -59,7 +59,7 @@ export function questions(poll, voter, form) {
     form,
     h("p.muted.small",
       "Your answers are encrypted on this device, and only the total of all ballots is decrypted. ",
-      `To read yours, ${poll.threshold} of the ${poll.committee} operators drawn for this poll would have to conspire.`,
+      `To read yours, ${poll.threshold} of the ${poll.committee} operators drawn for this poll would have to conspire, or one of those who run the network's ledger would have to cheat.`,
     ),
   );
 }
