@@ -31,7 +31,7 @@ $(AXE): web/browsertest/package-lock.json
 # own, to keep its dependencies out of ours.
 test-drand:
 	go build -C tools/drand -tags conn_insecure -o $(CURDIR)/bin/drand github.com/drand/drand/v2/cmd/drand
-	go test ./internal/drand -run RealChain -count=1 -v -drand $(CURDIR)/bin/drand
+	go test ./internal/net/drand -run RealChain -count=1 -v -drand $(CURDIR)/bin/drand
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }

@@ -14,11 +14,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 type tampering struct {
@@ -193,7 +193,7 @@ func (g *forgery) replaceBatch(number int, data []byte) {
 }
 
 func (g *forgery) recertify(number int) {
-	id := must(poll.Batch(g.job, g.batches[number].Certificate)).ID()
+	id := must(records.Batch(g.job, g.batches[number].Certificate)).ID()
 	g.certify(number, func(identity ed25519.PrivateKey) []byte { return ballot.SignBatch(identity, id) })
 }
 

@@ -9,9 +9,9 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A recount verifies a poll's batches, in any order, and adds them up.
@@ -98,7 +98,7 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 	if logged.GetTimeMs() > r.record.Spec().GetClosesMs() {
 		count.find(BallotAdded, "batch %d was taken after the closing time", logged.GetNumber())
 	}
-	batch, err := poll.VerifyCertificate(r.job.Crypto, r.record, logged.GetCertificate())
+	batch, err := records.VerifyCertificate(r.job.Crypto, r.record, logged.GetCertificate())
 	if err != nil {
 		count.find(WrongCertificate, "batch %d: %v", logged.GetNumber(), err)
 		return count

@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // checkKey verifies the dealings, and that the poll's key is their sum.

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/job"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 // checkFee checks that the fee was paid out once, and to the right accounts.
@@ -39,7 +39,7 @@ func (e *examination) checkFee(c *check) {
 	}
 	recounted := proto.CloneOf(e.record)
 	recounted.BatchesSigned = e.signed
-	if !proto.Equal(payment, job.Split(recounted)) {
+	if !proto.Equal(payment, rules.Split(recounted)) {
 		c.find(WrongFee, "the fee was not divided according to the work in the log")
 	}
 	c.show("the fee of %d went to %d members, each according to its work", fee, len(payment.GetPayouts()))

@@ -11,14 +11,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/write"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const (
 	// writeLifetime lies halfway to the most that the ledger allows, which
 	// forgives this machine's clock some minutes in either direction.
-	writeLifetime = write.MaxLifetime / 2
+	writeLifetime = records.MaxLifetime / 2
 	// writeTimeout ends retries while the ledger still remembers the write.
 	// Later it would say Expired even of a write that it had applied.
 	writeTimeout = 2 * time.Minute
@@ -108,7 +108,7 @@ func (c *Client) proveTransfer(ctx context.Context, g *gateway, id [32]byte, out
 // known to be applied: by proof or, if prove is nil, on the word of two. It
 // returns the number of the job that the write concerns, if any.
 func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write, prove prover) (uint64, error) {
-	signed, err := write.Sign(key, c.network.ID, time.Now().Add(writeLifetime), w)
+	signed, err := records.SignWrite(key, c.network.ID, time.Now().Add(writeLifetime), w)
 	if err != nil {
 		return 0, err
 	}
@@ -116,7 +116,7 @@ func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Writ
 	q.put = func(ctx context.Context, g *gateway) (uint64, error) {
 		response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: signed})
 		if err == nil && prove != nil {
-			err = prove(ctx, g, write.ID(signed), response.Outcome)
+			err = prove(ctx, g, records.WriteID(signed), response.Outcome)
 		}
 		return response.GetOutcome().GetJob(), err
 	}

@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A conduct is how one gateway answers.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 const (

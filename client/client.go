@@ -21,9 +21,9 @@ import (
 	"net/http"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/evidence"
-	"github.com/quorumglass/quorumglass/internal/genesis"
-	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 // Genesis is the file that founds a network. Its ID method gives the network's id.

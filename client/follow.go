@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/failover"
-	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A gateway is one of the configured ones, and how it has behaved of late.
@@ -22,7 +22,7 @@ type gateway struct {
 
 	shunnedUntil, heardAt, believedAt atomic.Pointer[time.Time]
 	// pulse knows whether the gateway, which is its server of this number, is there at all.
-	pulse  *failover.Pool
+	pulse  *hedge.Pool
 	number int
 }
 
@@ -42,9 +42,9 @@ func newGateway(address string, httpClient *http.Client) (*gateway, error) {
 // one that is waiting for a committee. The probe is a browser's preflight request,
 // which a gateway answers without the ledger.
 func takePulses(gateways []*gateway, httpClient *http.Client) {
-	var pulse *failover.Pool
-	config := failover.Config{Probe: func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, failover.BaseURL+apiconnect.GatewayServiceCastProcedure, nil)
+	var pulse *hedge.Pool
+	config := hedge.Config{Probe: func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, hedge.BaseURL+apiconnect.GatewayServiceCastProcedure, nil)
 		if err != nil {
 			return err
 		}
@@ -55,9 +55,9 @@ func takePulses(gateways []*gateway, httpClient *http.Client) {
 		return response.Body.Close()
 	}}
 	for _, g := range gateways {
-		config.Servers = append(config.Servers, failover.Server{URL: g.url, Client: httpClient})
+		config.Servers = append(config.Servers, hedge.Server{URL: g.url, Client: httpClient})
 	}
-	pulse = failover.New(config)
+	pulse = hedge.New(config)
 	for i, g := range gateways {
 		g.pulse, g.number = pulse, i
 	}
@@ -102,7 +102,7 @@ func (g *gateway) shunned() bool {
 // order lists the gateways from the first, with the shunned and the vanished ones last.
 func (c *Client) order(first uint64) []*gateway {
 	var trusted, shunned []*gateway
-	for _, i := range c.gateways[0].pulse.Order(failover.Prefer(context.Background(), first)) {
+	for _, i := range c.gateways[0].pulse.Order(hedge.Prefer(context.Background(), first)) {
 		if g := c.gateways[i]; g.shunned() || g.gone() {
 			shunned = append(shunned, g)
 		} else {

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/evidence"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -82,7 +82,7 @@ func (o *observation) untilClose() time.Duration {
 
 // preparingDelay waits for the anchors, and spreads the fetching for polls that close together.
 func (o *observation) preparingDelay() time.Duration {
-	lead := poll.AnchorLead(o.job.Record)
+	lead := records.AnchorLead(o.job.Record)
 	return o.untilClose() - lead + lead/10 + rand.N(max(lead/2, 1))
 }
 

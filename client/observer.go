@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Pass is a voter's credential together with its secret: whoever holds it can
@@ -106,9 +106,9 @@ func (b Ballot) String() string { return fmt.Sprintf("ballot %x", BallotDigest(b
 // Make encrypts one answer for each of the poll's questions. It sends nothing.
 func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
 	if err := p.crypto.CheckCredential(pass.Credential); err != nil {
-		return nil, poll.Refusal(err)
+		return nil, records.Refusal(err)
 	}
-	vote, err := ballot.Encode(poll.Contests(p.Job.Spec()), answers)
+	vote, err := ballot.Encode(records.Contests(p.Job.Spec()), answers)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +130,7 @@ func (p *Poll) CheckChallenge(challenge Challenge) ([]Answer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("poll %d: %w", p.Job.GetId(), err)
 	}
-	return ballot.Decode(poll.Contests(p.Job.Spec()), vote)
+	return ballot.Decode(records.Contests(p.Job.Spec()), vote)
 }
 
 // Crypto returns the poll's cryptographic context, for this module's own tools.

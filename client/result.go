@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/evidence"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // QuestionResult is the outcome of one question: each option's total and, for a
@@ -32,7 +32,7 @@ type Result struct {
 
 func newResult(job *api.Job) (*Result, error) {
 	final := job.GetFinal()
-	questions, err := ballot.Results(poll.Contests(job.Spec()), final.GetCounts(), final.GetTurnout().GetWeight())
+	questions, err := ballot.Results(records.Contests(job.Spec()), final.GetCounts(), final.GetTurnout().GetWeight())
 	if err != nil {
 		return nil, err
 	}

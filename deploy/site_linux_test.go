@@ -21,7 +21,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
 func must[T any](value T, err error) T {

@@ -43,7 +43,7 @@ No forgery, replay or lie got through, at either profile. Two things did.
 
 **Five addresses could stop the network.** Requests that declare a length and then stall filled the ledger's budgets, its line
 for dealings, and the gateway's slots. In `flood` no poll could even be requested. Members already shared their room among
-callers, so that rule (nobody may hold more than is left) moved to `internal/fairshare` and now covers all of these. The totals
+callers, so that rule (nobody may hold more than is left) moved to `internal/net/limit` and now covers all of these. The totals
 were doubled so that one address keeps what it had, since a devnet is one address. The price is memory: the replica peaked at
 1.8 GB under the flood. The line could not use the rule, which refuses and does not queue, so each address has a sixteenth of
 it. Enough addresses (sixteen, for the line) can still do it. Only a firewall, or admitting only registered identities, would end that.

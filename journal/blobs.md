@@ -42,7 +42,7 @@ Three replicas in one process, TLS on loopback, one disk, on a 32-core machine t
 
 There was no election.
 
-    go test ./internal/replica -run xxx -bench 'ShareProofs|Dealings' -benchtime 1x
+    go test ./internal/node/ledger/replica -run xxx -bench 'ShareProofs|Dealings' -benchtime 1x
 
 That is 2 ms of CPU for a share proof, over three replicas and with its entry. The profile is flat: a third
 is system calls (socket writes 11%, file writes 9%, fsync 5%, socket reads 5%), 13% is Go's scheduler, 8%

@@ -55,11 +55,11 @@ Run `.ci/run` with nothing beside it. The rapid tests are still unseeded: they p
 ## The race detector on a crowded machine
 
 `.ci/run` failed a second time, in four tests under the race detector, on a virtual machine whose host was taking 30 to 50% of its processors.
-The logs looked like a slow disk: two seconds to read an empty folder. That guess was wrong. `internal/replica` alone failed in the same way, with 83 s of
+The logs looked like a slow disk: two seconds to read an empty folder. That guess was wrong. `internal/node/ledger/replica` alone failed in the same way, with 83 s of
 user time and 420 s in the kernel, and a profile put 94% of the samples in page faults. The detector reads each fresh page of its own memory and then writes
 it, and the kernel must then interrupt every core that the process is on, and wait for those that the host has put aside.
 
-| `internal/replica -race -short`, once each | Time | In the kernel | |
+| `internal/node/ledger/replica -race -short`, once each | Time | In the kernel | |
 |---|--:|--:|---|
 | 16 processors | 175 s | 420 s | failed |
 | 16, two tests at a time | 201 s | 502 s | passed |

@@ -28,7 +28,7 @@ BLS was chosen because a message has one signature. But the draw hashes the sign
 the library also decodes the uncompressed form of the same point. A relay could then have offered two
 committees. The verifier insists on the compressed length.
 
-Signing takes 0.5 ms and verifying 2.5 ms (`go test ./internal/beacon -bench .`), so neither is done
+Signing takes 0.5 ms and verifying 2.5 ms (`go test ./internal/protocol/beacon -bench .`), so neither is done
 while applying entries. The pairing library is in a package of its own, so that the voting page need not carry it.
 
 ## drand

@@ -28,7 +28,7 @@ stretch when the client is starved.
 ## Connect v1, not v2
 
 The prototype recommended v2, and measured the same footprint for both. We took v1.21, the settled
-one, and set the read limit that it lacks by default in `internal/rpc`.
+one, and set the read limit that it lacks by default in `internal/net/rpc`.
 
 Retries were first capped at 400 ms between rounds of all the servers, which made an outage feed itself. A call now tries
 one server at a time, after a quarter of the time that it has been stuck, up to a second, and at once when a probe passes.

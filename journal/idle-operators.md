@@ -45,7 +45,7 @@ the poll, the median operator was back at 10 MB. It keeps its 13 threads.
 
 ## Whose turn it is
 
-`internal/operator/turns.go` holds the policy. Strict earliest-deadline-first was the plan, but ballots are free to send and
+`internal/node/operator/turns.go` holds the policy. Strict earliest-deadline-first was the plan, but ballots are free to send and
 their poll's close may be earlier than another poll's decryption deadline, so a flood could have starved shares. Dealings and
 shares now go before ballots, and ballots before background work, by deadline within each class.
 

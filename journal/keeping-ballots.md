@@ -6,7 +6,7 @@ whole copies that survives three losses, four, is 212 KB.
 
 ## What was tried
 
-`go test ./internal/operator/piecestore -run xxx -bench SixSigners -benchtime 100x -count 2`: six signers store each batch at
+`go test ./internal/node/operator/piecestore -run xxx -bench SixSigners -benchtime 100x -count 2`: six signers store each batch at
 once, with fsync, on one virtual disk. The machine was shared and heavily loaded, so trust the bytes more than the times.
 
 | | Disk a ballot | A batch of 1 | A batch of 64 | Survives |
@@ -16,7 +16,7 @@ once, with fsync, on one virtual disk. The machine was shared and heavily loaded
 | Six pieces, any three rebuild | 106 KB | 2.0, 2.0 ms | 5.9, 6.7 ms | three |
 
 Computing one's own piece of 64 ballots takes 0.35 ms for a seat that keeps plain bytes and 0.46 ms for one that keeps parity
-(`go test ./internal/pieces -bench .`), or 7 µs a ballot beside some 500 µs to verify it. I had expected to trade CPU for disk;
+(`go test ./internal/net/pieces -bench .`), or 7 µs a ballot beside some 500 µs to verify it. I had expected to trade CPU for disk;
 there was no trade.
 
 ## Decisions

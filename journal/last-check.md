@@ -46,7 +46,7 @@ Times are seconds. *Steal* is the share of processor time that the machine's hos
 † Leaves out polls that waited for a threshold.
 
 The other 15 passed at dc92a50 on 8 cores: the six workloads from `smoke` to `reused-logs`, and the trials `race`, `orphan`, `threshold`, `repair`, `loss`, `secrecy`,
-`dishonest-members`, `dishonest-gateway` and `flood`. So did `go test ./internal/replica/core -run 'Simulation$' -schedules 100000`, with 13 million commands and 271,967 leaders.
+`dishonest-members`, `dishonest-gateway` and `flood`. So did `go test ./internal/node/ledger/replica/core -run 'Simulation$' -schedules 100000`, with 13 million commands and 271,967 leaders.
 (A first start of that was stopped unfinished, by a limit of 8 minutes that the checker had set too low.) Of the workloads for many machines, only `outages` was run. The new ones are not kept:
 
 | Workload | Replicas; round trip | What it asks |

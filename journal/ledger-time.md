@@ -37,4 +37,4 @@ The price is four small synced entries a second on an idle ledger. An outage of 
 reported, and the start of a longer one can be reported up to half a second late.
 
 `TestOneWrongClockMovesNothing`, `TestOutagesAreMarked` and `TestDeadlinesFireWithNoTraffic` in
-`internal/replica/core` check these in simulated time.
+`internal/node/ledger/replica/core` check these in simulated time.

@@ -21,7 +21,7 @@ operators exit; started again with their heads deleted, they refuse the new tota
 |---|---|
 | A file for each job: create, sync, rename, sync the folder | two journal commits (not built) |
 | Append to one file and sync | one journal commit; 240 to 300 µs in the earlier prototype |
-| Overwrite zeros that were written with the key, and `fdatasync` | one block and no journal; 104 µs measured (`go test ./internal/operator/keyring -bench .`, shared machine) |
+| Overwrite zeros that were written with the key, and `fdatasync` | one block and no journal; 104 µs measured (`go test ./internal/node/operator/keyring -bench .`, shared machine) |
 
 The third is used. The sync runs while the proof is made, and answers that overlap share one.
 

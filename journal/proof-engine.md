@@ -3,7 +3,7 @@
 Figures are mine unless marked: one core of a 32-core Xeon that other work was sharing, standard profile, 6 of 10,
 16 counters, plain Go. "Counted" means worked out on paper and not built.
 [vector-instructions.md](vector-instructions.md) has the later, faster figures. To repeat these, with
-`GODEBUG=cpu.avx512f=off,cpu.avx2=off` set: `go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot ./internal/proof`.
+`GODEBUG=cpu.avx512f=off,cpu.avx2=off` set: `go test -run - -bench . -cpu 1 ./internal/crypto/bfv ./internal/crypto/ballot ./internal/crypto/proof`.
 
 ## The problem
 

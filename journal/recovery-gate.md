@@ -41,7 +41,7 @@ The weakenings live in the tests. Random schedules alone are much less sure:
 | Five replicas: f+1 open peers, no marker | caught | 1 | 20 of 34,112 |
 | Five replicas: poll once | caught | **0** | 3 of 183,112 |
 
-    go test ./internal/replica/core -run Catch -v -weaken -schedules 20000
+    go test ./internal/node/ledger/replica/core -run Catch -v -weaken -schedules 20000
 
 So a flaw as narrow as the last three could pass the 100,000. Schedules with more elections (there are only
 2.5 in each) are the place to improve.

@@ -39,7 +39,7 @@ Three replicas in one process, TLS on loopback, on a 32-core machine that others
 average 150 to 240), one run: 1,500 commands a second of 14 KB for 20 s, proposed on all three.
 p50 1.1 ms, p99 9.4 ms, no election, 456 MB peak for all three together, and 2.9 cores.
 
-    go test ./internal/replica -run xxx -bench Commands -benchtime 1x
+    go test ./internal/node/ledger/replica -run xxx -bench Commands -benchtime 1x
 
 ## What we got wrong
 

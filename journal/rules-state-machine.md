@@ -1,7 +1,7 @@
 # The rules: what they keep, and how they are checked
 
 Figures here were measured on one core of a shared 32-core Xeon, with
-`go test ./internal/job -run xx -bench Rush -benchtime 5x`: standard profile, 10,000 operators,
+`go test ./internal/protocol/rules -run xx -bench Rush -benchtime 5x`: standard profile, 10,000 operators,
 300 jobs of 6 of 10 and 50,000 voters. Each includes taking the entry's changes. The options that
 lost were reasoned about, not built.
 

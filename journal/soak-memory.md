@@ -76,7 +76,7 @@ With that, four soaks kept at most 30 MB of such logs, and rose by at most 73 Ki
 ### What that cost
 
 [The ledger's benchmark](../docs/ledger.md) then gave a p99 of 28, 204 and 56 ms, where it had given 21, 41 and 71 on another day. So we ran the choices in turn on a quiet machine of 8 cores: `BenchmarkCommands` of
-`internal/replica`, 1,500 commands of 14 KB a second. The medians were all 0.8 to 1.0 ms. We had judged the price by one small fsync, which was the wrong measure: it is in the tail.
+`internal/node/ledger/replica`, 1,500 commands of 14 KB a second. The medians were all 0.8 to 1.0 ms. We had judged the price by one small fsync, which was the wrong measure: it is in the tail.
 
 | Old logs | p99, ms | Kept on disk |
 |---|---|---|

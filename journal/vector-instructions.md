@@ -24,7 +24,7 @@ Standard profile, 6 of 10. The two builds ran alternately, five times each. Medi
 | make a ballot | 5.43 (5.05–7.34) | 1.79 (1.71–2.11) | 3.0 |
 
 No proof byte changed: the pinned proofs pass with either set of kernels, and in WebAssembly. To repeat, run
-`go test -run - -bench . -cpu 1 ./internal/bfv ./internal/ballot` with and without `GODEBUG=cpu.avx512f=off,cpu.avx2=off`.
+`go test -run - -bench . -cpu 1 ./internal/crypto/bfv ./internal/crypto/ballot` with and without `GODEBUG=cpu.avx512f=off,cpu.avx2=off`.
 (Plain Go has since gained a faster packer, and hashes in pairs.) Do not compare
 against `-tags purego`. It also turns off the standard library's own assembly, which makes SHA-256 up to seven times slower.
 

@@ -17,9 +17,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/durable"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // votePath leads to a gateway's voting page. The credential follows in the
@@ -41,8 +41,8 @@ func listVoters(n uint32, rollPath string) ([]voter, error) {
 	switch {
 	case n > 0 && rollPath != "":
 		return nil, usagef("give either a number of voters or a roll, not both")
-	case n > poll.MaxVoters:
-		return nil, usagef("a poll has at most %d voters", poll.MaxVoters)
+	case n > records.MaxVoters:
+		return nil, usagef("a poll has at most %d voters", records.MaxVoters)
 	case rollPath != "":
 		return readRoll(rollPath)
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
 // The documents' commands are tested as they stand in the Markdown. A file's

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/doctor"
+	"github.com/quorumglass/quorumglass/internal/cli/doctor"
 )
 
 type doctorView []doctor.Finding

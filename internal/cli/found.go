@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/drand"
-	"github.com/quorumglass/quorumglass/internal/genesis"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/ledger"
+	"github.com/quorumglass/quorumglass/internal/net/drand"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func foundCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/sortition"
+	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 )
 
 type oddsView struct {

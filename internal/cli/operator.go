@@ -10,8 +10,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/operator"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 type operatorView struct {

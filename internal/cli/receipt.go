@@ -14,7 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // A receipt's file holds an api.Receipt as JSON.

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/gateway"
-	"github.com/quorumglass/quorumglass/internal/ledger"
-	"github.com/quorumglass/quorumglass/internal/ledger/heappace"
-	"github.com/quorumglass/quorumglass/internal/operator"
-	"github.com/quorumglass/quorumglass/internal/procpace"
-	"github.com/quorumglass/quorumglass/internal/timerslack"
+	"github.com/quorumglass/quorumglass/internal/node/gateway"
+	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/sys/heappace"
+	"github.com/quorumglass/quorumglass/internal/sys/procpace"
+	"github.com/quorumglass/quorumglass/internal/sys/timerslack"
 )
 
 // timerSlack is for replicas and gateways. It is half an operator's, since everybody waits for them.

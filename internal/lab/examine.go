@@ -14,10 +14,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
-	"github.com/quorumglass/quorumglass/internal/failover"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const (
@@ -97,7 +97,7 @@ func (p *player) askReplicas(ctx context.Context, polls []*plan.Poll, round int)
 	for i, replica := range p.network.Ledgers {
 		replicas.Go(func() {
 			forEach(polls, callsAtOnce, func(poll *plan.Poll) {
-				if job := p.askReplica(failover.Pin(ctx, i), poll); job != nil {
+				if job := p.askReplica(hedge.Pin(ctx, i), poll); job != nil {
 					p.sighted(history.Sighting{Poll: poll.Index, Source: replica.Name, Round: round}, job)
 					answered.Store(true)
 				}

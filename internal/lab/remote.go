@@ -13,10 +13,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/devnet"
-	"github.com/quorumglass/quorumglass/internal/durable"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
 // workloadFile is in a prepared folder, so that every machine plays the same one.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
 func TestModuleInNode(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/devnet"
-	"github.com/quorumglass/quorumglass/internal/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 
 	// The import makes a change to the pages run these tests again.
 	_ "github.com/quorumglass/quorumglass/web"

@@ -11,7 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/track"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
 // Config is what an Injector works with.

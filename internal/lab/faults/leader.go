@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/failover"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 const (
@@ -33,7 +33,7 @@ func (in *Injector) askWhoLeads(ctx context.Context) *Node {
 	answers := make(chan int, len(replicas))
 	for i := range replicas {
 		go func() {
-			status, _ := in.Ledger.GetStatus(failover.Pin(ctx, i), &api.GetStatusRequest{})
+			status, _ := in.Ledger.GetStatus(hedge.Pin(ctx, i), &api.GetStatusRequest{})
 			answers <- int(status.GetLeader())
 		}()
 	}

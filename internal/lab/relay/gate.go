@@ -18,8 +18,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/transport"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const (

@@ -17,10 +17,10 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
-	"github.com/quorumglass/quorumglass/internal/rpc"
-	"github.com/quorumglass/quorumglass/internal/transport"
-	"github.com/quorumglass/quorumglass/internal/write"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func must[T any](value T, err error) T {
@@ -130,7 +130,7 @@ func TestHoldsOnlyThePublishingThatIsNamed(t *testing.T) {
 	}
 	ledger := apiconnect.NewLedgerServiceClient(transport.Dialer{Proxy: r.Proxy("a")}.Client(keyfile.Public(replica)), "https://"+address, rpc.ClientOptions())
 	submit := func(key ed25519.PrivateKey, w *api.Write) error {
-		_, err := ledger.Submit(t.Context(), &api.SubmitRequest{Write: must(write.Sign(key, [32]byte{}, time.Now(), w))})
+		_, err := ledger.Submit(t.Context(), &api.SubmitRequest{Write: must(records.SignWrite(key, [32]byte{}, time.Now(), w))})
 		return err
 	}
 	publish := func(job uint64) *api.Write {

@@ -16,7 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/transport"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
 
 // A siege is one rogue's requests to one node. Each declares a length, sends a

@@ -6,11 +6,11 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const (
@@ -32,7 +32,7 @@ func (g *gang) attackKey(ctx context.Context) error {
 	dealing, err1 := g.deal(ctx, job, 0)
 	second, err2 := g.deal(ctx, job, 0)
 	foreign, err3 := g.deal(ctx, other, 0)
-	params, err4 := poll.Params(g.network.Profile, job.Spec())
+	params, err4 := records.Params(g.network.Profile, job.Spec())
 	if err := errors.Join(err1, err2, err3, err4); err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (g *gang) sign(t *target, batch ballot.Batch) (signatures []ballot.Signatur
 
 func (t *target) submit(ctx context.Context, batch ballot.Batch, sum *bfv.Ciphertext, signatures ...ballot.Signature) error {
 	signatures = slices.SortedFunc(slices.Values(signatures), func(a, b ballot.Signature) int { return a.Member - b.Member })
-	_, err := t.scene.Ledger.SubmitBatch(ctx, &api.SubmitBatchRequest{Job: t.Number, Certificate: poll.Certificate(batch, signatures), Sum: sum.Bytes()})
+	_, err := t.scene.Ledger.SubmitBatch(ctx, &api.SubmitBatchRequest{Job: t.Number, Certificate: records.Certificate(batch, signatures), Sum: sum.Bytes()})
 	return err
 }
 
@@ -214,11 +214,11 @@ func (g *gang) attackResult(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	params, err := poll.Params(g.network.Profile, job.Spec())
+	params, err := records.Params(g.network.Profile, job.Spec())
 	if err != nil {
 		return err
 	}
-	counts, err := poll.Tally(params, job.GetClosed(), job.GetShares())
+	counts, err := records.Tally(params, job.GetClosed(), job.GetShares())
 	if err != nil {
 		return err
 	}

@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/keyfile"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // A gang has taken over some operators: their keys and their addresses. The
@@ -23,7 +23,7 @@ import (
 type gang struct {
 	*trial.Trial
 	scene      *lab.Scene
-	network    poll.Network
+	network    records.Network
 	identities []ed25519.PrivateKey
 
 	stopServing func()
@@ -49,7 +49,7 @@ func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
 	for i := range g.seen {
 		g.seen[i] = make(chan []byte, 1)
 	}
-	g.network, err = poll.New(scene.Network.Genesis)
+	g.network, err = records.NewNetwork(scene.Network.Genesis)
 	return g, err
 }
 

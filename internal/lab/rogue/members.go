@@ -9,14 +9,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Each poll of Members is treated in one of the ways of conducts, and these
@@ -207,7 +207,7 @@ func (g *gang) total(ctx context.Context, job *api.Job) (*bfv.Ciphertext, error)
 	if err != nil {
 		return nil, err
 	}
-	params, err := poll.Params(g.network.Profile, job.Spec())
+	params, err := records.Params(g.network.Profile, job.Spec())
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A lie answers one call. It may change the request, call truth for an honest

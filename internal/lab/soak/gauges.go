@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 )
 

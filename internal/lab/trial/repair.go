@@ -13,9 +13,9 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/poll"
-	"github.com/quorumglass/quorumglass/internal/rpc"
-	"github.com/quorumglass/quorumglass/internal/transport"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -63,7 +63,7 @@ func awaitPieces(ctx context.Context, scene *lab.Scene, job *api.Job, all []*api
 	ctx, cancel := context.WithTimeout(ctx, repairWithin)
 	defer cancel()
 	for _, batch := range all {
-		statement, err := poll.Batch(job, batch.GetCertificate())
+		statement, err := records.Batch(job, batch.GetCertificate())
 		if err != nil {
 			return pieces, err
 		}

@@ -16,14 +16,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
-	"github.com/quorumglass/quorumglass/internal/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
-	"github.com/quorumglass/quorumglass/internal/operator/keyring"
-	"github.com/quorumglass/quorumglass/internal/poll"
-	"github.com/quorumglass/quorumglass/internal/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Secrecy robs a network three times, and tries in the same way each time to
@@ -162,7 +162,7 @@ func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, erro
 				return nil, err
 			}
 			t.ballots = append(t.ballots, b)
-			if t.votes[b.Serial], err = ballot.Encode(poll.Contests(job.Spec()), []ballot.Answer{submissions[b.Serial].Answer}); err != nil {
+			if t.votes[b.Serial], err = ballot.Encode(records.Contests(job.Spec()), []ballot.Answer{submissions[b.Serial].Answer}); err != nil {
 				return nil, err
 			}
 		}
@@ -172,7 +172,7 @@ func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, erro
 
 // PinnedKey reads from a member's own folder the epoch key that its job pinned.
 func PinnedKey(scene *lab.Scene, m *api.Member) (*bfv.OperatorSecret, error) {
-	network, err := poll.New(scene.Network.Genesis)
+	network, err := records.NewNetwork(scene.Network.Genesis)
 	if err != nil {
 		return nil, err
 	}

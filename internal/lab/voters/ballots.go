@@ -5,10 +5,10 @@ import (
 	"crypto/rand"
 
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // makeBallots returns the bytes of each of a voter's submissions.
@@ -41,7 +41,7 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 // will not do.
 func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
 	crypto := p.Crypto()
-	vote, err := ballot.Encode(poll.Contests(p.Job.Spec()), answers)
+	vote, err := ballot.Encode(records.Contests(p.Job.Spec()), answers)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@ package engine
 import (
 	"errors"
 
-	"github.com/quorumglass/quorumglass/internal/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // resultEvidence has one key, slice and proof for each of a result's shares, in

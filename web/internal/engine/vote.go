@@ -7,8 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/ballot"
-	"github.com/quorumglass/quorumglass/internal/poll"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type voterView struct {
@@ -63,14 +63,14 @@ func (e *Engine) admit(request voteRequest) (booth, error) {
 	case stage > api.Stage_STAGE_VOTING:
 		return booth{}, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", request.ID)
 	}
-	b := booth{contests: poll.Contests(job.Record.Spec())}
+	b := booth{contests: records.Contests(job.Record.Spec())}
 	if b.poll, err = job.Poll(response.GetKey()); err != nil {
 		return booth{}, falseAnswer{err}
 	}
 	if b.pass, err = ballot.ParsePass(request.Pass); err != nil {
 		return booth{}, err
 	}
-	return b, poll.Refusal(b.poll.CheckCredential(b.pass.Credential))
+	return b, records.Refusal(b.poll.CheckCredential(b.pass.Credential))
 }
 
 func (e *Engine) checkPass(request voteRequest) (voterView, error) {

@@ -1,0 +1,74 @@
+package devnet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+)
+
+const (
+	startTimeout = 3 * time.Minute
+	pollInterval = 50 * time.Millisecond
+)
+
+// AwaitLedger returns once the ledger has a leader and at least the given
+// number of operators present.
+func (n *Network) AwaitLedger(ctx context.Context, operators int) error {
+	ledger := ledgerclient.New(n.Genesis, ledgerclient.Options{})
+	defer ledger.Close()
+	return n.await(ctx, func(ctx context.Context) error {
+		status, err := ledger.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if !status.Open || status.Leader == 0 {
+			return fmt.Errorf("replica %d has no leader", status.Replica)
+		}
+		if present := int(status.Operators - status.OperatorsAway); present < operators {
+			return fmt.Errorf("%d of %d operators are present", present, operators)
+		}
+		return nil
+	})
+}
+
+func (n *Network) awaitGateways(ctx context.Context) error {
+	for _, url := range n.GatewayURLs() {
+		gateway := ledgerclient.ViaGateways(n.Genesis, []string{url}, &http.Client{Transport: &http.Transport{}})
+		err := n.await(ctx, func(ctx context.Context) error {
+			_, err := gateway.Status(ctx)
+			return err
+		})
+		gateway.Close()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// await polls until ready returns nil, and gives up early if a node has died.
+func (n *Network) await(ctx context.Context, ready func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for {
+		attempt, done := context.WithTimeout(ctx, 2*time.Second)
+		err := ready(attempt)
+		done()
+		if err == nil {
+			return nil
+		}
+		for _, node := range n.Nodes() {
+			if err := node.Crashed(); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the network did not come up: %w; its logs are in %s", err, n.Dir)
+		case <-time.After(pollInterval):
+		}
+	}
+}

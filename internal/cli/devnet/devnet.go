@@ -1,0 +1,244 @@
+// Package devnet founds a network in a folder and runs its nodes as processes
+// of the product's own binary. The devnet command, the lab and the tests share it.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// TreasuryFunds is the opening balance of the account that pays for polls.
+const TreasuryFunds = 1_000_000_000_000
+
+// Config describes a network. Only Binary, Dir and Flags matter for a folder
+// that holds one already.
+type Config struct {
+	Binary string
+	Dir    string
+
+	Profile  string
+	Ledgers  int
+	Gateways int
+	// Stakes has one entry for each operator.
+	Stakes []uint64
+	// Retention, if set, replaces the default.
+	Retention time.Duration
+	// FoundFlags are further flags for the found command.
+	FoundFlags []string
+
+	// Address places a node. By default nodes get free ports on loopback.
+	Address func(*Node) (string, error)
+	// Flags returns further flags for a node, each time it starts.
+	Flags func(*Node) []string
+}
+
+// EqualStakes returns Config.Stakes for n like operators.
+func EqualStakes(n int) []uint64 { return slices.Repeat([]uint64{1000}, n) }
+
+// Network is a founded network, whose nodes may or may not be running.
+type Network struct {
+	Dir         string
+	Genesis     *genesis.Genesis
+	GenesisPath string
+	// Treasury is a funded account.
+	Treasury     ed25519.PrivateKey
+	TreasuryPath string
+
+	Ledgers, Gateways, Operators []*Node
+}
+
+// New opens the network in config.Dir, founding it if there is none. It starts
+// no node.
+func New(config Config) (*Network, error) {
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	config.Dir = dir
+	n := &Network{
+		Dir:          dir,
+		GenesisPath:  filepath.Join(dir, "genesis.json"),
+		TreasuryPath: filepath.Join(dir, "treasury.key"),
+	}
+	manifestPath := filepath.Join(dir, "nodes.json")
+	var nodes []*Node
+	switch manifest, err := os.ReadFile(manifestPath); {
+	case errors.Is(err, fs.ErrNotExist):
+		if nodes, err = n.found(config); err != nil {
+			return nil, fmt.Errorf("founding a network in %s: %w", dir, err)
+		}
+		manifest, _ = json.MarshalIndent(nodes, "", "  ")
+		if err := durable.WriteFile(manifestPath, manifest, 0o644); err != nil {
+			return nil, err
+		}
+	case err != nil:
+		return nil, err
+	default:
+		if err := json.Unmarshal(manifest, &nodes); err != nil {
+			return nil, fmt.Errorf("%s: %w", manifestPath, err)
+		}
+	}
+	if n.Genesis, err = genesis.Load(n.GenesisPath); err != nil {
+		return nil, err
+	}
+	if n.Treasury, err = keyfile.Read(n.TreasuryPath); err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		node.locate(dir)
+		node.config, node.genesisPath = &config, n.GenesisPath
+		switch node.Kind {
+		case Ledger:
+			node.Identity = n.Genesis.Replicas[node.Index].Key
+			n.Ledgers = append(n.Ledgers, node)
+		case Gateway:
+			n.Gateways = append(n.Gateways, node)
+		case Operator:
+			n.Operators = append(n.Operators, node)
+		}
+	}
+	return n, nil
+}
+
+// found makes the keys and runs the binary's own found command, so that the
+// disks are in that binary's format.
+func (n *Network) found(config Config) ([]*Node, error) {
+	nodes, err := place(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(n.Dir, "logs"), 0o700); err != nil {
+		return nil, err
+	}
+	treasury, err := keyfile.Generate(n.TreasuryPath)
+	if err != nil {
+		return nil, err
+	}
+	args := []string{"found", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"),
+		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
+	if config.Retention != 0 {
+		args = append(args, "--retention", config.Retention.String())
+	}
+	if err := each(nodes, (*Node).makeIdentity); err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		switch node.Kind {
+		case Ledger:
+			args = append(args, "--replica", node.Address)
+		case Operator:
+			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake))
+		}
+	}
+	if output, err := exec.Command(config.Binary, append(args, config.FoundFlags...)...).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("%w: %s", err, output)
+	}
+	return nodes, nil
+}
+
+func place(config Config) ([]*Node, error) {
+	var nodes []*Node
+	add := func(kind Kind, prefix string, index int, stake uint64) {
+		nodes = append(nodes, &Node{Kind: kind, Index: index, Name: prefix + strconv.Itoa(index+1), Stake: stake})
+	}
+	for i := range config.Gateways {
+		add(Gateway, "gateway-", i, 0)
+	}
+	for i := range config.Ledgers {
+		add(Ledger, "replica-", i, 0)
+	}
+	for i, stake := range config.Stakes {
+		add(Operator, "operator-", i, stake)
+	}
+	address := config.Address
+	if address == nil {
+		address = FreePorts(privateLoopback())
+	}
+	for _, node := range nodes {
+		node.locate(config.Dir)
+		var err error
+		if node.Address, err = address(node); err != nil {
+			return nil, err
+		}
+	}
+	return nodes, nil
+}
+
+// Nodes returns every node: replicas, gateways, operators.
+func (n *Network) Nodes() []*Node { return slices.Concat(n.Ledgers, n.Gateways, n.Operators) }
+
+// GatewayURLs returns what clients need to reach the network.
+func (n *Network) GatewayURLs() []string {
+	var urls []string
+	for _, gateway := range n.Gateways {
+		urls = append(urls, "http://"+gateway.Address)
+	}
+	return urls
+}
+
+// Operator returns the operator with the given identity, or nil.
+func (n *Network) Operator(identity []byte) *Node {
+	for _, node := range n.Operators {
+		if string(node.Identity) == string(identity) {
+			return node
+		}
+	}
+	return nil
+}
+
+// Start starts every node, and returns once the gateways answer and all the
+// operators are registered. After an error, call Stop.
+func (n *Network) Start(ctx context.Context) error {
+	if err := each(n.Ledgers, (*Node).Start); err != nil {
+		return err
+	}
+	if err := n.AwaitLedger(ctx, 0); err != nil {
+		return err
+	}
+	if err := each(slices.Concat(n.Gateways, n.Operators), (*Node).Start); err != nil {
+		return err
+	}
+	if err := n.AwaitLedger(ctx, len(n.Operators)); err != nil {
+		return err
+	}
+	return n.awaitGateways(ctx)
+}
+
+// Stop ends every node, the ledger last.
+func (n *Network) Stop() {
+	for _, nodes := range [][]*Node{slices.Concat(n.Gateways, n.Operators), n.Ledgers} {
+		for _, node := range nodes {
+			node.terminate()
+		}
+		deadline := time.Now().Add(stopGrace)
+		for _, node := range nodes {
+			node.await(deadline)
+		}
+	}
+}
+
+func each(nodes []*Node, do func(*Node) error) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, node := range nodes {
+		group.Go(func() error { return do(node) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,222 @@
+package devnet
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+const stopGrace = 10 * time.Second
+
+// Kind is a kind of node, and the command that runs it.
+type Kind string
+
+const (
+	Ledger   Kind = "ledger"
+	Gateway  Kind = "gateway"
+	Operator Kind = "operator"
+)
+
+// Node is one node, over all of its restarts. It is safe for concurrent use.
+//
+// Nothing waits on a running node: that would take a thread for each of
+// thousands. A process is reaped when it is next asked about.
+type Node struct {
+	Kind Kind `json:"kind"`
+	// Index counts the nodes of one kind from 0, and Name from 1.
+	Index   int    `json:"index"`
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Gateways have no identity, and only operators have stake.
+	Identity genesis.Hex `json:"identity,omitempty"`
+	Stake    uint64      `json:"stake,omitempty"`
+
+	KeysDir string `json:"-"`
+	DataDir string `json:"-"`
+	LogPath string `json:"-"`
+
+	config      *Config
+	genesisPath string
+
+	mu       sync.Mutex
+	pid      int
+	stopping bool
+	crash    error
+	pastCPU  time.Duration
+}
+
+func (n *Node) locate(dir string) {
+	n.KeysDir = filepath.Join(dir, n.Name, "keys")
+	n.DataDir = filepath.Join(dir, n.Name, "data")
+	n.LogPath = filepath.Join(dir, "logs", n.Name+".log")
+}
+
+func (n *Node) makeIdentity() error {
+	if n.Kind != Operator {
+		return nil
+	}
+	if err := os.MkdirAll(n.KeysDir, 0o700); err != nil {
+		return err
+	}
+	key, err := keyfile.Generate(filepath.Join(n.KeysDir, "identity.key"))
+	if err == nil {
+		n.Identity = genesis.Hex(keyfile.Public(key))
+	}
+	return err
+}
+
+func (n *Node) args() []string {
+	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--listen", n.Address}
+	if n.Kind != Gateway {
+		args = append(args, "--keys", n.KeysDir, "--data", n.DataDir, "--advertise", n.Address)
+	}
+	if n.Kind == Operator {
+		args = append(args, "--stake", strconv.FormatUint(n.Stake, 10))
+	}
+	if n.config.Flags != nil {
+		args = append(args, n.config.Flags(n)...)
+	}
+	return args
+}
+
+// gracefulOperators is how many operators catch signals. The rest save the
+// threads that it takes, or 5,000 would pass a common limit of 32,768.
+const gracefulOperators = 100
+
+// Start starts the node's process, unless it is running.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.reap(syscall.WNOHANG); n.pid != 0 {
+		return nil
+	}
+	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.config.Binary, n.args()...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = childAttributes()
+	if n.Kind == Operator {
+		// Otherwise the runtime starts threads for every core before the
+		// operator can tell it not to. A busy operator takes more by itself.
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		if n.Index >= gracefulOperators {
+			cmd.Env = append(cmd.Env, "QUORUMGLASS_NO_GRACE=1")
+		}
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("starting %s: %w", n.Name, err)
+	}
+	n.pid, n.stopping, n.crash = cmd.Process.Pid, false, nil
+	return cmd.Process.Release()
+}
+
+// Pid returns the id of the node's process, or 0 if it has none.
+func (n *Node) Pid() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reap(syscall.WNOHANG)
+	return n.pid
+}
+
+// Crashed returns an error if the node's last process ended without being asked to.
+func (n *Node) Crashed() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reap(syscall.WNOHANG)
+	return n.crash
+}
+
+// TakeCrash is Crashed for a caller that expected the end, which is then forgotten.
+func (n *Node) TakeCrash() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.reap(syscall.WNOHANG)
+	crash := n.crash
+	n.crash = nil
+	return crash
+}
+
+// PastCPU returns the CPU time of the node's processes that have ended.
+func (n *Node) PastCPU() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.pastCPU
+}
+
+// Signal signals the node's process, if it has one.
+func (n *Node) Signal(signal syscall.Signal) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.pid != 0 {
+		syscall.Kill(n.pid, signal) // unreaped, so the id is still ours
+	}
+}
+
+// Kill ends the node as a crash would, and returns once its process is gone.
+func (n *Node) Kill() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.reap(syscall.WNOHANG); n.pid != 0 {
+		n.stopping = true
+		syscall.Kill(n.pid, syscall.SIGKILL)
+		n.reap(0)
+	}
+}
+
+// Stop asks the node to shut down, and kills it if it takes too long.
+func (n *Node) Stop() {
+	n.terminate()
+	n.await(time.Now().Add(stopGrace))
+}
+
+func (n *Node) terminate() {
+	n.mu.Lock()
+	n.reap(syscall.WNOHANG)
+	n.stopping = true
+	n.mu.Unlock()
+	n.Signal(syscall.SIGTERM)
+	n.Signal(syscall.SIGCONT) // a paused node could not act on it
+}
+
+func (n *Node) await(deadline time.Time) {
+	for n.Pid() != 0 && time.Now().Before(deadline) {
+		time.Sleep(5 * time.Millisecond)
+	}
+	n.Kill()
+}
+
+// reap needs n.mu held.
+func (n *Node) reap(options int) {
+	for n.pid != 0 {
+		var status syscall.WaitStatus
+		var usage syscall.Rusage
+		pid, err := syscall.Wait4(n.pid, &status, options, &usage)
+		if err == syscall.EINTR {
+			continue
+		}
+		if pid == 0 {
+			return
+		}
+		n.pid = 0
+		n.pastCPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+		if !n.stopping {
+			n.crash = fmt.Errorf("%s ended by itself (wait status %#x); its log ends:\n%s", n.Name, int(status), n.logTail())
+		}
+	}
+}
+
+func (n *Node) logTail() []byte {
+	log, _ := os.ReadFile(n.LogPath)
+	return log[max(0, len(log)-2000):]
+}

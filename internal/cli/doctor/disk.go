@@ -1,0 +1,34 @@
+package doctor
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// minFree is about what a member keeps of one full poll.
+const minFree = 1 << 30
+
+// disk checks that a folder has room, and takes a write that is synced.
+func disk(dir string) Finding {
+	check := "disk " + dir
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil {
+		return ill(check, "check the folder's name", "%v", err)
+	}
+	free := uint64(stat.Bavail) * uint64(stat.Bsize)
+	if free < minFree {
+		return ill(check, "make room, or move the folder to a larger disk", "full disk: %d MB free", free>>20)
+	}
+	path := filepath.Join(dir, ".doctor-"+rand.Text())
+	defer os.Remove(path)
+	start := time.Now()
+	if err := durable.CreateFile(path, make([]byte, 4096), 0o600); err != nil {
+		return ill(check, "run as the node's user, and check the disk and its quota", "cannot write: %v", err)
+	}
+	return well(check, "%d GB free; a synced write took %v", free>>30, time.Since(start).Round(100*time.Microsecond))
+}

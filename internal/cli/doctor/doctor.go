@@ -1,0 +1,190 @@
+// Package doctor looks for the usual reasons why a node does not work: an
+// unreachable address, a wrong genesis file, a wrong clock, a full disk.
+package doctor
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+const (
+	callTimeout = 5 * time.Second
+	maxSkew     = 2 * time.Second
+)
+
+// Config says what to examine. Only Genesis is required.
+type Config struct {
+	Genesis  *genesis.Genesis
+	Dialer   transport.Dialer
+	Ledgers  []string
+	Gateways []string
+	// KeysDir and DataDir are a replica's or an operator's folders.
+	KeysDir, DataDir string
+	// CertFile and KeyFile are a gateway's.
+	CertFile, KeyFile string
+	// Now is this machine's clock.
+	Now func() time.Time
+}
+
+// A Finding is the outcome of one check.
+type Finding struct {
+	Check  string `json:"check"`
+	OK     bool   `json:"ok"`
+	Detail string `json:"detail"`
+	// Advice says what to do about a failed check.
+	Advice string `json:"advice,omitempty"`
+}
+
+func well(check, format string, args ...any) Finding {
+	return Finding{Check: check, OK: true, Detail: fmt.Sprintf(format, args...)}
+}
+
+func ill(check, advice, format string, args ...any) Finding {
+	return Finding{Check: check, Detail: fmt.Sprintf(format, args...), Advice: advice}
+}
+
+type examination struct {
+	Config
+	ledger *ledgerclient.Client
+}
+
+// Examine runs every check that config allows.
+func Examine(ctx context.Context, config Config) []Finding {
+	e := examination{config, ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: config.Dialer, Addresses: config.Ledgers})}
+	defer e.ledger.Close()
+
+	// A first round lets the client learn the addresses of replicas that have moved.
+	e.replicas(ctx)
+	findings := e.replicas(ctx)
+	reachable := slices.ContainsFunc(findings, func(f Finding) bool { return f.OK })
+	if reachable {
+		findings = append(findings, e.clock())
+	}
+	if config.CertFile != "" || config.KeyFile != "" {
+		findings = append(findings, e.certificate())
+	}
+	for _, url := range config.Gateways {
+		findings = append(findings, e.gateway(ctx, url))
+	}
+	if config.KeysDir != "" && reachable {
+		findings = append(findings, e.identity(ctx)...)
+	}
+	for _, dir := range []string{config.KeysDir, config.DataDir} {
+		if dir != "" {
+			findings = append(findings, disk(dir))
+		}
+	}
+	return findings
+}
+
+func (e examination) replicas(ctx context.Context) []Finding {
+	findings := make([]Finding, len(e.Genesis.Replicas))
+	var asking sync.WaitGroup
+	for i := range findings {
+		asking.Go(func() { findings[i] = status(hedge.Pin(ctx, i), fmt.Sprintf("replica %d", i+1), e.ledger) })
+	}
+	asking.Wait()
+	return findings
+}
+
+func (e examination) gateway(ctx context.Context, url string) Finding {
+	gateway := ledgerclient.ViaGateways(e.Genesis, []string{url}, http.DefaultClient)
+	return status(hedge.Pin(ctx, 0), "gateway "+url, gateway)
+}
+
+func status(ctx context.Context, check string, server *ledgerclient.Client) Finding {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	status, err := server.Status(ctx)
+	switch {
+	case errors.Is(err, transport.ErrWrongIdentity) || api.ReasonOf(err) == api.Reason_REASON_WRONG_NETWORK:
+		return ill(check, "your genesis file is not that of this server's network: get a copy from its founders", "wrong genesis: %v", err)
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return ill(check, "it needs a current certificate for this name, with the whole chain; name a private authority in SSL_CERT_FILE", "bad certificate: %v", err)
+	case err != nil:
+		return ill(check, "check the address, that it is running, and that no firewall is in the way", "unreachable: %v", err)
+	case !status.Open:
+		return ill(check, "it opens once it has heard from the other replicas: start them all", "still recovering")
+	case status.Leader == 0:
+		return ill(check, "a majority of the replicas must be up and able to reach each other", "knows of no leader")
+	}
+	return well(check, "serving; replica %d leads, at revision %d", status.Leader, status.Revision)
+}
+
+func (e examination) clock() Finding {
+	skew := e.Now().Sub(e.ledger.Now()).Round(time.Millisecond)
+	if skew.Abs() > maxSkew {
+		return ill("clock", "turn on time synchronisation: timedatectl set-ntp true", "wrong clock: %v from ledger time", skew)
+	}
+	return well("clock", "%v from ledger time", skew)
+}
+
+func (e examination) certificate() Finding {
+	pair, err := tls.LoadX509KeyPair(e.CertFile, e.KeyFile)
+	if err != nil {
+		return ill("certificate", "tls-cert and tls-key must name a matching pair that the gateway's user can read", "unusable: %v", err)
+	}
+	expiry := pair.Leaf.NotAfter
+	if e.Now().After(expiry) {
+		return ill("certificate", "renew it; the gateway needs no restart", "expired on %s", expiry.Format(time.DateOnly))
+	}
+	return well("certificate", "valid until %s", expiry.Format(time.DateOnly))
+}
+
+// identity checks that the ledger knows the node whose keys these are.
+func (e examination) identity(ctx context.Context) []Finding {
+	key, err := keyfile.Read(filepath.Join(e.KeysDir, "identity.key"))
+	if err != nil {
+		return []Finding{ill("identity", "name the node's keys folder with --keys", "%v", err)}
+	}
+	public := keyfile.Public(key)
+	if i := slices.IndexFunc(e.Genesis.Replicas, func(r genesis.Replica) bool { return public.Equal(ed25519.PublicKey(r.Key)) }); i >= 0 {
+		return []Finding{well("identity", "replica %d", i+1)}
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := e.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: public})
+	switch operator := response.GetOperator(); {
+	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
+		return []Finding{ill("identity", "fund this account with the stake, then start the operator", "%x is not a registered operator", public)}
+	case err != nil:
+		return []Finding{ill("identity", "try again when the replicas are well", "cannot look it up: %v", err)}
+	case operator.Left:
+		return []Finding{ill("identity", "its stake is back in its account", "operator %x has left", public)}
+	case operator.Away:
+		return []Finding{ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public), e.address(ctx, operator)}
+	default:
+		return []Finding{well("identity", "operator %x, with stake %d", public, operator.Stake), e.address(ctx, operator)}
+	}
+}
+
+// address calls an operator as a gateway would. Any named answer will do.
+func (e examination) address(ctx context.Context, operator *api.Operator) Finding {
+	client := e.Dialer.Client(operator.Identity)
+	defer client.CloseIdleConnections()
+	member := apiconnect.NewMemberServiceClient(client, "https://"+operator.Address, rpc.ClientOptions())
+	_, err := member.GetPiece(ctx, &api.GetPieceRequest{})
+	if api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
+		return ill("address", "start the operator with an --advertise address that gateways can reach, and open its port",
+			"unreachable at %s: %v", operator.Address, err)
+	}
+	return well("address", "reachable from here at %s", operator.Address)
+}

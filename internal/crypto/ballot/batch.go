@@ -1,0 +1,148 @@
+package ballot
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+)
+
+// MaxBatch is the most ballots that a batch may hold.
+const MaxBatch = 64
+
+const (
+	batchDigestLabel    = "quorumglass/v1/batch"
+	batchSignatureLabel = "quorumglass/v1/batch-signature\n"
+
+	entrySize = 4 + 4 + len(bfv.Digest{})
+)
+
+// An Entry stands for one ballot in a batch.
+type Entry struct {
+	Serial uint32
+	Weight uint32
+	Digest bfv.Digest
+}
+
+// A Batch is the statement that members sign: these ballots are valid for
+// this job and key, and this is their weighted sum. It holds only digests.
+type Batch struct {
+	JobDigest bfv.Digest
+	KeyDigest bfv.Digest
+	Entries   []Entry // in any order; another order is another batch
+	SumDigest bfv.Digest
+}
+
+// NewBatch returns the batch of verified ballots, in their order, and their weighted sum.
+func (p *Poll) NewBatch(ballots []*Ballot) (Batch, *bfv.Ciphertext, error) {
+	batch := Batch{JobDigest: p.Job.Digest(), KeyDigest: p.Key.Digest(), Entries: make([]Entry, len(ballots))}
+	for i, ballot := range ballots {
+		batch.Entries[i] = ballot.Entry
+	}
+	if err := batch.Check(); err != nil {
+		return Batch{}, nil, err
+	}
+	params := p.Job.Params()
+	sum, err := bfv.NewCiphertext(params.Profile, params.Counters)
+	if err != nil {
+		return Batch{}, nil, fmt.Errorf("%w: %w", ErrInvalidBatch, err)
+	}
+	for _, ballot := range ballots {
+		sum.AddWeighted(ballot.Ciphertext, ballot.Weight)
+	}
+	batch.SumDigest = sum.Digest()
+	return batch, sum, nil
+}
+
+// Check refuses a batch that is empty or too long, repeats a serial, or has a weightless entry.
+func (b Batch) Check() error {
+	if len(b.Entries) < 1 || len(b.Entries) > MaxBatch {
+		return fmt.Errorf("%w: %d ballots, and a batch holds 1 to %d", ErrInvalidBatch, len(b.Entries), MaxBatch)
+	}
+	for i, entry := range b.Entries {
+		if entry.Weight == 0 {
+			return fmt.Errorf("%w: serial %d has no weight", ErrInvalidBatch, entry.Serial)
+		}
+		for _, earlier := range b.Entries[:i] {
+			if earlier.Serial == entry.Serial {
+				return fmt.Errorf("%w: serial %d appears twice", ErrInvalidBatch, entry.Serial)
+			}
+		}
+	}
+	return nil
+}
+
+// Weight is the sum of the entries' weights.
+func (b Batch) Weight() (weight uint64) {
+	for _, entry := range b.Entries {
+		weight += uint64(entry.Weight)
+	}
+	return weight
+}
+
+// ID is the digest of the whole statement.
+func (b Batch) ID() bfv.Digest {
+	entries := make([]byte, 0, len(b.Entries)*entrySize)
+	for _, entry := range b.Entries {
+		entries = binary.LittleEndian.AppendUint32(entries, entry.Serial)
+		entries = binary.LittleEndian.AppendUint32(entries, entry.Weight)
+		entries = append(entries, entry.Digest[:]...)
+	}
+	state := transcript.New(batchDigestLabel)
+	state.Absorb(b.JobDigest[:])
+	state.Absorb(b.KeyDigest[:])
+	state.Absorb(entries)
+	state.Absorb(b.SumDigest[:])
+	return state.Digest()
+}
+
+func batchMessage(id bfv.Digest) []byte { return append([]byte(batchSignatureLabel), id[:]...) }
+
+// SignBatch vouches for a batch. A member signs only the ID of a batch that it
+// made itself, with [Poll.NewBatch], from ballots that it verified and stored.
+func SignBatch(identity ed25519.PrivateKey, id bfv.Digest) []byte {
+	return ed25519.Sign(identity, batchMessage(id))
+}
+
+// VerifyBatchSignature reports whether identity signed the batch.
+func VerifyBatchSignature(identity ed25519.PublicKey, id bfv.Digest, signature []byte) bool {
+	return claim{key: identity, message: batchMessage(id), signature: signature}.holds()
+}
+
+// A Signature is one member's signature of a batch.
+type Signature struct {
+	Member int // from 1
+	Bytes  []byte
+}
+
+// VerifyCertificate checks that the batch is well formed and that at least
+// threshold distinct members, and nobody else, signed it. So at least one
+// honest member has checked every ballot and the sum.
+func (b Batch) VerifyCertificate(members []bfv.Member, threshold int, signatures []Signature) error {
+	if err := b.Check(); err != nil {
+		return err
+	}
+	if len(signatures) < max(threshold, 1) {
+		return fmt.Errorf("%w: %d signatures, and it takes %d", ErrBadCertificate, len(signatures), threshold)
+	}
+	message := batchMessage(b.ID())
+	signed := make([]bool, len(members))
+	var claims []claim
+	for _, s := range signatures {
+		switch {
+		case s.Member < 1 || s.Member > len(members):
+			return fmt.Errorf("%w: there is no member %d", ErrBadCertificate, s.Member)
+		case signed[s.Member-1]:
+			return fmt.Errorf("%w: member %d appears twice", ErrBadCertificate, s.Member)
+		}
+		signed[s.Member-1] = true
+		claims = append(claims, claim{key: members[s.Member-1].Identity, message: message, signature: s.Bytes})
+	}
+	if i := slices.Index(whichHold(claims), false); i >= 0 {
+		return fmt.Errorf("%w: member %d did not sign this batch", ErrBadCertificate, signatures[i].Member)
+	}
+	return nil
+}

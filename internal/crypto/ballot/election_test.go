@@ -1,0 +1,124 @@
+package ballot
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+)
+
+const (
+	testJobNumber = 7
+	testVoters    = 100
+)
+
+var (
+	testNetwork   = seedOf("network")
+	testRegistrar = signingKey("registrar")
+	testContests  = []Contest{single(3, true), approval(4, 1, 2), score(2, 3)}
+	testAnswers   = []Answer{{2}, {0, 3}, {3, 1}}
+	testVote      = bfv.Vote{0, 0, 1, 1, 0, 0, 1, 0, 0, 0, 1, 0, 1, 0, 0}
+)
+
+// must is for steps that a test builds on, as opposed to those that it is about.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func wantError(t *testing.T, what string, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Errorf("%s: got error %v, want %v", what, err, want)
+	}
+}
+
+// flipped returns a copy of data with one bit changed.
+func flipped(data []byte, at int) []byte {
+	data = slices.Clone(data)
+	data[at] ^= 1
+	return data
+}
+
+func seedOf(name ...any) [32]byte { return sha256.Sum256(fmt.Append(nil, name...)) }
+
+func signingKey(name ...any) ed25519.PrivateKey {
+	seed := seedOf(name...)
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// An election is a poll with everyone's secrets. All but its dealings follow from fixed seeds.
+type election struct {
+	*Poll
+	identities []ed25519.PrivateKey
+	secrets    []*bfv.OperatorSecret
+	keys       []*bfv.OperatorKey
+	slices     [][]byte
+}
+
+// drawElection returns an election that has no key yet.
+func drawElection(profile bfv.Profile, n, t int, contests []Contest) *election {
+	e := &election{}
+	var members []bfv.Member
+	for member := 1; member <= n; member++ {
+		identity, seed := signingKey("identity", member), seedOf("operator", member)
+		secret := must(bfv.NewOperatorSecret(profile, testNetwork, seed[:]))
+		key := secret.Public()
+		e.identities, e.secrets, e.keys = append(e.identities, identity), append(e.secrets, secret), append(e.keys, key)
+		members = append(members, bfv.Member{Identity: identity.Public().(ed25519.PublicKey), KeyDigest: key.Digest()})
+	}
+	spec := bfv.Spec{Profile: profile, Members: n, Threshold: t, MaxWeight: 50000, Questions: must(Questions(contests))}
+	e.Poll = &Poll{
+		Job:       must(bfv.NewJob(testNetwork, seedOf("job"), must(bfv.NewParams(spec)), members)),
+		Number:    testJobNumber,
+		Registrar: testRegistrar.Public().(ed25519.PublicKey),
+		MaxVoters: testVoters,
+	}
+	return e
+}
+
+func newElection(profile bfv.Profile, n, t int, contests []Contest) *election {
+	e := drawElection(profile, n, t, contests)
+	var dealings [][]byte
+	for dealer := 1; dealer <= t; dealer++ {
+		dealings = append(dealings, must(e.Job.Deal(dealer, e.keys)))
+	}
+	e.accept(dealings)
+	return e
+}
+
+func toyElection() *election { return newElection(bfv.Toy, 5, 3, testContests) }
+
+func (e *election) accept(dealings [][]byte) {
+	params := e.Job.Params()
+	var parts [][]byte
+	for _, dealing := range dealings {
+		parts = append(parts, must(params.SplitDealing(dealing)).KeyPart)
+	}
+	e.Key, e.slices = must(bfv.SumKey(params.Profile, parts...)), must(params.SumSlices(dealings))
+}
+
+func (e *election) share(member int, total *bfv.Ciphertext) bfv.Share {
+	return must(must(e.Job.PrepareShare(e.Key.Digest(), member, e.secrets[member-1], e.slices[member-1])).Finish(total))
+}
+
+func testPass(serial, weight uint32) Pass {
+	pass := Pass{Seed: seedOf("voter", serial)}
+	pass.Credential = Issue(testRegistrar, testNetwork, testJobNumber, serial, weight, pass.publicKey())
+	return pass
+}
+
+func (e *election) cast(pass Pass, vote bfv.Vote) []byte {
+	data, _, err := e.Make(pass, vote)
+	return must(data, err)
+}
+
+func (e *election) verified(serial, weight uint32, answers []Answer) *Ballot {
+	return must(e.Verify(e.cast(testPass(serial, weight), must(Encode(testContests, answers)))))
+}

@@ -1,0 +1,119 @@
+package ballot
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+)
+
+var errNotRegistered = fmt.Errorf("%w: the job's registrar did not sign it", ErrIneligible)
+
+// CheckCredential refuses with [ErrIneligible] a credential that gives no right to vote in the poll.
+func (p *Poll) CheckCredential(c Credential) error {
+	if err := p.checkTerms(c); err != nil {
+		return err
+	}
+	if !p.registrarClaim(c).holds() {
+		return errNotRegistered
+	}
+	return nil
+}
+
+func (p *Poll) checkTerms(c Credential) error {
+	maxWeight := p.Job.Params().MaxWeight
+	switch {
+	case c.Job != p.Number:
+		return fmt.Errorf("%w: it is for job %d, not %d", ErrIneligible, c.Job, p.Number)
+	case c.Serial >= p.MaxVoters:
+		return fmt.Errorf("%w: serial %d is not below the job's %d voters", ErrIneligible, c.Serial, p.MaxVoters)
+	case c.Weight < 1 || uint64(c.Weight) > maxWeight:
+		return fmt.Errorf("%w: weight %d is not in 1…%d", ErrIneligible, c.Weight, maxWeight)
+	}
+	return nil
+}
+
+func (p *Poll) registrarClaim(c Credential) claim {
+	return claim{key: p.Registrar, message: c.signedMessage(p.Job.Network()), signature: c.Signature[:]}
+}
+
+// Verify checks a ballot's credential, signature and proof, the cheapest
+// first. It fails with [ErrMalformed], [ErrIneligible], [ErrBadSignature] or
+// [ErrBadProof]. It keeps no reference to data.
+func (p *Poll) Verify(data []byte) (*Ballot, error) {
+	verdict := p.VerifyEach([][]byte{data})[0]
+	return verdict.Ballot, verdict.Err
+}
+
+// A Verdict is a verified ballot, or the reason why there is none.
+type Verdict struct {
+	Ballot *Ballot
+	Err    error
+}
+
+// A candidate is a ballot that has passed every check so far.
+type candidate struct {
+	Parts
+	data    []byte
+	digest  bfv.Digest
+	verdict *Verdict
+}
+
+// VerifyEach gives each ballot the verdict of [Poll.Verify], whatever its
+// company. It saves time by checking the signatures together.
+func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
+	verdicts := make([]Verdict, len(ballots))
+	var candidates []*candidate
+	for i, data := range ballots {
+		parts, err := Split(p.Job.Params(), data)
+		if err == nil {
+			err = p.checkTerms(parts.Credential)
+		}
+		if verdicts[i].Err = err; err == nil {
+			candidates = append(candidates, &candidate{Parts: parts, data: data, verdict: &verdicts[i]})
+		}
+	}
+	candidates = keepSigned(candidates, errNotRegistered, func(c *candidate) claim {
+		return p.registrarClaim(c.Credential)
+	})
+	candidates = keepSigned(candidates, ErrBadSignature, func(c *candidate) claim {
+		var message []byte
+		message, c.digest = hashBallot(c.data)
+		return claim{key: c.Credential.Voter[:], message: message, signature: c.Signature}
+	})
+	for _, c := range candidates {
+		ciphertext, err := p.verifyVote(c.Parts)
+		if c.verdict.Err = err; err == nil {
+			entry := Entry{Serial: c.Credential.Serial, Weight: c.Credential.Weight, Digest: c.digest}
+			c.verdict.Ballot = &Ballot{Entry: entry, Ciphertext: ciphertext}
+		}
+	}
+	return verdicts
+}
+
+// keepSigned returns the candidates whose claims hold, and refuses the others.
+func keepSigned(candidates []*candidate, refusal error, claimOf func(*candidate) claim) (kept []*candidate) {
+	claims := make([]claim, len(candidates))
+	for i, c := range candidates {
+		claims[i] = claimOf(c)
+	}
+	for i, holds := range whichHold(claims) {
+		if holds {
+			kept = append(kept, candidates[i])
+		} else {
+			candidates[i].verdict.Err = refusal
+		}
+	}
+	return kept
+}
+
+func (p *Poll) verifyVote(parts Parts) (*bfv.Ciphertext, error) {
+	ciphertext, err := p.Job.VerifyVote(p.Key, parts.Credential.Bytes(), parts.Ciphertext, parts.Proof)
+	switch {
+	case errors.Is(err, bfv.ErrMalformed):
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	case err != nil:
+		return nil, fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	return ciphertext, nil
+}

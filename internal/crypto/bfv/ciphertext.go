@@ -1,0 +1,62 @@
+package bfv
+
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
+)
+
+// A Ciphertext is an encrypted vote or a sum of them. Add and AddWeighted
+// change it in place, and must not run at the same time as any other use.
+type Ciphertext struct {
+	profile  Profile
+	elements vector // c1‖c0
+}
+
+// NewCiphertext returns the empty sum, of k counters.
+func NewCiphertext(profile Profile, k int) (*Ciphertext, error) {
+	if err := profile.checkCounters(k); err != nil {
+		return nil, err
+	}
+	return &Ciphertext{profile: profile, elements: make(vector, profile.Degree()+k)}, nil
+}
+
+// ParseCiphertext decodes a ciphertext of k counters. It keeps no reference to data.
+func ParseCiphertext(profile Profile, k int, data []byte) (*Ciphertext, error) {
+	c, err := NewCiphertext(profile, k)
+	if err != nil {
+		return nil, err
+	}
+	if err := unpack("a ciphertext", c.elements, data); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Ciphertext) c1() vector { return c.elements[:c.profile.Degree()] }
+func (c *Ciphertext) c0() vector { return c.elements[c.profile.Degree():] }
+
+// Add adds other, which must be of the same profile and k, to c.
+func (c *Ciphertext) Add(other *Ciphertext) { field.AddVec(c.elements, c.elements, other.elements) }
+
+// AddWeighted adds weight times other to c.
+func (c *Ciphertext) AddWeighted(other *Ciphertext, weight uint32) {
+	field.ScaleAddVec(c.elements, other.elements, field.Element(weight))
+}
+
+// Bytes encodes c1‖c0.
+func (c *Ciphertext) Bytes() []byte { return field.AppendPacked(nil, c.elements) }
+
+// C0 encodes c0 alone, which is all that [Params.Tally] needs.
+func (c *Ciphertext) C0() []byte { return field.AppendPacked(nil, c.c0()) }
+
+// Digest is the digest of Bytes.
+func (c *Ciphertext) Digest() Digest { return CiphertextDigest(c.Bytes()) }
+
+func (p *Params) checkCiphertext(c *Ciphertext) error {
+	if c.profile != p.Profile || len(c.elements) != p.width() {
+		return fmt.Errorf("%w: a %v ciphertext of %d counters for a %v job of %d",
+			ErrMalformed, c.profile, len(c.c0()), p.Profile, p.Counters)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package bfv
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+)
+
+// A Member is one seat of a committee.
+type Member struct {
+	Identity  ed25519.PublicKey
+	KeyDigest Digest // of the operator key that was pinned at the draw
+}
+
+// A Job is the context that all of one job's proofs are bound to.
+type Job struct {
+	network [32]byte
+	params  *Params
+	members []Member
+	digest  Digest
+
+	// a carries the job key, and is drawn on first use. The others are those of [networkPolys].
+	a, g func() publicPoly
+	h    func() *[4]publicPoly
+}
+
+// NewJob fixes a job, whose id must be unique in the network. members[0] is
+// member 1. It only hashes its arguments.
+func NewJob(network, id [32]byte, params *Params, members []Member) (*Job, error) {
+	if err := checkMembers(params, members); err != nil {
+		return nil, err
+	}
+	j := &Job{network: network, params: params, members: slices.Clone(members)}
+	j.digest = jobDigest(network, id, params, members)
+	j.a = sync.OnceValue(func() publicPoly { return drawPublicPoly(params.Profile, chainOf(labelA, j.digest[:])) })
+	polys := polysOf(params.Profile, network)
+	j.g, j.h = polys.g, polys.h
+	return j, nil
+}
+
+// checkMembers lets two members have one operator key: anyone can register a
+// copy of another's, and refusing it would let them sink the job.
+func checkMembers(params *Params, members []Member) error {
+	if len(members) != params.Members {
+		return fmt.Errorf("%w: %d members for %d seats", ErrInvalidJob, len(members), params.Members)
+	}
+	for i, m := range members {
+		if len(m.Identity) != ed25519.PublicKeySize {
+			return fmt.Errorf("%w: member %d has an identity of %d bytes", ErrInvalidJob, i+1, len(m.Identity))
+		}
+		for _, earlier := range members[:i] {
+			if earlier.Identity.Equal(m.Identity) {
+				return fmt.Errorf("%w: member %d holds two seats", ErrInvalidJob, i+1)
+			}
+		}
+	}
+	return nil
+}
+
+func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
+	state := transcript.New(labelJob)
+	state.AbsorbUint(version)
+	state.Absorb(network[:])
+	state.AbsorbString(params.Profile.String())
+	state.Absorb(id[:])
+	state.AbsorbUint(uint64(params.Members))
+	state.AbsorbUint(uint64(params.Threshold))
+	state.AbsorbUint(params.MaxWeight)
+	state.AbsorbUint(uint64(len(params.Questions)))
+	for _, q := range params.Questions {
+		state.AbsorbUint(uint64(q.Options))
+		state.AbsorbUint(uint64(q.Min))
+		state.AbsorbUint(uint64(q.Max))
+	}
+	for _, m := range members {
+		state.Absorb(m.Identity)
+		state.Absorb(m.KeyDigest[:])
+	}
+	return state.Digest()
+}
+
+// Digest is the job digest.
+func (j *Job) Digest() Digest { return j.digest }
+
+// Network is the id of the job's network.
+func (j *Job) Network() [32]byte { return j.network }
+
+// Params are the job's parameters.
+func (j *Job) Params() *Params { return j.params }
+
+// Members is the committee in order.
+func (j *Job) Members() []Member { return j.members }
+
+// checkOperatorKey refuses any key but the one that the job pins for the member.
+func (j *Job) checkOperatorKey(member int, key *OperatorKey) error {
+	if err := j.params.checkMember(member); err != nil {
+		return err
+	}
+	if key == nil || key.profile != j.params.Profile || key.digest != j.members[member-1].KeyDigest {
+		return fmt.Errorf("%w: not the one pinned for member %d", ErrWrongKey, member)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package bfv
+
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/proof"
+)
+
+// A Profile fixes the ring and the strength of the proofs. A network has one.
+type Profile uint8
+
+const (
+	// Standard is the profile for real polls.
+	Standard Profile = 1
+	// Toy runs the same code on a small ring, for tests. It is not secure.
+	Toy Profile = 2
+)
+
+var profiles = map[Profile]struct {
+	name        string
+	degree      int
+	maxCounters int
+	proofs      proof.Profile
+}{
+	Standard: {"standard", 2048, 256, proof.Standard},
+	Toy:      {"toy", 256, 128, proof.Toy},
+}
+
+// ParseProfile returns the profile called "standard" or "toy".
+func ParseProfile(name string) (Profile, error) {
+	for profile, row := range profiles {
+		if row.name == name {
+			return profile, nil
+		}
+	}
+	return 0, fmt.Errorf("%w: profile %q is neither standard nor toy", ErrInvalidJob, name)
+}
+
+func (p Profile) String() string {
+	if row, ok := profiles[p]; ok {
+		return row.name
+	}
+	return fmt.Sprintf("profile(%d)", uint8(p))
+}
+
+// Check refuses a value that is neither [Standard] nor [Toy].
+func (p Profile) Check() error {
+	if _, ok := profiles[p]; !ok {
+		return fmt.Errorf("%w: unknown %v", ErrInvalidJob, p)
+	}
+	return nil
+}
+
+// Degree is N, the number of coefficients of a polynomial.
+func (p Profile) Degree() int { return profiles[p].degree }
+
+// MaxCounters is the most options that a job's questions may have between them.
+func (p Profile) MaxCounters() int { return profiles[p].maxCounters }
+
+func (p Profile) checkCounters(k int) error {
+	if err := p.Check(); err != nil {
+		return err
+	}
+	if k < 1 || k > p.MaxCounters() {
+		return fmt.Errorf("%w: %d counters, and the %v profile holds 1 to %d", ErrInvalidJob, k, p, p.MaxCounters())
+	}
+	return nil
+}
+
+func (p Profile) proofs() proof.Profile { return profiles[p].proofs }
+
+// verify checks a proof, and says in its error what the proof was of.
+func (p Profile) verify(what string, statement proof.Statement, data []byte) error {
+	if err := proof.Verify(p.proofs(), statement, data); err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrBadProof, what, err)
+	}
+	return nil
+}

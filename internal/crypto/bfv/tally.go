@@ -1,0 +1,58 @@
+package bfv
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
+)
+
+// A MemberValue is the value of one member's share.
+type MemberValue struct {
+	Member int
+	Value  []byte
+}
+
+// Tally returns the k counts from the total's [Ciphertext.C0] and the values
+// of exactly t verified shares. Any t give the same counts.
+func (p *Params) Tally(c0 []byte, shares []MemberValue) ([]uint64, error) {
+	if len(shares) != p.Threshold {
+		return nil, fmt.Errorf("%w: %d shares, and a tally takes %d", ErrThreshold, len(shares), p.Threshold)
+	}
+	return p.interpolate(c0, shares)
+}
+
+// interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
+func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) {
+	var members []int
+	for _, share := range shares {
+		if err := p.checkMember(share.Member); err != nil {
+			return nil, err
+		}
+		if slices.Contains(members, share.Member) {
+			return nil, fmt.Errorf("%w: two shares of member %d", ErrThreshold, share.Member)
+		}
+		members = append(members, share.Member)
+	}
+	sum, value := make(vector, p.Counters), make(vector, p.Counters)
+	if err := unpack("the total's c0", sum, c0); err != nil {
+		return nil, err
+	}
+	for i, weight := range lagrangeAtZero(members) {
+		if err := unpack("a share's value", value, shares[i].Value); err != nil {
+			return nil, err
+		}
+		field.ScaleAddVec(sum, value, weight)
+	}
+	return p.round(sum), nil
+}
+
+// round takes the noise off Δ·count + noise. The sum modulo q brings a count
+// of zero with negative noise back from just below q.
+func (p *Params) round(noisy vector) []uint64 {
+	counts := make([]uint64, len(noisy))
+	for i, x := range noisy {
+		counts[i] = field.Add(x, p.Delta/2) / p.Delta
+	}
+	return counts
+}

@@ -1,0 +1,131 @@
+package proof
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+)
+
+// A dialogue is the public side of one proof: what the prover sent and what
+// the chain drew. The prover and the verifier fill it in the same order.
+type dialogue struct {
+	shape
+	statement Statement
+	chain     transcript.Chain
+	scratch   *field.Scratch
+
+	// The prover's messages. Each travels, and is absorbed, as one vector.
+	root   hash
+	sums   []field.Element // σ_c
+	tests  []field.Element // F_c, one after another
+	claims []field.Element // each row's value at ζ, three elements apiece
+	folds  []field.Element // f_d, one after another
+
+	// The challenges.
+	alpha   field.Matrix       // a row for each repetition
+	r       *transcript.Stream // too long to keep: read by eachEquation
+	zeta    field.Ext
+	gamma   field.Matrix // a row for each fold
+	columns []int        // increasing
+}
+
+func newDialogue(s shape, statement Statement, scratch *field.Scratch) dialogue {
+	return dialogue{
+		shape:     s,
+		statement: statement,
+		chain:     statement.Chain,
+		scratch:   scratch,
+		sums:      scratch.Vector(repetitions),
+		tests:     scratch.Vector(repetitions * s.testLen()),
+		claims:    scratch.Vector(s.allRows() * extDegree),
+		folds:     scratch.Vector(foldCount * s.polyLen()),
+	}
+}
+
+// test returns the coefficients of F_c.
+func (t *dialogue) test(c int) []field.Element {
+	return field.AsMatrix(t.tests, t.testLen()).Row(c)
+}
+
+// fold returns the coefficients of f_d.
+func (t *dialogue) fold(d int) []field.Element {
+	return field.AsMatrix(t.folds, t.polyLen()).Row(d)
+}
+
+// claim returns the claimed value of a row at ζ.
+func (t *dialogue) claim(row int) field.Ext { return field.Ext(t.claims[row*extDegree:]) }
+
+func (t *dialogue) absorbCommitment() {
+	for _, n := range []int{t.witnessLen, t.rowLen, t.codeLen, t.queries, t.grindBits} {
+		t.chain.AbsorbUint(uint64(n))
+	}
+	t.chain.Absorb(t.root[:])
+}
+
+func (t *dialogue) drawMatrix(rows, cols int) field.Matrix {
+	v := t.scratch.Vector(rows * cols)
+	t.chain.Draw().Elements(v)
+	return field.AsMatrix(v, cols)
+}
+
+func (t *dialogue) drawAlpha() { t.alpha = t.drawMatrix(repetitions, t.witnessRows) }
+
+func (t *dialogue) drawR() { t.r = t.chain.Draw() }
+
+func (t *dialogue) drawZeta() {
+	stream := t.chain.Draw()
+	for t.zeta = (field.Ext{}); t.zeta.InBase(); {
+		stream.Elements(t.zeta[:])
+	}
+}
+
+func (t *dialogue) drawGamma() { t.gamma = t.drawMatrix(foldCount, t.foldedRows()) }
+
+func (t *dialogue) drawColumns() {
+	stream := t.chain.Draw()
+	t.columns = make([]int, 0, t.queries)
+	for len(t.columns) < t.queries {
+		j := int(stream.Below(uint64(t.codeLen)))
+		if at, taken := slices.BinarySearch(t.columns, j); !taken {
+			t.columns = slices.Insert(t.columns, at, j)
+		}
+	}
+}
+
+// eachEquation folds the statement's equations into one, ⟨Aᵀr_c, w⟩ = ⟨r_c, y⟩,
+// for each repetition in turn. It uses up r. visit is given Aᵀr_c, padded and
+// cut into rows, which it may overwrite but not keep.
+func (t *dialogue) eachEquation(visit func(c int, left field.Matrix, right field.Element)) {
+	r := t.scratch.Vector(t.statement.Equations)
+	left := t.scratch.Vector(t.witnessRows * t.rowLen)
+	for c := range repetitions {
+		if c > 0 {
+			clear(left)
+		}
+		t.r.Elements(r)
+		right := t.statement.Transpose(left[:t.witnessLen:t.witnessLen], r)
+		visit(c, field.AsMatrix(left, t.rowLen), right)
+	}
+}
+
+// zetaPowers returns 1, ζ, …, ζ^(n-1) as columns.
+func (t *dialogue) zetaPowers(n int) field.Matrix {
+	powers := t.scratch.Matrix(extDegree, n)
+	t.zeta.Powers(powers)
+	return powers
+}
+
+// columnPowers returns, for each opened column, the first K powers of its code
+// point. A row's inner product with them is its entry in that column.
+func (t *dialogue) columnPowers() field.Matrix {
+	powers := t.scratch.Matrix(t.queries, t.polyLen())
+	for i, j := range t.columns {
+		field.Powers(powers.Row(i), t.codePoint(j))
+	}
+	return powers
+}
+
+// hasZeroBits reports whether the first n bits of h are zero, for n up to 32.
+func hasZeroBits(h hash, n int) bool { return binary.BigEndian.Uint32(h[:])>>(32-n) == 0 }

@@ -1,0 +1,179 @@
+package proof
+
+import "github.com/quorumglass/quorumglass/internal/crypto/field"
+
+// A prover runs steps 3 to 9 on a commitment.
+//
+// It multiplies polynomials value by value on blocks of L points, and takes no
+// more blocks than the product's degree needs. Σ v_ci·w_i has fewer than 3L
+// coefficients, so H, where both factors are known already, and two blocks of
+// code points fix it. Q_c divides by Z, so it needs three or four blocks off H.
+type prover struct {
+	dialogue
+	secrets *committed
+	proof   []byte
+
+	// onCode holds the witness rows' values on the first blocks of code points.
+	// Step 4 works them out, and step 5 uses them again.
+	onCode [2]field.Matrix
+}
+
+// chunkRows is how many rows the prover takes through a step together. It
+// keeps the intermediate values in cache.
+const chunkRows = 16
+
+func newProver(secrets *committed, statement Statement, scratch *field.Scratch) *prover {
+	p := &prover{
+		dialogue: newDialogue(secrets.shape, statement, scratch),
+		secrets:  secrets,
+		proof:    make([]byte, 0, secrets.maxSize()),
+	}
+	p.root = secrets.tree.root()
+	p.proof = append(p.proof, p.root[:]...)
+	for b := range p.onCode {
+		p.onCode[b] = scratch.Matrix(p.witnessRows, p.rowLen)
+	}
+	return p
+}
+
+func (p *prover) prove() []byte {
+	p.absorbCommitment()
+
+	p.drawAlpha()
+	p.startTests()
+	p.send(p.sums)
+
+	p.drawR()
+	p.finishTests()
+	p.send(p.tests)
+
+	p.drawZeta()
+	p.evaluateAtZeta()
+	p.send(p.claims)
+
+	p.drawGamma()
+	p.foldRows()
+	p.send(p.folds)
+
+	p.sendNonce(grind(p.chain.Digest(), p.grindBits))
+	p.drawColumns()
+	p.openColumns()
+	return p.proof
+}
+
+func (p *prover) send(message []field.Element) {
+	start := len(p.proof)
+	p.proof = field.AppendPacked(p.proof, message)
+	p.chain.Absorb(p.proof[start:])
+}
+
+func (p *prover) sendNonce(nonce [nonceSize]byte) {
+	p.proof = append(p.proof, nonce[:]...)
+	p.chain.Absorb(nonce[:])
+}
+
+// startTests is step 4: it sets each F_c to Q_c + M_c, and σ_c to its sum over H.
+func (p *prover) startTests() {
+	domains := make([]*field.Domain, (p.testLen()+p.rowLen-1)/p.rowLen)
+	for b := range domains {
+		domains[b] = p.codeBlock(b)
+	}
+	quotients := p.quotientValues(domains)
+	crt := newInterpolator(domains, p.rowLen, p.scratch)
+	for c := range repetitions {
+		test := p.test(c)
+		crt.addTo(test, quotients[c])
+		for m, shift := range p.maskShifts() {
+			part := test[shift:][:p.polyLen()]
+			field.AddVec(part, part, p.secrets.rows().Row(p.maskRow(c, m)))
+		}
+		p.sums[c] = p.sumOverH(test)
+	}
+}
+
+// quotientValues returns each Q_c's values on the first code blocks, a row per block.
+func (p *prover) quotientValues(domains []*field.Domain) (quotients [repetitions]field.Matrix) {
+	for c := range quotients {
+		quotients[c] = p.scratch.Matrix(len(domains), p.rowLen)
+	}
+	spare, cubeRoom := p.scratch.Matrix(chunkRows, p.rowLen), p.scratch.Matrix(chunkRows, p.rowLen)
+	part := p.scratch.Vector(p.rowLen)
+	for b, domain := range domains {
+		overZ := field.Inv(field.Add(domain.Constant, 1)) // Z is constant on a block.
+		for from := 0; from < p.witnessRows; from += chunkRows {
+			to := min(from+chunkRows, p.witnessRows)
+			values, cubes := spare.RowRange(0, to-from), cubeRoom.RowRange(0, to-from)
+			if b < len(p.onCode) {
+				values = p.onCode[b].RowRange(from, to)
+			}
+			evaluateRows(values, p.secrets.rows().RowRange(from, to), domain)
+			for i := range values.Rows {
+				field.TritDefects(cubes.Row(i), values.Row(i))
+			}
+			for c, quotient := range quotients {
+				field.Combine(part, p.alpha.Row(c)[from:to], cubes)
+				field.ScaleAddVec(quotient.Row(b), part, overZ)
+			}
+		}
+	}
+	return quotients
+}
+
+// finishTests is step 5: it adds Σ v_ci·w_i to each F_c.
+func (p *prover) finishTests() {
+	h := p.witnessDomain()
+	domains := []*field.Domain{h, p.codeBlock(0), p.codeBlock(1)}
+	crt := newInterpolator(domains, p.rowLen, p.scratch)
+	room, part := p.scratch.Matrix(chunkRows, p.rowLen), p.scratch.Vector(p.rowLen)
+
+	p.eachEquation(func(c int, left field.Matrix, _ field.Element) {
+		products := p.scratch.Matrix(len(domains), p.rowLen)
+		addProducts := func(domain int, v, w field.Matrix) {
+			field.SumProducts(part, v, w)
+			field.AddVec(products.Row(domain), products.Row(domain), part)
+		}
+		for from := 0; from < p.witnessRows; from += chunkRows {
+			to := min(from+chunkRows, p.witnessRows)
+			v, values := left.RowRange(from, to), room.RowRange(0, to-from)
+			for i := range v.Rows {
+				field.FromTrits(values.Row(i), p.secrets.rowTrits(from+i))
+			}
+			addProducts(0, v, values)
+			for i := range v.Rows {
+				h.Interpolate(v.Row(i), v.Row(i))
+			}
+			for b, w := range p.onCode {
+				evaluateRows(values, v, domains[1+b])
+				addProducts(1+b, values, w.RowRange(from, to))
+			}
+		}
+		crt.addTo(p.test(c), products)
+	})
+}
+
+// evaluateAtZeta is step 6.
+func (p *prover) evaluateAtZeta() {
+	field.Dots(field.AsMatrix(p.claims, extDegree), p.secrets.rows(), p.zetaPowers(p.polyLen()))
+}
+
+// foldRows is step 7.
+func (p *prover) foldRows() {
+	rows := p.secrets.rows()
+	for d := range foldCount {
+		fold := p.fold(d)
+		field.Combine(fold, p.gamma.Row(d), rows.RowRange(0, p.foldedRows()))
+		field.AddVec(fold, fold, rows.Row(p.foldedRows()+d))
+	}
+}
+
+// openColumns is step 9.
+func (p *prover) openColumns() {
+	entries := p.scratch.Vector(p.queries * p.foldedRows())
+	rows := p.secrets.rows().RowRange(0, p.foldedRows())
+	field.Dots(field.AsMatrix(entries, rows.Rows), p.columnPowers(), rows)
+	p.proof = field.AppendPacked(p.proof, entries)
+	for _, j := range p.columns {
+		p.proof = append(p.proof, p.secrets.salts[j*saltSize:][:saltSize]...)
+	}
+	p.proof = p.secrets.tree.appendPath(p.proof, p.columns)
+}

@@ -1,0 +1,158 @@
+package proof
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
+)
+
+// Profile selects how sound, and so how large, proofs are. A verifier must take
+// it from its own records, never from the prover.
+type Profile uint8
+
+const (
+	// Standard gives 128-bit soundness.
+	Standard Profile = 1 + iota
+	// Toy gives 32-bit soundness. It is insecure, and meant for tests.
+	Toy
+)
+
+const (
+	repetitions = 3 // of the test of the equations and the trits
+	foldCount   = 4 // of the test that the rows are polynomials
+	extDegree   = len(field.Ext{})
+
+	masksPerRepetition = 3
+	maskRows           = repetitions*masksPerRepetition + foldCount
+
+	saltSize  = 16
+	nonceSize = 4
+)
+
+// parameters is one row of the specification's table.
+type parameters struct {
+	maxWitness int
+	rowLen     int // L
+	codeLen    int // S
+	queries    int // T
+	grindBits  int // G
+}
+
+var table = map[Profile][]parameters{
+	Standard: {
+		{8192, 128, 3072, 58, 12},
+		{131072, 512, 8192, 61, 12},
+		{524288, 1024, 16384, 61, 12},
+	},
+	Toy: {
+		{4096, 64, 512, 19, 8},
+		{65536, 128, 1024, 18, 8},
+	},
+}
+
+// blindLen is the number of random coefficients in a witness row. A proof shows
+// exactly that many of the row's values, so there is none to spare.
+func (p parameters) blindLen() int { return p.queries + extDegree }
+
+// polyLen is K, the number of coefficients in a row.
+func (p parameters) polyLen() int { return p.rowLen + p.blindLen() }
+
+// testLen is U, the number of coefficients in each F_c.
+func (p parameters) testLen() int { return 3*p.polyLen() - p.rowLen - 2 }
+
+// maskShifts gives the powers of x by which m0, m1 and m2 add up to M_c.
+func (p parameters) maskShifts() [masksPerRepetition]int {
+	return [...]int{0, p.rowLen, p.testLen() - p.polyLen()}
+}
+
+// witnessDomain returns H, on which the rows spell the witness.
+func (p parameters) witnessDomain() *field.Domain { return field.Block(p.rowLen, p.rowLen, 0) }
+
+// codeBlock returns the code points b·L to (b+1)·L - 1.
+func (p parameters) codeBlock(b int) *field.Domain {
+	return field.Block(p.codeNTT(), p.rowLen, b)
+}
+
+// codeNTT is the size of the NTT whose first points are the code points.
+func (p parameters) codeNTT() int { return 1 << bits.Len(uint(p.codeLen-1)) }
+
+// codePoint returns the point at which column j holds the rows' values.
+func (p parameters) codePoint(j int) field.Element {
+	return field.Point(p.codeNTT(), j)
+}
+
+// sumOverH returns the sum of a polynomial's values on H.
+func (p parameters) sumOverH(poly []field.Element) field.Element {
+	var sum field.Element
+	sign := field.Element(1)
+	for i := 0; i < len(poly); i += p.rowLen {
+		sum = field.Add(sum, field.Mul(sign, poly[i]))
+		sign = field.Neg(sign)
+	}
+	return field.Mul(sum, field.Element(p.rowLen))
+}
+
+// A shape fixes every length in a proof but that of its Merkle path. The rows
+// are the witness's, then m0, m1 and m2 for each repetition, then the fold masks.
+type shape struct {
+	parameters
+	witnessLen  int // W
+	witnessRows int
+}
+
+func newShape(profile Profile, witnessLen int) (shape, error) {
+	rows, ok := table[profile]
+	if !ok {
+		return shape{}, fmt.Errorf("%w %d", ErrProfile, profile)
+	}
+	for _, p := range rows {
+		if 0 < witnessLen && witnessLen <= p.maxWitness {
+			return shape{p, witnessLen, (witnessLen + p.rowLen - 1) / p.rowLen}, nil
+		}
+	}
+	limit := rows[len(rows)-1].maxWitness
+	return shape{}, fmt.Errorf("%w: %d trits, not 1 to %d", ErrWitnessSize, witnessLen, limit)
+}
+
+func (s shape) allRows() int { return s.witnessRows + maskRows }
+
+// foldedRows counts the rows before the fold masks.
+func (s shape) foldedRows() int { return s.allRows() - foldCount }
+
+// maskRow returns the index of mask m of repetition c.
+func (s shape) maskRow(c, m int) int { return s.witnessRows + c*masksPerRepetition + m }
+
+// fixedSize is the number of bytes before the Merkle path.
+func (s shape) fixedSize() int {
+	return hashSize +
+		field.PackedLen(repetitions) +
+		field.PackedLen(repetitions*s.testLen()) +
+		field.PackedLen(s.allRows()*extDegree) +
+		field.PackedLen(foldCount*s.polyLen()) +
+		nonceSize +
+		field.PackedLen(s.queries*s.foldedRows()) +
+		s.queries*saltSize
+}
+
+// maxSize counts the longest Merkle path. The inner nodes that the verifier
+// computes have two children each, and every child is one of those nodes (any
+// but the root), an opened column, or a sibling.
+func (s shape) maxSize() int {
+	computed := 0
+	for width := s.codeLen; width > 1; width = (width + 1) / 2 {
+		computed += min(s.queries, (width+1)/2)
+	}
+	siblings := 2*computed - (computed - 1) - s.queries
+	return s.fixedSize() + siblings*hashSize
+}
+
+// MaxSize bounds the length in bytes of any proof about witnessLen trits. Most
+// are a kilobyte or two shorter. It is 0 if the profile allows no such proof.
+func MaxSize(profile Profile, witnessLen int) int {
+	s, err := newShape(profile, witnessLen)
+	if err != nil {
+		return 0
+	}
+	return s.maxSize()
+}

@@ -1,0 +1,74 @@
+package hedge
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	// slowAnswer is more than a round trip to any server that has time to spare.
+	slowAnswer = 300 * time.Millisecond
+	maxStretch = 6
+	// warningLife is how long a server's word that it is swamped holds.
+	warningLife = 5 * time.Second
+)
+
+// A strain tells servers that are swamped from servers that are out. Those that
+// are out refuse at once, and should be asked often, so that their return is
+// noticed. Those that are slow even to refuse are kept down by being asked.
+type strain struct {
+	slow     int // answers in a row, each asked for after the one before had come
+	slowAt   time.Time
+	warnedAt time.Time // zero unless the latest word from a server was that it is swamped
+}
+
+// note takes a request that has just ended. One that timed out says nothing: its
+// server may only be cut off.
+func (s *strain) note(sent time.Time, answered bool) {
+	switch now := time.Now(); {
+	case now.Sub(sent) < slowAnswer:
+		s.slow = 0
+	case answered && sent.After(s.slowAt): // all that waited out the same pause count as one
+		s.slow, s.slowAt = s.slow+1, now
+	}
+}
+
+// stretch is 1 until the third slow answer. An election can explain two.
+func (s *strain) stretch() time.Duration {
+	return max(time.Duration(min(max(s.slow-1, 1), maxStretch)), s.leniency())
+}
+
+// leniency is how many times longer than usual a server may be silent.
+func (s *strain) leniency() time.Duration {
+	if time.Since(s.warnedAt) < warningLife {
+		return maxStretch
+	}
+	return 1
+}
+
+// Warn passes on a trusted server's word on whether it is swamped. If it is, its
+// silence means little. To take that for death and ask elsewhere would multiply the load.
+func (p *Pool) Warn(swamped bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.strain.warnedAt = (time.Time{}); swamped {
+		p.strain.warnedAt = time.Now()
+	}
+}
+
+// Allow returns how long to bear with a silence, given the usual limit.
+func (p *Pool) Allow(limit time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return limit * p.strain.leniency()
+}
+
+// Backoff returns a wait before a retry: between half of limit and all of it, or
+// several times that while the servers are swamped. The jitter spreads the
+// thousands of callers that lose a server together.
+func (p *Pool) Backoff(limit time.Duration) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	limit *= p.strain.stretch()
+	return limit/2 + rand.N(limit/2)
+}

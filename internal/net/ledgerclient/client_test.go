@@ -1,0 +1,172 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+var network = genesis.New("test", "toy")
+
+// A fake answers as a replica would. Its one job ends while its first watch is
+// still being sent the open jobs.
+type fake struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	replica, leader uint32
+	swamped         bool
+	watches         atomic.Int32
+}
+
+func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true, Swamped: f.swamped}, nil
+}
+
+func (f *fake) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	job := func(stage api.Stage) []*api.WatchJobsResponse_Update {
+		return []*api.WatchJobsResponse_Update{{Job: &api.Job{Id: 1, Stage: stage}}}
+	}
+	switch {
+	case f.watches.Add(1) == 1:
+		return stream.Send(&api.WatchJobsResponse{Updates: job(api.Stage_STAGE_VOTING)})
+	case request.AfterRevision == 0: // which asks for the open jobs only
+		return stream.Send(&api.WatchJobsResponse{Revision: 9, Synced: true})
+	}
+	return stream.Send(&api.WatchJobsResponse{Updates: job(api.Stage_STAGE_COMPLETE), Revision: 9, Synced: true})
+}
+
+func clientOf(t *testing.T, replicas ...apiconnect.LedgerServiceHandler) *Client {
+	var servers []hedge.Server
+	for _, replica := range replicas {
+		_, handler := apiconnect.NewLedgerServiceHandler(replica)
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		servers = append(servers, hedge.Server{URL: server.URL, Client: new(http.Client)})
+	}
+	c := &Client{direct: true, followLeader: true, given: make([]string, len(replicas))}
+	return c.connect(network, servers, time.Second)
+}
+
+func TestAWatchThatBreaksAsItBeginsLeavesNoJobOpen(t *testing.T) {
+	var last *api.Job
+	errSynced := errors.New("synced")
+	err := clientOf(t, new(fake)).Watch(t.Context(), new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			last = update.Job
+		}
+		if response.Synced {
+			return errSynced
+		}
+		return nil
+	})
+	if err != errSynced || last != nil && !last.Stage.Final() {
+		t.Errorf("the watch ended with %v, and its last word on a final job was %v", err, last)
+	}
+}
+
+// A replica that is catching up sends what it has, and then fails its barrier.
+type catchingUp struct {
+	fake
+	has *api.Job
+}
+
+func (r *catchingUp) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	response := &api.WatchJobsResponse{Revision: max(request.AfterRevision, r.has.Revision)}
+	if r.has.Revision > request.AfterRevision {
+		response.Updates = []*api.WatchJobsResponse_Update{{Job: r.has}}
+	}
+	return stream.Send(response)
+}
+
+func TestAWatchDoesNotGoBackAtAReplicaThatLags(t *testing.T) {
+	c := clientOf(t,
+		&catchingUp{has: &api.Job{Id: 1, Revision: 20, Stage: api.Stage_STAGE_COMPLETE}},
+		&catchingUp{has: &api.Job{Id: 1, Revision: 15, Stage: api.Stage_STAGE_VOTING}})
+	var stages []api.Stage
+	responses, errEnough := 0, errors.New("enough")
+	err := c.Watch(t.Context(), &api.WatchJobsRequest{AfterRevision: 10}, func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			stages = append(stages, update.Job.Stage)
+		}
+		if responses++; responses == 4 {
+			return errEnough
+		}
+		return nil
+	})
+	if err != errEnough || len(stages) == 0 || !slices.IsSorted(stages) {
+		t.Errorf("the watch ended with %v, after the stages %v", err, stages)
+	}
+}
+
+// The leader is cut off from its peers, but not from its clients.
+func TestStatusMovesOnFromAReplicaWithNoQuorum(t *testing.T) {
+	c := clientOf(t, &fake{replica: 1}, &fake{replica: 2, leader: 3}, &fake{replica: 3, leader: 3})
+	c.Pool.SetHome(0)
+	for range c.Pool.Len() {
+		if status, err := c.Status(t.Context()); err == nil && Serving(status) {
+			return
+		}
+	}
+	t.Error("the client hears only from the replica that has no quorum")
+}
+
+// A frozen replica is paused as soon as it has begun a watch.
+type frozen struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+}
+
+func (frozen) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (frozen) WatchJobs(ctx context.Context, _ *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	stream.Send(&api.WatchJobsResponse{Revision: 1, Synced: true})
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// The watch is not on the home replica, as after an earlier failure of that one.
+func TestCheckMovesAWatchOffAPausedReplica(t *testing.T) {
+	c := clientOf(t, &fake{replica: 1, leader: 1}, frozen{})
+	c.Pool.SetHome(0)
+	ctx, cancel := context.WithTimeout(hedge.Prefer(t.Context(), 1), time.Minute)
+	defer cancel()
+	errMoved := errors.New("moved")
+	request := &api.WatchJobsRequest{KeepaliveMs: uint32(time.Hour.Milliseconds())}
+	err := c.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+		if response.Revision != 1 {
+			return errMoved
+		}
+		time.AfterFunc(time.Second, c.Check) // a replica that has just answered is not probed
+		return nil
+	})
+	if err != errMoved {
+		t.Errorf("the watch stayed where it was: %v", err)
+	}
+}
+
+func TestOnlyAReplicaIsBelievedToBeSwamped(t *testing.T) {
+	for _, direct := range []bool{true, false} {
+		c := clientOf(t, &fake{replica: 1, leader: 1, swamped: true})
+		c.direct = direct
+		if _, err := c.Status(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if lenient := c.Pool.Allow(time.Second) > time.Second; lenient != direct {
+			t.Errorf("direct is %v, and lenient is %v", direct, lenient)
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+const (
+	defaultKeepalive = 2 * time.Second
+	// keepaliveSlack is how late a keepalive may be before the server is left.
+	keepaliveSlack = time.Second
+
+	minWatchBackoff = 20 * time.Millisecond
+	maxWatchBackoff = time.Second
+
+	// maxHeld bounds the open jobs with which a watch begins.
+	maxHeld          = 512 << 20
+	responseOverhead = 1 << 10
+	// maxAhead bounds the jobs that are remembered from news that has come only in part.
+	maxAhead = 1 << 16
+)
+
+// Watch calls handle with every response of a watch, keepalives included, and
+// resumes at another server when its own fails or falls silent. A job may then
+// be repeated, but never as it was earlier. It returns when ctx ends, handle fails,
+// or the request is refused.
+func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
+	return c.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, _ bool) error { return handle(response) })
+}
+
+// WatchStreams is Watch, and also says which response is the first from a server.
+func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
+	w := &watch{client: c, request: proto.CloneOf(request), handle: handle, ahead: map[uint64]uint64{}}
+	// Whoever asks for frequent keepalives wants to know soon that an outage is over.
+	backoff, longest := minWatchBackoff, min(max(w.keepalive(), minWatchBackoff), maxWatchBackoff)
+	for attempt := 0; ; attempt++ {
+		// The best server first; but in an outage all are suspect, so take turns.
+		order := c.Pool.Order(ctx)
+		server := order[0]
+		if c.Pool.Down(server) == nil {
+			server = order[attempt%len(order)]
+		}
+		w.heard = false
+		if err := w.follow(ctx, server); err != nil {
+			return err
+		}
+		c.Pool.Suspect(server)
+		if c.direct && longest < maxWatchBackoff {
+			c.Pool.Out() // its probes also make the connections that the next attempts need
+		}
+		if backoff = min(2*backoff, longest); w.heard {
+			backoff = minWatchBackoff
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.Pool.Back():
+		case <-time.After(c.Pool.Backoff(backoff)):
+		}
+	}
+}
+
+type watch struct {
+	client  *Client
+	request *api.WatchJobsRequest
+	handle  func(*api.WatchJobsResponse, bool) error
+	heard   bool
+	// ahead holds the revisions of the jobs that were shown beyond request.AfterRevision.
+	// Much news comes in parts, and only the last of them moves that on.
+	ahead map[uint64]uint64
+}
+
+func (w *watch) keepalive() time.Duration {
+	return cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
+}
+
+// follow reads one stream. It returns nil if another should be tried.
+func (w *watch) follow(parent context.Context, server int) error {
+	ctx, cancel := context.WithCancel(hedge.Pin(parent, server))
+	defer cancel()
+	w.client.watches[server].Add(1)
+	defer w.client.watches[server].Add(-1)
+	go func(down <-chan struct{}) {
+		select {
+		case <-down:
+			cancel()
+		case <-ctx.Done():
+		}
+	}(w.client.Pool.Down(server))
+
+	spoke := w.timeSilence(ctx, cancel)
+	defer func() { spoke() }()
+
+	stream, err := w.client.WatchJobs(ctx, w.request)
+	if err != nil {
+		return fatal(parent, err)
+	}
+	defer stream.Close()
+	defer cancel() // first, or Close would wait to drain the stream
+	var held []*api.WatchJobsResponse
+	for size := 0; stream.Receive(); {
+		spoke() // a slow handler is not the server's fault
+		response := stream.Msg()
+		w.client.noteTime(response.TimeMs)
+		w.client.noteLoad(response.Swamped)
+		held = append(held, response)
+		// With no revision to resume from, a watch that broke would never tell
+		// how the jobs that it had shown ended. So it shows none until it has one.
+		if response.Synced || w.request.AfterRevision > 0 {
+			if err := w.deliver(held); err != nil {
+				return err
+			}
+			held = nil
+		} else if size += proto.Size(response) + responseOverhead; size > maxHeld {
+			return nil
+		}
+		spoke = w.timeSilence(ctx, cancel)
+	}
+	return fatal(parent, stream.Err())
+}
+
+// timeSilence calls leave once a keepalive is too late, unless spoke is called first.
+// Each silence has its own timer: after a Reset the runtime would still wake at the old time.
+func (w *watch) timeSilence(ctx context.Context, leave func()) (spoke func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(w.keepalive()+keepaliveSlack/2, func() {
+		hedge.Expire(ctx, w.client.Pool.Allow(keepaliveSlack/2), leave)
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (w *watch) deliver(responses []*api.WatchJobsResponse) error {
+	for _, response := range responses {
+		first := !w.heard
+		w.heard = true
+		w.dropOlder(response)
+		if err := w.handle(response, first); err != nil {
+			return err
+		}
+		// Also before it is synced: the next server may lag, and would show older records.
+		w.request.AfterRevision = max(w.request.AfterRevision, response.Revision)
+	}
+	return nil
+}
+
+// dropOlder removes the records that would take a job back, as those of a replica
+// that lags may after a stream has broken between two parts.
+func (w *watch) dropOlder(response *api.WatchJobsResponse) {
+	response.Updates = slices.DeleteFunc(response.Updates, func(update *api.WatchJobsResponse_Update) bool {
+		// A synced replica does not lag, whatever a gateway may have claimed before.
+		return !response.Synced && update.GetJob().GetRevision() < w.ahead[update.GetJob().GetId()]
+	})
+	covered := max(w.request.AfterRevision, response.Revision)
+	maps.DeleteFunc(w.ahead, func(_, revision uint64) bool { return revision <= covered })
+	for _, update := range response.Updates {
+		if job := update.GetJob(); job.GetRevision() > covered && len(w.ahead) < maxAhead {
+			w.ahead[job.Id] = job.Revision
+		}
+	}
+}
+
+// fatal returns nil for an error that trying again may cure.
+func fatal(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// Only the server's own refusal is final: a stream that breaks in the middle
+	// of a message looks malformed to Connect.
+	refusal, named := rpc.Named(err)
+	if !named || refusal.Reason.Retryable() {
+		return nil
+	}
+	return refusal
+}

@@ -1,0 +1,150 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// A scripted replica is reached with no network, so that it can run in simulated time.
+type scripted struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	// play serves the watch of this number, counted from one over all the replicas.
+	play            func(ctx context.Context, watch int32, send func(*api.WatchJobsResponse))
+	watches, probes *atomic.Int32
+}
+
+func (s scripted) WatchJobs(ctx context.Context, _ *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	s.play(ctx, s.watches.Add(1), func(response *api.WatchJobsResponse) { stream.Send(response) })
+	return nil
+}
+
+func (s scripted) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	s.probes.Add(1)
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:]}, nil // it has no quorum
+}
+
+func (s scripted) RoundTrip(request *http.Request) (*http.Response, error) {
+	_, handler := apiconnect.NewLedgerServiceHandler(s)
+	body, writer := io.Pipe()
+	go func() {
+		handler.ServeHTTP(pipedResponse{writer, http.Header{}}, request.Clone(request.Context()))
+		writer.Close()
+	}()
+	context.AfterFunc(request.Context(), func() { writer.CloseWithError(context.Canceled) })
+	return &http.Response{StatusCode: http.StatusOK, ContentLength: -1, Body: body, Header: http.Header{"Content-Type": request.Header["Content-Type"]}}, nil
+}
+
+type pipedResponse struct {
+	io.Writer
+	header http.Header
+}
+
+func (r pipedResponse) Header() http.Header { return r.header }
+func (pipedResponse) WriteHeader(int)       {}
+func (pipedResponse) Flush()                {}
+
+// scriptedClient returns a client of three replicas, and what they have in common.
+func scriptedClient(play func(context.Context, int32, func(*api.WatchJobsResponse))) (*Client, scripted) {
+	replica := scripted{play: play, watches: new(atomic.Int32), probes: new(atomic.Int32)}
+	servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
+	c := &Client{direct: true, given: make([]string, len(servers))}
+	return c.connect(network, servers, time.Second), replica
+}
+
+// watchFor returns the updates that a watch shows in some time.
+func watchFor(t *testing.T, c *Client, d time.Duration, request *api.WatchJobsRequest) (jobs []*api.Job) {
+	ctx, cancel := context.WithTimeout(t.Context(), d)
+	defer cancel()
+	err := c.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			jobs = append(jobs, update.Job)
+		}
+		return nil
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the watch ended with %v", err)
+	}
+	synctest.Wait()
+	return jobs
+}
+
+// A watch once left its replica after a word that was late, though within the slack.
+// After a power cut that was just when it had reached one.
+func TestAWatchLeavesOnlyAReplicaThatStaysSilent(t *testing.T) {
+	for _, test := range []struct {
+		late time.Duration
+		left bool
+	}{{keepaliveSlack * 3 / 4, false}, {keepaliveSlack * 5 / 4, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, replicas := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+				for {
+					select {
+					case <-time.After(defaultKeepalive + test.late):
+						send(&api.WatchJobsResponse{Revision: 1, Synced: true})
+					case <-ctx.Done():
+						return
+					}
+				}
+			})
+			watchFor(t, c, 10*time.Second, new(api.WatchJobsRequest))
+			if watches := replicas.watches.Load(); watches > 1 != test.left {
+				t.Errorf("with keepalives %v late, there were %d streams", test.late, watches)
+			}
+		})
+	}
+}
+
+func TestAWatchThatBreaksBetweenTwoPartsDoesNotGoBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		news := func(through uint64, synced bool, jobs ...*api.Job) *api.WatchJobsResponse {
+			response := &api.WatchJobsResponse{Revision: through, Synced: synced}
+			for _, job := range jobs {
+				response.Updates = append(response.Updates, &api.WatchJobsResponse_Update{Job: job})
+			}
+			return response
+		}
+		c, _ := scriptedClient(func(ctx context.Context, watch int32, send func(*api.WatchJobsResponse)) {
+			if watch == 1 {
+				send(news(10, true, &api.Job{Id: 1, Revision: 20})) // a first part
+				return
+			}
+			send(news(16, false, &api.Job{Id: 1, Revision: 15}, &api.Job{Id: 2, Revision: 16}))
+			send(news(21, true, &api.Job{Id: 1, Revision: 21}))
+			<-ctx.Done()
+		})
+		var revisions []uint64
+		for _, job := range watchFor(t, c, time.Second, &api.WatchJobsRequest{AfterRevision: 10}) {
+			revisions = append(revisions, job.Revision)
+		}
+		if want := []uint64{20, 16, 21}; !slices.Equal(revisions, want) {
+			t.Errorf("the revisions shown were %v, want %v", revisions, want)
+		}
+	})
+}
+
+// Operators are thousands, and must not do so.
+func TestOnlyAnEagerWatchProbesEveryReplicaInAnOutage(t *testing.T) {
+	for keepalive, eager := range map[uint32]bool{200: true, 2500: false} {
+		synctest.Test(t, func(t *testing.T) {
+			c, replicas := scriptedClient(func(context.Context, int32, func(*api.WatchJobsResponse)) {})
+			watchFor(t, c, 10*time.Second, &api.WatchJobsRequest{KeepaliveMs: keepalive})
+			if watches, probes := replicas.watches.Load(), replicas.probes.Load(); probes > watches != eager {
+				t.Errorf("with a keepalive of %d ms, %d attempts came with %d probes", keepalive, watches, probes)
+			}
+		})
+	}
+}

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+const relayTimeout = 15 * time.Second
+
+// relay passes a unary call on to the ledger without decoding it, so it works
+// for every encoding, and the megabytes of proofs are not copied yet again.
+func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
+	defer cancel()
+	if r.URL.Path != apiconnect.LedgerServiceGetStatusProcedure {
+		ctx = hedge.Prefer(ctx, g.relayTurn.Add(1)) // any replica will do, so spread the bytes
+	}
+
+	request := r.Clone(ctx)
+	maps.DeleteFunc(request.Header, func(name string, _ []string) bool {
+		return name != "Content-Type" && name != "Te" && !strings.HasPrefix(name, "Connect-") && !strings.HasPrefix(name, "Grpc-")
+	})
+	response, err := g.relayed.Pool.Do(request)
+	if err != nil {
+		rpc.Refuse(w, r, err)
+		return
+	}
+	defer response.Body.Close()
+	maps.Copy(w.Header(), response.Header)
+	w.WriteHeader(response.StatusCode)
+	io.Copy(w, response.Body) // fails only if the caller has gone
+	for name, values := range response.Trailer {
+		w.Header()[http.TrailerPrefix+name] = values
+	}
+}
+
+// watchJobs serves a watch, and hides from its reader the failure of a replica.
+func (g *gateway) watchJobs(serving context.Context) func(context.Context, *api.WatchJobsRequest, *connect.ServerStream[api.WatchJobsResponse]) error {
+	return func(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(serving, cancel)()
+		return g.watched.Watch(ctx, request, stream.Send)
+	}
+}

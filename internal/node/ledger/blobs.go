@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+)
+
+const (
+	maxBlobsAsked = 32
+	blobsAtOnce   = 6
+	// maxBlobsBytes leaves room in a message for the blobs' tags and lengths.
+	maxBlobsBytes = rpc.MaxMessageSize - 1024
+
+	maxSmallBlob      = 64 << 10
+	smallBlobOverhead = 512
+	smallBlobBudget   = 96 << 20
+	blobTimeout       = 20 * time.Second
+
+	// linger is how long memory holds a blob that nobody reads, or what was worked
+	// out for a job that has ended. Observers ask within moments of each other.
+	linger    = 30 * time.Second
+	trimEvery = time.Second
+
+	// prepareAhead is how long before its close a job's share verifiers are made.
+	prepareAhead    = time.Minute
+	prepareInterval = 500 * time.Millisecond
+)
+
+func (n *node) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
+	if len(request.Hashes) > maxBlobsAsked {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask for at most %d blobs at a time", maxBlobsAsked)
+	}
+	response, size := new(api.GetBlobsResponse), 0
+	for hashes := range slices.Chunk(request.Hashes, blobsAtOnce) {
+		blobs, err := n.blobs(ctx, hashes)
+		if err != nil {
+			return nil, err
+		}
+		for _, blob := range blobs {
+			if size += len(blob); size > maxBlobsBytes {
+				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
+			}
+			if err := admission.Reserve(ctx, len(blob)); err != nil {
+				return nil, err
+			}
+			response.Blobs = append(response.Blobs, blob)
+		}
+	}
+	return response, nil
+}
+
+// blobs reads side by side, since some may have to come from a peer. Its error
+// is that of the first in order that has one.
+func (n *node) blobs(ctx context.Context, hashes [][]byte) ([][]byte, error) {
+	blobs, errs := make([][]byte, len(hashes)), make([]error, len(hashes))
+	var reads sync.WaitGroup
+	for i, hash := range hashes {
+		if len(hash) != sha256.Size {
+			errs[i] = api.Refuse(api.Reason_REASON_MALFORMED, "a blob's name is its SHA-256")
+			break
+		}
+		reads.Go(func() { blobs[i], errs[i] = n.blob(ctx, replica.Hash(hash)) })
+	}
+	reads.Wait()
+	return blobs, cmp.Or(errs...)
+}
+
+// blob gives out only what the ledger's state names: not what is still being
+// verified, and not what is merely waiting to be deleted.
+func (n *node) blob(ctx context.Context, hash replica.Hash) ([]byte, error) {
+	return lookUp(ctx, n, func() ([]byte, bool, error) {
+		if err := n.state.Retains(hash[:]); err != nil {
+			return nil, false, err
+		}
+		data, err := n.state.Registry(hash[:])
+		if data == nil && err == nil {
+			data, err = n.readBlob(ctx, hash)
+		}
+		return data, true, named(err)
+	})
+}
+
+// readBlob keeps the small blobs in memory. An epoch key is read by every member of
+// every committee that its operator is on, and an anchored share's proof by every observer.
+func (n *node) readBlob(ctx context.Context, hash replica.Hash) ([]byte, error) {
+	return n.smallBlobs.Get(ctx, hash, func() ([]byte, int, error) {
+		ctx, cancel := context.WithTimeout(n.life, blobTimeout) // others may be waiting
+		defer cancel()
+		data, err := n.replica.GetBlob(ctx, hash)
+		if len(data) > maxSmallBlob {
+			return data, cache.Unkept, err
+		}
+		data = slices.Clone(data) // it came in a buffer some blocks longer
+		return data, cap(data) + smallBlobOverhead, err
+	})
+}
+
+func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
+	record, err := n.jobAtLeast(ctx, request.Job, api.Stage_STAGE_VOTING)
+	if err != nil {
+		return nil, err
+	}
+	committee := len(record.Drawn.GetCommittee())
+	switch {
+	case record.Keyed == nil && record.Stage.Final():
+		return nil, api.Refuse(api.Reason_REASON_TOO_LATE, "job %d ended with no key", record.Id)
+	case record.Keyed == nil:
+		return nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", record.Id)
+	case n.state.Expired(record):
+		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
+	case len(request.Members) > committee:
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d members", record.Id, committee)
+	}
+	slices, err := n.verifier.Slices(ctx, record)
+	if err != nil {
+		return nil, named(err)
+	}
+	response := new(api.GetSlicesResponse)
+	for _, member := range request.Members {
+		if member < 1 || member > uint32(committee) {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "job %d has no member %d", record.Id, member)
+		}
+		response.Slices = append(response.Slices, slices[member-1])
+	}
+	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
+}
+
+// trimCaches keeps the caches to the jobs that are open, or that somebody is reading.
+func (n *node) trimCaches(ctx context.Context) {
+	linger := min(linger, n.genesis.Retention())
+	every(ctx, trimEvery, func() {
+		n.verifier.DropIdle()
+		n.verifier.DropEnded(n.openJobs(), linger)
+		n.smallBlobs.DropIdle(linger)
+	})
+}
+
+// prepareCloses sums the dealings and reads the anchors of the jobs that will soon
+// close, one job at a time, so that at the close there is nothing left to do but
+// check the shares. Every replica does, since a share may come to any.
+func (n *node) prepareCloses(ctx context.Context) {
+	prepared := map[uint64]int{} // how many anchors each job had by then
+	every(ctx, prepareInterval, func() {
+		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
+		still := map[uint64]int{}
+		for _, record := range n.openJobs() {
+			if record.Stage != api.Stage_STAGE_VOTING || record.Spec().ClosesMs > soon {
+				continue
+			}
+			// Once is enough: if the cache is too small for all, more would only churn it.
+			anchors, done := prepared[record.Id]
+			if done && anchors == len(record.Anchors) || n.ready() == nil && n.verifier.PrepareClose(ctx, record) == nil {
+				still[record.Id] = len(record.Anchors)
+			}
+		}
+		prepared = still
+	})
+}

@@ -1,0 +1,246 @@
+// Package ledger is the ledger node: one replica, serving the LedgerService.
+//
+// Any open replica takes any write. It checks the signature, asks the rules
+// whether the write is worth any more work, verifies its proof while its bulky
+// part is stored on a majority, and only then proposes it. So the apply loop
+// does no cryptography beyond adding, and a burst of proofs delays nothing else.
+//
+// Consensus and recovery are package replica's, the rules are package job's,
+// and package state joins the two. docs/ledger.md tells the whole.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/url"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/drand"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/lag"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/presence"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+)
+
+// What one address's requests may hold. Either budget fits one replica's part of
+// a rush: the small one its shares, and the large one most of its dealings.
+const (
+	smallRequestBudget = 256 << 20
+	largeRequestBudget = 256 << 20
+
+	// maxLightRequest bounds the two requests that pass by those budgets.
+	maxLightRequest = 64 << 10
+)
+
+// HeapCeiling is the heap that a replica's process should keep to while it can.
+// With stacks and the runtime's own memory, the whole is then under 1.5 GB.
+const HeapCeiling = 1000 << 20
+
+// Config describes one replica.
+type Config struct {
+	Genesis *genesis.Genesis
+	// KeysDir holds the replica's secrets, as Found wrote them. It cannot be
+	// recovered from the other replicas; DataDir can.
+	KeysDir string
+	DataDir string
+	// Listener serves clients and the other replicas alike. Run closes it.
+	Listener net.Listener
+	// Advertise is where others reach this replica, if that is no longer its
+	// address in the genesis.
+	Advertise string
+	// Ledgers, in the genesis file's order, take the place of the addresses in
+	// it. Replicas tell each other where they are, so this is needed only with a
+	// blank data folder, when none of the others is where the genesis says.
+	Ledgers []string
+	// Proxy, if set, carries the connections to the other replicas.
+	Proxy *url.URL
+	// Log defaults to slog.Default.
+	Log *slog.Logger
+	// Metrics, if set, is given the replica's metrics.
+	Metrics prometheus.Registerer
+	// Ready, if set, is called once with a check that returns nil while the
+	// replica can serve, and otherwise says why it cannot.
+	Ready func(check func() error)
+
+	// testingOnlyAdjust lets a test give the replica a failing disk, or its own clock.
+	testingOnlyAdjust func(*replica.Config)
+}
+
+// node implements [apiconnect.LedgerServiceHandler].
+type node struct {
+	genesis *genesis.Genesis
+	network records.Network
+	secrets secrets
+	dialer  transport.Dialer
+	log     *slog.Logger
+	metrics *metrics
+	// life ends when the node stops.
+	life context.Context
+
+	replica  *replica.Replica
+	state    *state.State
+	door     *admission.Door
+	gate     *admission.Gate
+	pool     *workpool.Pool
+	verifier *verify.Verifier
+	presence *presence.Tracker
+	drand    *drand.Fetcher // nil if the ledger signs its own beacons
+
+	smallBlobs *cache.Cache[replica.Hash, []byte]
+	inFlight   singleflight.Group
+	turnstile  turnstile
+	backlog    backlog.Gauge
+	spares     backlog.Bench[round]
+	lag        lag.Meter
+	// inTouch is whether the last barrier of keepInTouch was passed.
+	inTouch atomic.Bool
+}
+
+// Run serves until ctx ends, and then returns nil. Any other return, such as
+// after a failed write to the disk, is fatal: the process should exit with it.
+func Run(ctx context.Context, cfg Config) error {
+	defer cfg.Listener.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	n, err := open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	if cfg.Metrics != nil {
+		cfg.Metrics.MustRegister(n.collectors()...)
+	}
+	if cfg.Ready != nil {
+		cfg.Ready(n.ready)
+	}
+
+	server := transport.NewServer(n.handler(), n.secrets.identity)
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
+	group.Go(func() error { return n.replica.Run(ctx) })
+	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
+	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
+		group.Go(func() error {
+			duty(ctx)
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func open(life context.Context, cfg Config) (*node, error) {
+	if given, want := len(cfg.Ledgers), len(cfg.Genesis.Replicas); given != 0 && given != want {
+		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
+	}
+	network, err := records.NewNetwork(cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := loadSecrets(cfg.KeysDir, cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	n := &node{
+		genesis:    cfg.Genesis,
+		network:    network,
+		secrets:    secrets,
+		dialer:     transport.Dialer{Identity: secrets.identity, Proxy: cfg.Proxy},
+		log:        cmp.Or(cfg.Log, slog.Default()),
+		metrics:    newMetrics(),
+		life:       life,
+		state:      state.New(cfg.Genesis, secrets.log),
+		door:       admission.NewDoor(),
+		gate:       admission.NewGate(smallRequestBudget, largeRequestBudget),
+		pool:       workpool.New(runtime.GOMAXPROCS(0)),
+		presence:   presence.NewTracker(),
+		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
+	}
+	if cfg.Genesis.Drand != nil {
+		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
+			return nil, err
+		}
+	}
+
+	settings := replicaConfig(cfg.Genesis, cfg.DataDir, secrets.identity)
+	for i, address := range cfg.Ledgers {
+		settings.Members[i].Address = cmp.Or(address, settings.Members[i].Address)
+	}
+	settings.Address = cfg.Advertise
+	settings.NewClient = n.dialer.Client
+	settings.Application = n.state
+	settings.Logger = n.log
+	// A network with a short retention wants its disks back about as soon.
+	settings.BlobGrace = min(max(cfg.Genesis.Retention()/2, time.Minute), replica.DefaultBlobGrace)
+	settings.LogAge = max(cfg.Genesis.Retention(), 2*time.Minute)
+	if cfg.testingOnlyAdjust != nil {
+		cfg.testingOnlyAdjust(&settings)
+	}
+	if n.replica, err = replica.Open(settings); err != nil {
+		return nil, err
+	}
+	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
+	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
+	n.verifier = verify.New(network, n.pool, n.readBlob)
+	return n, nil
+}
+
+func (n *node) handler() http.Handler {
+	path, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
+	clients := http.NewServeMux()
+	clients.Handle(path, n.gate.Wrap(service))
+	clients.Handle(apiconnect.LedgerServiceSubmitProcedure, n.refuseBulkUnlessServing(n.gate.Wrap(admission.ReadWhole(service))))
+	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
+	// lasts, is bounded by the hub.
+	watches := limit.New(watch.MaxWatchers / 2)
+	light := http.MaxBytesHandler(service, maxLightRequest)
+	clients.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
+	clients.Handle(apiconnect.LedgerServiceWatchJobsProcedure, watches.Limit(light, limit.CallerOf, errWatches))
+
+	inTurn := n.door.Wrap(clients)
+	mux := http.NewServeMux()
+	mux.Handle(path, inTurn)
+	mux.HandleFunc(apiconnect.LedgerServiceGetStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
+		// Good news keeps a caller calm, so it goes first. Bad news only brings it back.
+		if n.replica.Status().Leader >= 0 {
+			light.ServeHTTP(w, r)
+		} else {
+			inTurn.ServeHTTP(w, r)
+		}
+	})
+	mux.Handle(replica.PeerPath, n.replica.Handler())
+	mux.HandleFunc("POST "+presencePath, n.hearNews)
+	return mux
+}
+
+// every calls f at intervals until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+)
+
+const metricPrefix = "quorumglass_ledger_"
+
+// metrics are those that are counted as things happen. The rest are read when asked for.
+type metrics struct {
+	writes    *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+	spared    prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	return &metrics{
+		writes: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "writes_total",
+			Help: "Writes that this replica answered, by kind and by OK or the reason for refusing.",
+		}, []string{"kind", "result"}),
+		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    metricPrefix + "write_seconds",
+			Help:    "Time from having read a write to having accepted it.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
+		}, []string{"kind"}),
+		spared: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: metricPrefix + "proofs_spared_total",
+			Help: "Dealings and shares that were no longer needed when their turn came.",
+		}),
+	}
+}
+
+func (m *metrics) observe(kind string, began time.Time, err error) {
+	result := "OK"
+	if err == nil {
+		m.durations.WithLabelValues(kind).Observe(time.Since(began).Seconds())
+	} else if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED {
+		result = reason.Name()
+	} else {
+		result = api.Reason_REASON_UNAVAILABLE.Name()
+	}
+	m.writes.WithLabelValues(kind, result).Inc()
+}
+
+// actionName returns the name of the field that holds a write's action.
+func actionName(w *api.Write) string {
+	if w == nil {
+		return "unreadable"
+	}
+	message := w.ProtoReflect()
+	return string(message.WhichOneof(message.Descriptor().Oneofs().ByName("action")).Name())
+}
+
+func (n *node) collectors() []prometheus.Collector {
+	status, summary := n.replica.Status, n.state.Summary
+	return []prometheus.Collector{
+		n.metrics.writes, n.metrics.durations, n.metrics.spared,
+		boolean("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
+		boolean("leader", "Whether the replica leads.", n.leads),
+		counter("elections_total", "Leaders seen by this process, the first included.", func() uint64 { return status().Elections }),
+		counter("overloaded_total", "Requests turned away for want of memory.", n.gate.Refused),
+		gauge("term", "The consensus term.", func() uint64 { return status().Term }),
+		gauge("committed_index", "The last entry known to be committed.", func() uint64 { return status().Committed }),
+		gauge("applied_index", "The last entry applied here.", func() uint64 { return status().Applied }),
+		gauge("clock_error_seconds", "How far this machine's clock is ahead of ledger time.", func() float64 { return status().ClockError.Seconds() }),
+		gauge("missing_blobs", "Blobs that this replica has yet to fetch.", func() int { return status().MissingBlobs }),
+		gauge("log_leaves", "The size of the Merkle log.", func() uint64 { return summary().Leaves }),
+		gauge("jobs", "Jobs ever requested.", func() uint64 { return summary().Jobs }),
+		gauge("open_jobs", "Jobs that are not final.", func() int { return summary().OpenJobs }),
+		gauge("operators", "Registered operators.", func() int { return summary().Operators }),
+		gauge("operators_away", "Registered operators that are marked away.", func() int { return summary().OperatorsAway }),
+		gauge("watchers", "Open watches.", n.state.Hub().Watchers),
+		gauge("lag_seconds", "How long this process has lately had to wait for a processor.", func() float64 { return n.lag.Lag().Seconds() }),
+		gauge("requests_waiting", "Requests kept at the door because the process is crowded.", n.door.Waiting),
+		gauge("request_bytes", "Memory charged to the requests under way.", n.gate.Used),
+		gauge("cache_bytes", "Memory that holds epoch keys and summed dealings.", n.verifier.CachedBytes),
+		gauge("blob_cache_bytes", "Memory that holds the small blobs that were lately read.", n.smallBlobs.Bytes),
+		gauge("log_cache_bytes", "Memory that holds the newest entries of the replicated log.", func() uint64 { return status().LogCacheBytes }),
+		gauge("database_cache_bytes", "Memory that holds the database's cache and memtables.", n.state.DatabaseMemory),
+		gauge("shares_waiting", "Shares and other urgent work waiting for a processor.", func() int { return n.pool.Waiting(workpool.Urgent) }),
+		gauge("dealings_waiting", "Dealings waiting for a processor.", func() int { return n.pool.Waiting(workpool.Bulk) }),
+	}
+}
+
+func gauge[N int | int64 | uint64 | float64](name, help string, read func() N) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
+}
+
+func counter(name, help string, read func() uint64) prometheus.Collector {
+	return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, func() float64 { return float64(read()) })
+}
+
+func boolean(name, help string, read func() bool) prometheus.Collector {
+	return gauge(name, help, func() int {
+		if read() {
+			return 1
+		}
+		return 0
+	})
+}

@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+const (
+	// barrierTimeout bounds a read on a replica that cannot keep up.
+	barrierTimeout = 5 * time.Second
+
+	// A replica that takes longer than touchTimeout to catch up is out of touch.
+	// That is more than an election takes, so watches last through one.
+	touchTimeout        = 2 * time.Second
+	swampedTouchTimeout = 8 * time.Second
+	touchInterval       = 250 * time.Millisecond
+	touchRetry          = 20 * time.Millisecond
+)
+
+var errOutOfTouch = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is out of touch with a quorum")
+
+// named gives the replica's errors their names. Any without one is sent as Unavailable.
+func named(err error) error {
+	switch {
+	case errors.Is(err, replica.ErrOverloaded):
+		return api.Refuse(api.Reason_REASON_OVERLOADED, "%v", err)
+	case errors.Is(err, replica.ErrTooLarge):
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "%v", err)
+	default:
+		return err
+	}
+}
+
+// barrier makes the reads that follow it linearizable.
+func (n *node) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	return named(n.replica.Barrier(ctx))
+}
+
+// lookUp answers from this replica's own state if that answer is sure, being of
+// something that can never change. Otherwise it catches up, and looks again.
+func lookUp[T any](ctx context.Context, n *node, look func() (answer T, sure bool, err error)) (T, error) {
+	if n.replica.Status().Open {
+		if answer, sure, err := look(); sure {
+			return answer, err
+		}
+	}
+	if err := n.barrier(ctx); err != nil {
+		var none T
+		return none, err
+	}
+	answer, _, err := look()
+	return answer, err
+}
+
+// propose commits a verified command. The result has the rules' verdict.
+func (n *node) propose(ctx context.Context, command *rulespb.Command) (rules.Result, error) {
+	command.Edition = rules.Edition
+	data, err := proto.Marshal(command)
+	if err != nil {
+		return rules.Result{}, err
+	}
+	result, err := n.replica.Propose(ctx, data)
+	if err != nil {
+		return rules.Result{}, named(err)
+	}
+	return result.(rules.Result), nil
+}
+
+func (n *node) leads() bool {
+	status := n.replica.Status()
+	return status.Open && status.Leader == status.Self
+}
+
+// recovering reports whether the replica is open, and expects a leader any moment.
+func (n *node) recovering() bool {
+	status := n.replica.Status()
+	return status.Open && status.Recovering
+}
+
+// keepInTouch ends the watches of a replica that is cut off or far behind. They
+// would otherwise go on getting keepalives, and no news.
+func (n *node) keepInTouch(ctx context.Context) {
+	for ctx.Err() == nil {
+		err := n.touch(ctx)
+		n.inTouch.Store(err == nil)
+		pause := touchInterval
+		if err != nil {
+			if !n.recovering() {
+				n.state.Hub().EndAll(errOutOfTouch)
+			}
+			pause = touchRetry
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+// touch is a barrier that a swamped replica is given longer to pass. To end its
+// watches would bring their thousands of readers straight back.
+func (n *node) touch(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, swampedTouchTimeout)
+	defer cancel()
+	defer time.AfterFunc(touchTimeout, func() {
+		if !n.lag.Swamped() {
+			cancel()
+		}
+	}).Stop()
+	return n.replica.Barrier(ctx)
+}
+
+// refuseBulkUnlessServing turns a dealing away unread during an outage. Its sender
+// waits to be asked for the bytes, and would otherwise send them at every retry.
+func (n *node) refuseBulkUnlessServing(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > rpc.LargeBody && n.replica.Status().Leader < 0 {
+			if err := n.ready(); err != nil {
+				rpc.Refuse(w, r, err)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// ready returns nil while the replica can serve.
+func (n *node) ready() error {
+	if status := n.replica.Status(); !status.Open {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is not open: %s", status.Waiting)
+	}
+	if !n.inTouch.Load() {
+		return errOutOfTouch
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+)
+
+// The longest pages. With pageBytes they keep a response well below rpc.MaxMessageSize.
+const (
+	maxOperatorsPage = 2000
+	maxJobsPage      = 500
+	maxBatchesPage   = 500
+	maxLeavesPage    = 1000
+
+	defaultPage = 100
+	pageBytes   = 2 << 20
+)
+
+func pageLimit(asked uint32, most int) int {
+	if asked == 0 {
+		return defaultPage
+	}
+	return int(min(asked, uint32(most)))
+}
+
+// checkKey refuses what is not an account's or operator's name.
+func checkKey(what string, key []byte) error {
+	if len(key) != ed25519.PublicKeySize {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the %s is not an Ed25519 public key", what)
+	}
+	return nil
+}
+
+func checkOptionalKey(what string, key []byte) error {
+	if len(key) == 0 {
+		return nil
+	}
+	return checkKey(what, key)
+}
+
+// page is a linearizable read whose response is charged to its request.
+func page[M proto.Message](ctx context.Context, n *node, read func() (M, error)) (response M, err error) {
+	if err := n.barrier(ctx); err != nil {
+		return response, err
+	}
+	if response, err = read(); err != nil {
+		return response, err
+	}
+	return response, admission.Reserve(ctx, proto.Size(response))
+}
+
+func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	status, summary := n.replica.Status(), n.state.Summary()
+	response := &api.GetStatusResponse{
+		Network:       n.network.ID[:],
+		Replica:       uint32(status.Self + 1),
+		Leader:        uint32(status.Leader + 1),
+		Term:          status.Term,
+		Open:          status.Open,
+		TimeMs:        n.replica.Now().UnixMilli(),
+		Revision:      summary.Revision,
+		Head:          summary.Head,
+		Jobs:          summary.Jobs,
+		OpenJobs:      uint32(summary.OpenJobs),
+		Operators:     uint32(summary.Operators),
+		OperatorsAway: uint32(summary.OperatorsAway),
+		Swamped:       n.lag.Swamped(),
+	}
+	for _, member := range status.Members {
+		response.Addresses = append(response.Addresses, member.Address)
+	}
+	return response, nil
+}
+
+func (n *node) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	if err := checkKey("account", request.Account); err != nil {
+		return nil, err
+	}
+	if err := n.barrier(ctx); err != nil {
+		return nil, err
+	}
+	return &api.GetAccountResponse{Balance: n.state.Balance(request.Account)}, nil
+}
+
+func (n *node) GetOperator(ctx context.Context, request *api.GetOperatorRequest) (*api.GetOperatorResponse, error) {
+	if err := checkKey("identity", request.Identity); err != nil {
+		return nil, err
+	}
+	if err := n.barrier(ctx); err != nil {
+		return nil, err
+	}
+	operator, epochs, err := n.state.Operator(ctx, request.Identity)
+	if err != nil {
+		return nil, named(err)
+	}
+	if operator == nil {
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "%x has never registered as an operator", request.Identity)
+	}
+	return &api.GetOperatorResponse{Operator: operator, EpochsInUse: epochs}, nil
+}
+
+func (n *node) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
+	if err := checkOptionalKey("page", request.Page); err != nil {
+		return nil, err
+	}
+	return page(ctx, n, func() (*api.ListOperatorsResponse, error) {
+		return n.state.ListOperators(request.Page, pageLimit(request.Limit, maxOperatorsPage))
+	})
+}
+
+// jobAtLeast returns any record of a job that has reached the stage, or else its
+// latest. No record reaches the unspecified stage, unless it is final.
+func (n *node) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*api.Job, error) {
+	return lookUp(ctx, n, func() (*api.Job, bool, error) {
+		record, err := n.state.Job(id)
+		reached := stage > api.Stage_STAGE_UNSPECIFIED && record.GetStage() >= stage
+		return record, reached || record.GetStage().Final(), err
+	})
+}
+
+func (n *node) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	record, err := n.jobAtLeast(ctx, request.Id, request.AtLeast)
+	response := &api.GetJobResponse{Job: record}
+	if err == nil && request.WithProof {
+		response.Proof, err = n.state.Prove(record.Leaves...)
+	}
+	if err == nil && request.WithKey {
+		response.Key, err = n.state.Key(record)
+	}
+	if err == nil && request.WithTotal {
+		response.Total, err = n.state.Total(record)
+	}
+	if err == nil && request.WithSerials {
+		response.Serials, err = n.state.Serials(record)
+	}
+	return response, err
+}
+
+func (n *node) ListJobs(ctx context.Context, request *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	if err := checkOptionalKey("operator", request.Operator); err != nil {
+		return nil, err
+	}
+	if err := checkOptionalKey("requester", request.Requester); err != nil {
+		return nil, err
+	}
+	return page(ctx, n, func() (*api.ListJobsResponse, error) {
+		return n.state.ListJobs(request, pageLimit(request.Limit, maxJobsPage), pageBytes)
+	})
+}
+
+func (n *node) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	return page(ctx, n, func() (*api.ListBatchesResponse, error) {
+		if _, err := n.state.Job(request.Job); err != nil {
+			return nil, err
+		}
+		return n.state.ListBatches(request, pageLimit(request.Limit, maxBatchesPage))
+	})
+}
+
+func (n *node) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
+	counted, err := lookUp(ctx, n, func() (*state.Counted, bool, error) {
+		counted, err := n.state.BatchOf(request.Job, request.Serial)
+		return counted, counted != nil, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if counted == nil {
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "job %d has counted no ballot with serial %d", request.Job, request.Serial)
+	}
+	receipt := &api.Receipt{Job: request.Job, Serial: request.Serial}
+	for _, entry := range counted.Certificate.Entries {
+		if entry.Serial == request.Serial {
+			receipt.BallotDigest = entry.BallotDigest
+		}
+	}
+	receipt.Proof, err = n.state.Prove(counted.Leaf)
+	return &api.GetReceiptResponse{Receipt: receipt}, err
+}
+
+func (n *node) GetCheckpoint(ctx context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+	if err := n.barrier(ctx); err != nil {
+		return nil, err
+	}
+	return n.state.Checkpoint(request.SinceSize)
+}
+
+func (n *node) GetLeaves(ctx context.Context, request *api.GetLeavesRequest) (*api.GetLeavesResponse, error) {
+	return page(ctx, n, func() (*api.GetLeavesResponse, error) {
+		proof, err := n.state.Leaves(request.From, pageLimit(request.Limit, maxLeavesPage), pageBytes)
+		return &api.GetLeavesResponse{Proof: proof}, err
+	})
+}

@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+)
+
+// The application owns every key whose first byte lies in
+// [FirstKeyByte, LastKeyByte]. Those keys are what a snapshot carries.
+const (
+	FirstKeyByte = 0x10
+	LastKeyByte  = 0xfe
+)
+
+// An Application is the deterministic state machine that the replicas run.
+// Its methods are called one at a time, never on the consensus goroutine. An
+// error from any of them stops the replica.
+type Application interface {
+	// Load discards all that the application holds in memory and reads it again
+	// from db. It is called by Open, and again whenever a snapshot has replaced
+	// the application's keys. The application may read db from any goroutine
+	// until Unload, but writes only through Apply.
+	Load(db *pebble.DB) error
+
+	// Unload returns once the application has stopped reading db. It is called
+	// before a snapshot replaces the keys, and before db is closed. A replica
+	// whose disk has failed does not close db, and does not call it.
+	Unload()
+
+	// Apply executes committed entries in order and returns one result for
+	// each, which Propose hands to the entry's proposer. What it writes to tx
+	// becomes visible atomically with the applied index. How entries are
+	// grouped into calls differs between replicas, and must not matter.
+	Apply(tx *Tx, entries []Entry) (results []any, err error)
+
+	// Applied is called once the writes of the last Apply are visible in the
+	// database, and before any Propose or Barrier that waits for them returns.
+	Applied()
+
+	// NextDeadline is asked after Load and Applied. The leader adds an entry
+	// whose Time is at or just after the answer. The zero time means none.
+	NextDeadline() time.Time
+}
+
+// An Entry is one committed step of the log.
+type Entry struct {
+	// Index rises from entry to entry, though not always by one.
+	Index uint64
+	// Time is ledger time. It never goes back.
+	Time time.Time
+	// Outage, if not zero, says that the ledger took no writes for this long
+	// before Time. Gaps shorter than a second are not reported.
+	Outage time.Duration
+	// Command is what was proposed. It is empty in the entries, four a second
+	// on an idle ledger, that only move time on. It must not be modified.
+	Command []byte
+}
+
+// A Hash names a blob: it is the SHA-256 of the blob's bytes.
+type Hash = [sha256.Size]byte
+
+// A Tx collects the writes of one Apply. Its batch is indexed, so reads see the
+// database with those writes on top. The replica commits and closes it.
+type Tx struct {
+	*pebble.Batch
+	kept []Hash
+}
+
+// KeepBlob adds a reference to a blob. While it has one, every replica keeps
+// the blob, and fetches it in the background if it has no copy.
+func (tx *Tx) KeepBlob(hash Hash) error {
+	tx.kept = append(tx.kept, hash)
+	return store.AddReferences(tx.Batch, hash, 1)
+}
+
+// ReleaseBlob takes away one reference that KeepBlob added. A blob with none is
+// deleted after Config.BlobGrace.
+func (tx *Tx) ReleaseBlob(hash Hash) error {
+	return store.AddReferences(tx.Batch, hash, -1)
+}

@@ -1,0 +1,159 @@
+// Package blob keeps bulky, immutable data on a majority of the replicas,
+// outside the replicated log, which then needs to carry only its hash.
+package blob
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// A Hash is the SHA-256 of a blob.
+type Hash = [sha256.Size]byte
+
+const (
+	// MaxSize bounds a blob.
+	MaxSize = 8 << 20
+	// maxPendingBytes bounds the blobs that are waiting for their majority.
+	maxPendingBytes = 256 << 20
+	putOverhead     = 1 << 10
+	// putTimeout bounds a put's wait for the disk, and for peers that are failing.
+	putTimeout = 10 * time.Second
+)
+
+// ErrNotFound means that no replica within reach has the blob.
+var ErrNotFound = errors.New("replica: blob not found")
+
+// Config connects a Store to the rest of its replica.
+type Config struct {
+	Disk    *store.Disk
+	Dir     string
+	DB      *pebble.DB // for the index
+	Network *peer.Network
+	Logger  *slog.Logger
+	Grace   time.Duration // between sweeps
+
+	// Open reports whether the replica is through the gate.
+	Open func() bool
+	// Barrier returns nil once Keeps and Kept are up to date.
+	Barrier func(context.Context) error
+	// Keeps and Kept say which blobs the replicated state refers to.
+	Keeps func(Hash) bool
+	Kept  func() iter.Seq[Hash]
+}
+
+// A Store is one replica's part in keeping blobs.
+type Store struct {
+	cfg      Config
+	files    *files
+	peers    []int
+	spreader *spreader
+	burst    burstGauge
+	lastSlow sync.Map // member → when a fetch last gave up waiting for it
+	pending  atomic.Int64
+	repairs  repairs
+}
+
+// Open reads the folder and adds the Store's requests to the Network.
+func Open(cfg Config) (*Store, error) {
+	files, err := openFiles(cfg.Disk, cfg.Dir, cfg.DB)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{cfg: cfg, files: files, peers: cfg.Network.Peers()}
+	s.spreader = newSpreader(s.peers, s.push)
+	s.Rescan()
+	cfg.Network.Handle("POST", "blobs", s.servePush)
+	cfg.Network.Handle("GET", "blobs", s.serveList)
+	cfg.Network.Handle("GET", "blobs/{hash}", s.serveBlob)
+	return s, nil
+}
+
+// Run does the Store's background work until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	written := make(chan *group, maxUnsyncedGroups)
+	running.Go(func() { s.files.writeGroups(ctx, written) })
+	running.Go(func() { s.files.syncGroups(written) })
+	running.Go(func() { s.spreader.run(ctx) })
+	running.Go(func() { s.repairLoop(ctx) })
+	running.Go(func() { s.sweepLoop(ctx) })
+	running.Wait()
+}
+
+// Put returns once data is durable here and on a majority. The other replicas
+// are not waited for, and in a burst not even sent it: they fetch it afterwards.
+func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
+	size := int64(len(data) + putOverhead)
+	defer s.pending.Add(-size)
+	if s.pending.Add(size) > maxPendingBytes {
+		return Hash{}, core.ErrOverloaded
+	}
+	forDisk, cancel := context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
+	defer cancel()
+
+	hash := sha256.Sum256(data)
+	s.burst.add(time.Now(), len(data))
+	// The local copy comes first, so that a peer which acknowledges the blob and
+	// then loses its disk finds it in our list.
+	durable, err := s.files.add(forDisk, hash, data)
+	if err != nil {
+		return Hash{}, err
+	}
+	if err := s.spreader.spread(ctx, hash, data, !s.burst.bursting(time.Now())); err != nil {
+		return Hash{}, err
+	}
+	forDisk, cancel = context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)
+	defer cancel()
+	return hash, await(forDisk, durable)
+}
+
+// Get reads a blob from the disk or, failing that, from a peer. The caller must
+// not modify it.
+func (s *Store) Get(ctx context.Context, hash Hash) ([]byte, error) {
+	if data, err := s.readLocal(hash); err == nil {
+		return data, nil
+	}
+	data, err := s.fetchAny(ctx, hash)
+	if err == nil && s.cfg.Keeps(hash) {
+		s.files.add(ctx, hash, data) // or else repair would fetch it a second time
+	}
+	return data, err
+}
+
+func (s *Store) readLocal(hash Hash) ([]byte, error) {
+	data, err := s.files.read(hash)
+	if err != nil && !errors.Is(err, ErrNotFound) {
+		s.cfg.Logger.Error("cannot read blob", "hash", hexOf(hash), "error", err)
+		s.Want([]Hash{hash})
+	}
+	return data, err
+}
+
+func (s *Store) sweepLoop(ctx context.Context) {
+	for {
+		// Many short waits, so that time spent paused counts for little.
+		for range 16 {
+			if sleep.For(ctx, s.cfg.Grace/16) != nil {
+				return
+			}
+		}
+		// A replica that lags does not know which blobs are wanted.
+		if s.cfg.Barrier(ctx) == nil {
+			s.files.sweep(ctx, s.cfg.Keeps)
+			s.Rescan()
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+const (
+	pingInterval = 200 * time.Millisecond
+	maxRoundTrip = time.Second // a slower pong says too little
+	readingLife  = 2 * time.Second
+)
+
+// A clock estimates ledger time as the monotonic clock plus an offset. The
+// offset moves forward only as far as a majority of wall clocks are ahead of it,
+// and back only as far as a majority are behind. With every member heard, that
+// is their median. With two of three heard and in dispute, it stays as it was.
+type clock struct {
+	offset   int64
+	agreed   bool      // a majority has been heard since the start
+	readings []reading // by member
+	nextPing time.Duration
+}
+
+// A reading bounds a peer's wall clock, as an offset from our monotonic clock.
+type reading struct {
+	low, high int64
+	expires   time.Duration
+}
+
+// newClock starts from the last known ledger time, as if none had passed since.
+// The local wall clock would be a worse guess: it may be the wrong one.
+func newClock(members int, last int64, now Instant) clock {
+	return clock{offset: last - int64(now.Mono), readings: make([]reading, members)}
+}
+
+func (c *clock) at(now Instant) int64 { return c.offset + int64(now.Mono) }
+
+func (c *clock) update(now Instant, majority int) {
+	own := now.Wall.UnixNano() - int64(now.Mono)
+	lows := append(make([]int64, 0, 8), own)
+	highs := append(make([]int64, 0, 8), own)
+	for _, r := range c.readings {
+		if now.Mono >= r.expires {
+			continue
+		}
+		if r.low <= own && own <= r.high {
+			// For all the round trip can tell, the two clocks are the same.
+			r.low, r.high = own, own
+		}
+		lows, highs = append(lows, r.low), append(highs, r.high)
+	}
+	if len(lows) < majority {
+		return
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	c.offset = min(max(c.offset, lows[len(lows)-majority]), highs[majority-1])
+	c.agreed = true
+}
+
+// roundTrip returns the shortest of the latest pings, or zero if there are none.
+func (c *clock) roundTrip(now Instant) (least time.Duration) {
+	for _, r := range c.readings {
+		if took := time.Duration(r.high - r.low); now.Mono < r.expires && (least == 0 || took < least) {
+			least = took
+		}
+	}
+	return least
+}
+
+// Time estimates ledger time as of the last Advance. Until a majority of clocks
+// has been heard it can only be the local one.
+func (n *Node) Time() time.Time {
+	if !n.clock.agreed {
+		return n.now.Wall
+	}
+	return time.Unix(0, n.clock.at(n.now))
+}
+
+func (n *Node) tickClock() {
+	if n.now.Mono >= n.clock.nextPing {
+		n.ping()
+	}
+}
+
+func (n *Node) ping() {
+	n.clock.nextPing = n.now.Mono + pingInterval
+	n.clock.update(n.now, n.majority())
+	for peer := range n.peers {
+		n.pingPeer(peer)
+	}
+}
+
+func (n *Node) pingPeer(peer int) {
+	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}
+	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: ping}})
+}
+
+func (n *Node) answerPing(from int, ping *peerpb.Ping) {
+	pong := &peerpb.Pong{Ping: ping, Wall: n.now.Wall.UnixNano()}
+	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
+}
+
+func (n *Node) receivePong(from int, pong *peerpb.Pong) {
+	sent, received := pong.GetPing().GetSent(), int64(n.now.Mono)
+	if pong.GetPing().GetBoot() != n.boot || received-sent > int64(maxRoundTrip) {
+		return
+	}
+	n.clock.readings[from] = reading{
+		low:     pong.GetWall() - received,
+		high:    pong.GetWall() - sent,
+		expires: n.now.Mono + readingLife,
+	}
+	n.distance = min(n.clock.roundTrip(n.now), maxDistance)
+	n.clock.update(n.now, n.majority())
+}

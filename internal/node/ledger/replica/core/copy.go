@@ -1,0 +1,215 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+// The gate's copying of a log, a snapshot and blobs, which is done with raft stopped.
+
+const (
+	chunkRetry    = 400 * time.Millisecond
+	answerTimeout = 3 * time.Second
+)
+
+func (n *Node) copyFrom(index uint64) {
+	n.enter(copyingLog)
+	n.gate.copyAfter = index
+	n.gate.waiting = fmt.Sprintf("copying the log from replica %d", n.gate.source+1)
+	n.copyLog()
+}
+
+func (n *Node) copyLog() {
+	g := n.gate
+	switch {
+	case len(n.writes) > 0: // one chunk at a time
+		g.since = n.now.Mono
+	case !n.log.last.behind(g.target):
+		n.enter(awaitingBlobs)
+		n.awaitBlobs()
+	case n.now.Mono-g.since > answerTimeout:
+		n.startGate()
+	case n.now.Mono >= g.retryAt:
+		g.retryAt = n.now.Mono + chunkRetry
+		request := &peerpb.LogRequest{Id: g.request, After: g.copyAfter}
+		n.send(g.source, &peerpb.Control{Kind: &peerpb.Control_LogRequest{LogRequest: request}})
+	}
+}
+
+// copyBlobs restores this replica's share of every blob's majority, from the
+// processes that gave these answers. Without it, one lost disk after another
+// would wear the copies away. It does nothing while a copy is under way.
+func (n *Node) copyBlobs(answers []*peerpb.Status) {
+	if n.blobsFor != nil {
+		return
+	}
+	g := n.gate
+	g.listers, g.witnesses = answers, nil
+	for peer := range n.peers {
+		if answers[peer] != nil {
+			g.witnesses = append(g.witnesses, peer)
+		}
+	}
+	if g.hasBlobs = len(g.witnesses) == 0; !g.hasBlobs {
+		n.blobsFor, n.out.BlobsFrom = g, slices.Clone(g.witnesses)
+	}
+}
+
+func (n *Node) awaitBlobs() {
+	g := n.gate
+	if !g.hasBlobs {
+		n.copyBlobs(g.answers)
+		g.waiting = fmt.Sprintf("copying blobs from replicas %v", fromOne(g.witnesses))
+	}
+	if g.hasBlobs {
+		n.spendVote()
+	}
+}
+
+// BlobsCopied reports that Output.BlobsFrom was carried out, and for each of
+// those peers the one process that answered throughout. It must be the one that
+// was polled: a successor may have listed an empty disk.
+func (n *Node) BlobsCopied(boots map[int]uint64) {
+	g := n.blobsFor
+	n.blobsFor = nil
+	replaced := func(peer int) bool { return boots[peer] != g.listers[peer].GetBoot() }
+	switch {
+	case g != n.gate: // that attempt has been given up
+	case slices.ContainsFunc(g.witnesses, replaced):
+		n.startGate()
+	default:
+		g.hasBlobs = true
+		n.tickGate()
+	}
+}
+
+func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {
+	if n.gate != nil && n.gate.stage == fetchingSnapshot {
+		return // the log on the disk is being replaced
+	}
+	l := n.log
+	after := min(max(request.GetAfter(), l.base.Index), l.last.Index)
+	term, err := l.Term(after)
+	var entries []*raftpb.Entry
+	if err == nil && after < l.last.Index {
+		entries, err = l.Entries(after+1, l.last.Index+1, n.cfg.MessageBytes)
+	}
+	if err != nil {
+		n.fail(err)
+		return
+	}
+	chunk := &peerpb.LogChunk{
+		Id:        request.GetId(),
+		Last:      l.last.wire(),
+		Previous:  Position{term, after}.wire(),
+		Compacted: after == l.base.Index,
+	}
+	for _, e := range entries {
+		chunk.Entries = append(chunk.Entries, &peerpb.Entry{Term: e.GetTerm(), Data: e.Data})
+	}
+	n.send(to, &peerpb.Control{Kind: &peerpb.Control_LogChunk{LogChunk: chunk}})
+}
+
+func (n *Node) receiveLogChunk(chunk *peerpb.LogChunk) {
+	g := n.gate
+	if g == nil || g.stage != copyingLog || chunk.GetId() != g.request {
+		return
+	}
+	previous := position(chunk.GetPrevious())
+	if position(chunk.GetLast()).behind(g.target) || previous.Index < n.applied.Index {
+		n.restartGate("the log being copied has changed")
+		return
+	}
+	held, err := n.log.contains(previous)
+	switch {
+	case err != nil:
+		n.fail(err)
+	case held:
+		n.merge(previous, chunk.GetEntries())
+	case previous.Index == n.applied.Index:
+		n.restartGate(fmt.Sprintf("replica %d contradicts entry %d, which was applied here", g.source+1, previous.Index))
+	case chunk.GetCompacted():
+		n.needSnapshot(previous.Index)
+	default:
+		// The logs part somewhere after the last entry known to be committed.
+		n.copyFrom(n.applied.Index)
+	}
+}
+
+// merge writes the entries that follow previous, from the first that the log
+// lacks. It thus truncates only at a real conflict.
+func (n *Node) merge(previous Position, entries []*peerpb.Entry) {
+	var fresh []*raftpb.Entry
+	index := previous.Index
+	for _, e := range entries {
+		index++
+		if fresh == nil {
+			held, err := n.log.contains(Position{e.GetTerm(), index})
+			if err != nil {
+				n.fail(err)
+				return
+			}
+			if held {
+				continue
+			}
+		}
+		fresh = append(fresh, &raftpb.Entry{Term: new(e.GetTerm()), Index: new(index), Data: e.GetData()})
+	}
+	if fresh != nil {
+		n.write(Write{Entries: fresh})
+	}
+	n.copyFrom(index)
+}
+
+// catchUp stops raft on a follower that the leader's log no longer reaches, so
+// that snapshots are installed in one way only: with nothing else going on.
+func (n *Node) catchUp(leader int, index uint64) {
+	n.raft, n.leading, n.leader = nil, nil, -1
+	n.gate = &gate{lagging: true, source: leader}
+	// The snapshot may or may not hold what is pending.
+	n.scanProposals()
+	n.expireReads()
+	n.needSnapshot(index)
+}
+
+// needSnapshot is called when the log lacks the committed entry at index. By
+// log matching it then lacks every later one too, so nothing in it that a
+// snapshot from there on does not cover can ever commit.
+func (n *Node) needSnapshot(index uint64) {
+	n.enter(needingSnapshot)
+	n.gate.snapshotAt = index
+	n.gate.waiting = fmt.Sprintf("copying a snapshot from replica %d", n.gate.source+1)
+	n.tickGate()
+}
+
+// SnapshotInstalled reports that Output.Snapshot was carried out, and gives the
+// application's next deadline.
+func (n *Node) SnapshotInstalled(at Progress, deadline time.Time) {
+	n.log = newLog(n.cfg, State{Base: at.Position, Last: at.Position, Applied: at})
+	n.handed, n.applied, n.deadline = at, at, deadline
+	if n.gate.lagging {
+		n.spendVote()
+	} else {
+		n.copyFrom(at.Index)
+	}
+}
+
+// FetchFailed reports that Output.Snapshot left the disk as it was, or that
+// Output.BlobsFrom was not completed.
+func (n *Node) FetchFailed(err error) {
+	asker := n.blobsFor
+	n.blobsFor = nil
+	switch {
+	case n.gate.lagging:
+		n.spendVote()
+	case asker == nil:
+		n.restartGate(fmt.Sprintf("%s failed: %v", n.gate.waiting, err))
+	case asker == n.gate:
+		n.restartGate(fmt.Sprintf("copying blobs failed: %v", err))
+	}
+}

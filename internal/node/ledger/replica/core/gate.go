@@ -1,0 +1,281 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+// The recovery gate. A starting replica cannot tell whether its disk is the one
+// it last wrote to, so it may have promised votes and entries that it no longer
+// knows of. Before raft is started it therefore learns a term and a log that
+// cover all such promises, copies that log and the blobs, and spends its vote.
+// docs/ledger.md argues why that is enough.
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// markerAfter is how long the members get to answer before the gate also
+	// tries to do without some.
+	markerAfter = 300 * time.Millisecond
+)
+
+type stage int
+
+const (
+	firstPoll stage = iota
+	secondPoll
+	copyingLog
+	needingSnapshot // until the outstanding Writes and Applies are done
+	fetchingSnapshot
+	awaitingBlobs
+	spendingVote
+)
+
+type gate struct {
+	stage   stage
+	waiting string
+	since   time.Duration // the last progress
+	retryAt time.Duration
+	request uint64 // the id of the current poll or log request
+	marker  uint64 // the id of this attempt's marker
+
+	first, answers []*peerpb.Status // the first poll's and the current one's, by member
+
+	// What the gate has learned.
+	term   uint64
+	target Position // the log must be at least this up to date
+	source int      // who has such a log
+
+	witnesses []int            // whose blobs are being copied
+	listers   []*peerpb.Status // by member: the processes that must list them
+	hasBlobs  bool
+
+	copyAfter  uint64
+	snapshotAt uint64
+	// lagging marks a replica that was open, and came back only for a snapshot.
+	lagging bool
+}
+
+// startGate begins an attempt, forgetting all that an earlier one learned.
+func (n *Node) startGate() {
+	n.gate = &gate{marker: n.cfg.Rand.Uint64(), waiting: "polling the other replicas"}
+	n.startPoll(firstPoll)
+	n.tickGate()
+}
+
+// restartGate is startGate after a pause, for when haste would not help.
+func (n *Node) restartGate(why string) {
+	n.gate = &gate{marker: n.cfg.Rand.Uint64(), waiting: why}
+	n.startPoll(firstPoll)
+	n.gate.retryAt += pollInterval
+}
+
+func (n *Node) enter(s stage) {
+	g := n.gate
+	g.stage, g.since, g.retryAt, g.request = s, n.now.Mono, n.now.Mono, n.cfg.Rand.Uint64()
+}
+
+func (n *Node) startPoll(s stage) {
+	n.enter(s)
+	n.gate.first, n.gate.answers = n.gate.answers, make([]*peerpb.Status, n.cfg.Members)
+}
+
+// tickGate does whatever the current stage is due or free to do.
+func (n *Node) tickGate() {
+	g := n.gate
+	switch g.stage {
+	case firstPoll, secondPoll:
+		if n.now.Mono >= g.retryAt {
+			g.retryAt = n.now.Mono + pollInterval
+			n.poll()
+		}
+	case copyingLog:
+		n.copyLog()
+	case needingSnapshot:
+		if len(n.writes) == 0 && len(n.applies) == 0 && n.blobsFor == nil {
+			g.stage = fetchingSnapshot
+			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
+		}
+	case awaitingBlobs:
+		n.awaitBlobs()
+	case spendingVote:
+		if len(n.writes) == 0 {
+			n.startEngine()
+		}
+	}
+}
+
+func (n *Node) poll() {
+	g := n.gate
+	n.ping() // so that every clock has been heard by the time the gate opens
+	// Those who have answered are asked again, to see them open or restart.
+	for peer := range n.peers {
+		n.askStatus(peer)
+	}
+	if n.now.Mono-g.since >= markerAfter {
+		g.waiting = fmt.Sprintf("waiting for replicas %v to answer", fromOne(n.silent()))
+		if n.openAnswers() >= n.majority() {
+			marker := &peerpb.MarkerRequest{Id: g.marker}
+			for peer := range n.peers {
+				n.send(peer, &peerpb.Control{Kind: &peerpb.Control_MarkerRequest{MarkerRequest: marker}})
+			}
+		}
+	}
+	n.concludePoll() // a lone replica has nobody to wait for
+}
+
+func (n *Node) askStatus(peer int) {
+	request := &peerpb.StatusRequest{Id: n.gate.request}
+	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_StatusRequest{StatusRequest: request}})
+}
+
+func (n *Node) silent() (members []int) {
+	for peer := range n.peers {
+		if n.gate.answers[peer] == nil {
+			members = append(members, peer)
+		}
+	}
+	return members
+}
+
+// fromOne numbers members as people see them everywhere else: in the founding
+// folders, the status and the doctor's report.
+func fromOne(members []int) []int {
+	numbers := make([]int, len(members))
+	for i, member := range members {
+		numbers[i] = member + 1
+	}
+	return numbers
+}
+
+func (n *Node) openAnswers() (count int) {
+	for _, answer := range n.gate.answers {
+		if answer.GetOpen() {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) status(id uint64) *peerpb.Status {
+	return &peerpb.Status{
+		Id:   id,
+		Boot: n.boot,
+		// Copied entries reach the disk before the term that they came with.
+		Term:  max(n.vote.Term, n.log.last.Term),
+		Last:  n.log.last.wire(),
+		Blank: n.blank,
+		Open:  n.gate == nil,
+	}
+}
+
+func (n *Node) answerPoll(peer int) {
+	n.drainEngine()
+	n.sendStatus(peer, n.polledBy[peer])
+}
+
+// sendStatus reports the log with its pending writes, once those are durable.
+// The disk's log at the time of asking would not do: a leader sends entries
+// before it has written them, and the asker may have acknowledged those.
+func (n *Node) sendStatus(to int, id uint64) {
+	status := &peerpb.Control{Kind: &peerpb.Control_Status{Status: n.status(id)}}
+	n.whenDurable(Message{From: n.cfg.Self, To: to, Control: status})
+}
+
+func (n *Node) receiveStatus(from int, status *peerpb.Status) {
+	g := n.gate
+	switch {
+	case g == nil || g.stage > secondPoll:
+	case status.GetId() == g.marker:
+		// A majority without us stored an entry made after we started, so the
+		// leader's term and log cover whatever we forgot.
+		if n.openAnswers() >= n.majority() {
+			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
+			n.copyFrom(n.log.last.Index)
+		}
+	case status.GetId() != g.request:
+	case g.stage == secondPoll && status.GetBoot() != g.first[from].GetBoot():
+		n.startGate()
+	default:
+		g.answers[from] = status
+		if status.GetOpen() {
+			n.recoversBy = 0 // others may be serving, so nobody should wait for this one
+		}
+		n.concludePoll()
+	}
+}
+
+// Connected reports that a process of a peer has accepted this one's stream, so
+// that messages to it are no longer dropped. That answers the first poll, which
+// asks no more than which process is running.
+func (n *Node) Connected(peer int, boot uint64) {
+	n.pingPeer(peer)
+	n.resendLost(peer)
+	n.resendElection(peer)
+	if n.polledBy[peer] != 0 {
+		n.answerPoll(peer) // its stream may have been ready before ours
+	}
+	switch g := n.gate; {
+	case g == nil || g.stage > secondPoll:
+	case g.stage == firstPoll && g.answers[peer] == nil:
+		g.answers[peer] = &peerpb.Status{Boot: boot}
+		n.concludePoll()
+	default:
+		n.askStatus(peer)
+	}
+}
+
+// concludePoll moves on once every member has answered. One poll is not enough:
+// a member may store an entry just after answering, that entry may commit with
+// our forgotten acknowledgement, and the leader may lose its disk before it is
+// asked. Two polls that meet the same processes leave no such gap.
+func (n *Node) concludePoll() {
+	g := n.gate
+	if len(n.silent()) > 0 {
+		return
+	}
+	if g.stage == firstPoll {
+		n.startPoll(secondPoll)
+		// A list of blobs is an answer like the second poll's, and need not wait for
+		// it. A blank disk gains little by that, and may be polling for a long time.
+		if !n.blank {
+			n.copyBlobs(g.first)
+		}
+		n.tickGate()
+		return
+	}
+	g.answers[n.cfg.Self] = n.status(g.request)
+	blank := 0
+	for member, answer := range g.answers {
+		if answer.GetBlank() {
+			blank++
+		}
+		g.term = max(g.term, answer.GetTerm())
+		if last := position(answer.GetLast()); g.target.behind(last) {
+			g.target, g.source = last, member
+		}
+	}
+	if blank >= n.majority() {
+		n.restartGate(fmt.Sprintf("%d of %d disks are blank, so confirmed entries may be lost", blank, n.cfg.Members))
+		return
+	}
+	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
+		n.endorse(g.source, g.term+1)
+	}
+	n.copyFrom(n.log.last.Index)
+}
+
+// spendVote records a vote for itself in any term in which this replica may
+// have voted and forgotten. Once that is durable, the gate opens.
+func (n *Node) spendVote() {
+	vote := n.vote
+	if term := max(n.gate.term, n.log.last.Term); term > vote.Term {
+		vote = Vote{Term: term}
+	}
+	if vote.For == 0 {
+		vote.For = raftID(n.cfg.Self)
+	}
+	n.enter(spendingVote)
+	n.write(Write{Vote: &vote})
+}

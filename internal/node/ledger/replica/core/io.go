@@ -1,0 +1,143 @@
+package core
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+// The ways in which a proposal or a read fails. Package replica explains them.
+var (
+	ErrNotReady   = errors.New("replica: not ready")
+	ErrNoLeader   = errors.New("replica: no leader")
+	ErrOverloaded = errors.New("replica: overloaded")
+)
+
+// ErrForgotten stops a replica that has lost entries which it acknowledged, and
+// did not get them back at the gate. It takes more bad disks than are tolerated.
+var ErrForgotten = errors.New("replica: the leader counts on entries that this replica does not have")
+
+// An Instant is a reading of the machine's two clocks.
+type Instant struct {
+	Mono time.Duration // since any fixed moment; never jumps
+	Wall time.Time
+}
+
+// A Position identifies a log entry, and with it all the entries before it.
+type Position struct{ Term, Index uint64 }
+
+// behind is raft's order on logs, given their last entries.
+func (p Position) behind(q Position) bool {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
+}
+
+func (p Position) wire() *peerpb.Position { return &peerpb.Position{Term: p.Term, Index: p.Index} }
+
+func position(p *peerpb.Position) Position { return Position{p.GetTerm(), p.GetIndex()} }
+
+// A Vote is raft's durable term, and the raft id voted for in it, or zero.
+type Vote struct{ Term, For uint64 }
+
+// Progress says how far the application's state has come.
+type Progress struct {
+	Position
+	Time int64 // ledger time there, in Unix nanoseconds
+}
+
+// State is what a replica finds on its disk when it starts.
+type State struct {
+	Blank   bool // no Vote has ever been written
+	Vote    Vote
+	Base    Position // the entry before the first that the log still holds
+	Last    Position
+	Applied Progress
+}
+
+// A LogReader reads back entries from Writes that have been reported durable.
+type LogReader interface {
+	// Entries returns those in [lo, hi), stopping early, though not before the
+	// first, when their data passes maxBytes.
+	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
+}
+
+// A Message travels between members, who are numbered from zero. Exactly one of
+// Raft and Control is set.
+type Message struct {
+	From, To int
+	Raft     *raftpb.Message
+	Control  *peerpb.Control
+}
+
+// A Write is an atomic change to the disk.
+type Write struct {
+	Vote *Vote
+	// Entries replace all that the log holds from the first one's index on.
+	Entries []*raftpb.Entry
+	// Base, if set, drops the log up to and including that entry. It must not
+	// become durable before the Applies that were reported before it.
+	Base *Position
+}
+
+// An Apply is a run of committed entries. It need not be synced.
+type Apply struct {
+	Entries []Entry // may be empty
+	Through Progress
+}
+
+// An Entry is a committed entry as the application sees it.
+type Entry struct {
+	Index    uint64
+	Time     time.Time
+	Outage   time.Duration
+	Command  []byte
+	Proposal uint64 // its id, if it was proposed by this Node, and otherwise zero
+}
+
+// A SnapshotFetch asks for a peer's applied state, which must reach AtLeast, to
+// replace the local state and the whole log, atomically.
+type SnapshotFetch struct {
+	From    int
+	AtLeast uint64
+}
+
+// An Outcome ends a proposal or a read.
+type Outcome struct {
+	ID  uint64
+	Err error
+}
+
+// Output is the work that a Node asks of its driver.
+type Output struct {
+	Messages []Message // may be lost
+	Writes   []Write   // to make durable in order, and report with Written
+	Applies  []Apply   // to execute in order, and report with Applied
+	// Snapshot is asked for only while no Write or Apply is outstanding. It is
+	// reported with SnapshotInstalled or FetchFailed.
+	Snapshot *SnapshotFetch
+	// BlobsFrom names peers all of whose blobs are to be made durable here. It
+	// is reported with BlobsCopied or FetchFailed, before any further fetch.
+	BlobsFrom []int
+	Failed    []Outcome // proposals that will not be seen in an Apply
+	Reads     []Outcome
+	// Fatal means that the Node must not be used again.
+	Fatal error
+}
+
+// Status is a Node's own view.
+type Status struct {
+	Refusal error  // what a proposal would get for now, or nil
+	Waiting string // why it is at the gate, or empty
+	// Recovering is set for a moment after an outage, while a leader is expected.
+	Recovering bool
+	Leader     int // -1 if none is known
+	Term       uint64
+	Committed  uint64
+	Applied    uint64
+	Elections  uint64
+	RoundTrip  time.Duration // to the nearest peer, or zero if none is heard
+	CacheBytes uint64        // of the log's entries that are in memory
+}

@@ -1,0 +1,232 @@
+// Package core makes a replica's decisions: the recovery gate, the driving of
+// raft, ledger time, and when to compact. It does no I/O, reads no clock and
+// starts no goroutine, so its tests can run it under a simulated world.
+//
+// A driver calls [Node.Advance] with the time, then any of the other methods
+// with what has happened, and then [Node.Output] for what to do about it.
+package core
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+// tickInterval is how often a Node that is waiting for something looks at its timers.
+const tickInterval = 10 * time.Millisecond
+
+// maxMembers is the size of the largest ledger.
+const maxMembers = 5
+
+// Config is what stays fixed over a Node's life.
+type Config struct {
+	Self, Members int
+	Disk          LogReader
+	Rand          *rand.Rand // the only source of chance; fresh for each start
+	Logger        *slog.Logger
+	LogBytes      uint64        // how much applied log to keep for peers
+	LogAge        time.Duration // and for how long, if not zero
+	CacheBytes    uint64        // how much of the log to keep in memory
+	MessageBytes  uint64        // how much of the log to put in one message
+}
+
+// A Node is one run of one replica. It is not safe for concurrent use.
+type Node struct {
+	cfg  Config
+	boot uint64
+	now  Instant
+	out  Output
+
+	blank   bool
+	vote    Vote
+	log     *log
+	writes  []pendingWrite
+	applies []pendingApply
+	handed  Progress // the end of the last Apply given out
+	applied Progress // the end of the last Apply reported
+
+	// Exactly one of these is set: the engine does not exist until the gate opens.
+	gate *gate
+	raft *raft.RawNode
+	// blobsFor is the attempt at the gate whose copy of blobs is under way.
+	blobsFor *gate
+	// polledBy is the latest poll from each member, or zero.
+	polledBy []uint64
+	// canvass is the latest request for a vote or a pre-vote that came while at the gate.
+	canvass *raftpb.Message
+	// endorsements are the pre-votes, by member, that came before the first campaign. They are nil after it.
+	endorsements []*raftpb.Message
+
+	leader     int
+	leading    *leadership // set while this node leads
+	election   electionTimer
+	heardAt    []time.Duration // when each member last sent anything
+	recoversBy time.Duration   // until then, an outage is thought to be ending
+	distance   time.Duration   // the last round trip known, which outlasts a partition
+	elections  uint64
+	lastLed    uint64 // the last term in which a leader was seen
+
+	clock     clock
+	deadline  time.Time
+	proposals proposals
+	reads     reads
+	nextScan  time.Duration
+}
+
+// New starts a Node at the gate. deadline is the application's next one.
+func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
+	n := &Node{
+		cfg:      cfg,
+		boot:     cfg.Rand.Uint64(),
+		now:      now,
+		blank:    disk.Blank,
+		vote:     disk.Vote,
+		log:      newLog(cfg, disk),
+		handed:   disk.Applied,
+		applied:  disk.Applied,
+		leader:   -1,
+		polledBy: make([]uint64, cfg.Members),
+		heardAt:  make([]time.Duration, cfg.Members),
+		clock:    newClock(cfg.Members, disk.Applied.Time, now),
+		deadline: deadline,
+
+		endorsements: make([]*raftpb.Message, cfg.Members),
+		recoversBy:   now.Mono + recoveryTime,
+	}
+	n.startGate()
+	return n
+}
+
+// Boot is the random number that tells this Node from every other run of its replica.
+func (n *Node) Boot() uint64 { return n.boot }
+
+// Advance tells the Node the time, and runs its timers.
+func (n *Node) Advance(now Instant) {
+	elapsed := now.Mono - n.now.Mono
+	n.now = now
+	n.tickClock()
+	if n.gate != nil {
+		n.tickGate()
+		return
+	}
+	n.tickElection(elapsed)
+	if now.Mono >= n.nextScan {
+		n.nextScan = now.Mono + tickInterval
+		n.scanProposals()
+		n.expireReads()
+	}
+}
+
+// Sleep says how soon the Node wants its next Advance if nothing else happens.
+func (n *Node) Sleep() time.Duration {
+	sleep := tickInterval
+	switch {
+	case !n.calm():
+	case n.leading == nil:
+		sleep = maxStep
+	case n.election.nextHeartbeat > n.now.Mono:
+		sleep = min(n.election.nextHeartbeat-n.now.Mono, maxStep)
+	}
+	if wait, ok := n.untilDeadline(); ok && wait > 0 {
+		return min(wait, sleep)
+	}
+	return sleep
+}
+
+// calm reports whether the leader is being heard and nobody waits for this Node.
+// That is most of the time, and waking up is then most of what a replica does.
+func (n *Node) calm() bool {
+	heard := n.gate == nil && n.leader >= 0 && n.election.silence < 2*heartbeatInterval
+	return heard && len(n.proposals.window) == 0 && len(n.reads.waiting) == 0
+}
+
+// Receive takes a message from another member.
+func (n *Node) Receive(m Message) {
+	n.heardFrom(m.From)
+	if m.Raft != nil {
+		n.receiveRaft(m.From, m.Raft)
+		return
+	}
+	switch kind := m.Control.GetKind().(type) {
+	case *peerpb.Control_StatusRequest:
+		n.polledBy[m.From] = kind.StatusRequest.GetId()
+		n.answerPoll(m.From)
+	case *peerpb.Control_MarkerRequest:
+		n.acceptMarker(m.From, kind.MarkerRequest.GetId())
+	case *peerpb.Control_Status:
+		n.receiveStatus(m.From, kind.Status)
+	case *peerpb.Control_LogRequest:
+		n.sendLogChunk(m.From, kind.LogRequest)
+	case *peerpb.Control_LogChunk:
+		n.receiveLogChunk(kind.LogChunk)
+	case *peerpb.Control_Proposal:
+		n.acceptProposal(kind.Proposal)
+	case *peerpb.Control_Ping:
+		n.answerPing(m.From, kind.Ping)
+	case *peerpb.Control_Pong:
+		n.receivePong(m.From, kind.Pong)
+	}
+}
+
+// Output returns the work that has come up since the last call.
+func (n *Node) Output() Output {
+	n.drainEngine()
+	n.issueReads()
+	n.appendQueued()
+	n.drainEngine()
+	n.releaseReads()
+	out := n.out
+	n.out = Output{}
+	return out
+}
+
+// Status reports on the Node as of the last Output.
+func (n *Node) Status() Status {
+	status := Status{
+		Refusal:    n.unavailable(),
+		Recovering: n.recovering(),
+		Leader:     n.leader,
+		Term:       n.vote.Term,
+		Committed:  n.handed.Index,
+		Applied:    n.applied.Index,
+		Elections:  n.elections,
+		RoundTrip:  n.clock.roundTrip(n.now),
+		CacheBytes: n.log.cacheBytes,
+	}
+	if n.gate != nil {
+		status.Waiting = n.gate.waiting
+	} else {
+		status.Committed = n.raft.BasicStatus().GetCommit()
+	}
+	return status
+}
+
+func (n *Node) majority() int { return n.cfg.Members/2 + 1 }
+
+// peers yields every member but this one.
+func (n *Node) peers(yield func(int) bool) {
+	for member := range n.cfg.Members {
+		if member != n.cfg.Self && !yield(member) {
+			return
+		}
+	}
+}
+
+func (n *Node) send(to int, control *peerpb.Control) {
+	n.out.Messages = append(n.out.Messages, Message{From: n.cfg.Self, To: to, Control: control})
+}
+
+func (n *Node) fail(err error) {
+	if n.out.Fatal == nil {
+		n.out.Fatal = err
+	}
+}
+
+// Raft reserves the id zero.
+func raftID(member int) uint64 { return uint64(member + 1) }
+func memberOf(id uint64) int   { return int(id) - 1 }

@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+)
+
+const (
+	cacheBytes   = 32 << 20
+	messageBytes = 1 << 20
+	// closeTimeout bounds the wait for work under way. All that was confirmed is
+	// already durable, so it is safe to leave without closing the database.
+	closeTimeout = 10 * time.Second
+)
+
+// Found stamps a blank folder as a founding member's. It is done once for each
+// member, before the network first starts, and never for a replacement.
+func Found(cfg Config) error {
+	cfg, _, err := cfg.withDefaults()
+	if err != nil {
+		return err
+	}
+	disk := store.NewDisk(cfg.FS)
+	return disk.Do(func() error {
+		s, state, err := store.Open(storeConfig(cfg, disk, false))
+		if err != nil {
+			return err
+		}
+		if !state.Blank || state.Last.Index > 0 {
+			return errors.Join(fmt.Errorf("%w: %s", ErrAlreadyFounded, cfg.Dir), s.Close())
+		}
+		s.Write([]core.Write{{Vote: &core.Vote{Term: 1}}})
+		return s.Close()
+	})
+}
+
+func storeConfig(cfg Config, disk *store.Disk, replaceable bool) store.Config {
+	stamp := store.Stamp{Network: cfg.Network, Identity: [32]byte(cfg.Identity)}
+	return store.Config{Disk: disk, Dir: cfg.Dir, Stamp: stamp, Logger: cfg.Logger, Replaceable: replaceable}
+}
+
+// Open locks and reads the data folder and loads the application. A missing or
+// corrupt folder counts as blank. The caller must go on to call Run.
+func Open(cfg Config) (*Replica, error) {
+	cfg, self, err := cfg.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{cfg: cfg, self: self, disk: store.NewDisk(cfg.FS), started: time.Now()}
+	r.ctx, r.stop = context.WithCancelCause(context.Background())
+	r.cfg.NewClient = dialEarly(r.ctx, cfg, self)
+	if err := r.disk.Do(r.open); err != nil {
+		r.stop(err)
+		return nil, err
+	}
+	cfg.Logger.Info("read the data folder", "took", time.Since(r.started).Round(time.Millisecond))
+	return r, nil
+}
+
+func (r *Replica) open() (err error) {
+	alone := len(r.cfg.Members) == 1
+	var state core.State
+	if r.store, state, err = store.Open(storeConfig(r.cfg, r.disk, !alone)); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			r.store.Close()
+		}
+	}()
+	if state.Blank && alone {
+		return fmt.Errorf("%w: %s", ErrNotFounded, r.cfg.Dir)
+	}
+	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
+		return err
+	}
+
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	r.loop = newLoop(r, core.New(core.Config{
+		Self:         r.self,
+		Members:      len(r.cfg.Members),
+		Disk:         r.store,
+		Rand:         rand.New(rand.NewChaCha8(seed)),
+		Logger:       r.cfg.Logger,
+		LogBytes:     r.cfg.LogBytes,
+		LogAge:       r.cfg.LogAge,
+		CacheBytes:   cacheBytes,
+		MessageBytes: messageBytes,
+	}, state, r.cfg.Application.NextDeadline(), r.instant()))
+
+	r.network = peer.New(r.ctx, r.networkConfig())
+	r.network.Handle("GET", "snapshot", r.serveSnapshot)
+	r.blobs, err = blob.Open(blob.Config{
+		Disk:    r.disk,
+		Dir:     r.disk.PathJoin(r.cfg.Dir, "blobs"),
+		DB:      r.store.DB(),
+		Network: r.network,
+		Logger:  r.cfg.Logger,
+		Grace:   r.cfg.BlobGrace,
+		Open:    func() bool { return r.loop.view().Waiting == "" },
+		Barrier: r.Barrier,
+		Keeps:   r.store.Keeps,
+		Kept:    r.store.Kept,
+	})
+	if err != nil {
+		r.cfg.Application.Unload()
+	}
+	return err
+}
+
+func (r *Replica) networkConfig() peer.Config {
+	cfg := peer.Config{
+		Network:      r.cfg.Network,
+		Self:         r.self,
+		Boot:         r.loop.node.Boot(),
+		Saved:        r.store.Addresses(),
+		NewClient:    r.cfg.NewClient,
+		Logger:       r.cfg.Logger,
+		Save:         r.store.SaveAddresses,
+		Receive:      func(m core.Message) { r.loop.report(func(n *core.Node) { n.Receive(m) }) },
+		Connected:    func(peer int, boot uint64) { r.loop.report(func(n *core.Node) { n.Connected(peer, boot) }) },
+		Disconnected: func(peer int) { r.loop.report(func(n *core.Node) { n.Disconnected(peer) }) },
+	}
+	for _, member := range r.cfg.Members {
+		cfg.Identities = append(cfg.Identities, member.Identity)
+		cfg.Configured = append(cfg.Configured, member.Address)
+	}
+	cfg.Configured[r.self] = r.cfg.Address
+	return cfg
+}
+
+func (r *Replica) instant() core.Instant {
+	// Round strips the monotonic reading, which would hide a jump of the clock.
+	wall := r.cfg.WallClock().Round(0)
+	// In this order, a delay between the two can make ledger time late, but never early.
+	return core.Instant{Mono: time.Since(r.started), Wall: wall}
+}
+
+// Run takes the replica through the gate and serves until ctx ends, when it
+// closes the database and returns nil. Any other return is fatal, and the
+// process should exit with the error.
+func (r *Replica) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	running.Go(r.loop.run)
+	running.Go(func() { r.network.Run(r.stop) })
+	running.Go(func() { r.blobs.Run(r.ctx) })
+
+	select {
+	case <-ctx.Done():
+		r.stop(ErrNotReady)
+	case <-r.disk.Failed():
+		r.stop(r.disk.Err())
+	case <-r.ctx.Done():
+	}
+	closed := make(chan error, 1)
+	go func() {
+		running.Wait()
+		r.calls.Lock() // for good
+		r.cfg.Application.Unload()
+		closed <- r.store.Close()
+	}()
+	var err error
+	select {
+	case err = <-closed:
+	case <-r.disk.Failed():
+		return r.disk.Err()
+	case <-time.After(closeTimeout):
+		err = errors.New("replica: stopped without closing the database, which was still in use")
+	}
+	if cause := context.Cause(r.ctx); cause != ErrNotReady {
+		return cause
+	}
+	return err
+}

@@ -1,0 +1,171 @@
+// Package peer connects a replica to the other members over HTTP/2.
+//
+// Each replica keeps one stream open to each peer and sends its small messages
+// down it, dropping them when the peer does not keep up. Blobs and snapshots go
+// as plain requests over a second connection. Neither uses an RPC framework,
+// which would copy every blob twice more.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+)
+
+// Path is the URL prefix of all that replicas ask of each other.
+const Path = "/quorumglass.peer.v1/"
+
+const (
+	networkHeader   = "Quorumglass-Network"
+	bootHeader      = "Quorumglass-Boot"      // random for each process
+	addressesHeader = "Quorumglass-Addresses" // where the sender believes each member to be
+)
+
+var (
+	// ErrSuperseded means that a peer has accepted a newer process as this member.
+	ErrSuperseded = errors.New("replica: another process has taken over this identity")
+	// ErrUnreachable means that there is no working connection to the peer.
+	ErrUnreachable = errors.New("the replica is unreachable")
+)
+
+// Config describes the members, in genesis order.
+type Config struct {
+	Network    [32]byte
+	Self       int
+	Boot       uint64 // random for each process
+	Identities []ed25519.PublicKey
+	Configured []string // the addresses in the settings; Self's is announced
+	Saved      []string // the addresses that Save was last given, if any
+	NewClient  func(peer ed25519.PublicKey) *http.Client
+	Logger     *slog.Logger
+
+	// Save is told the members' addresses whenever they change.
+	Save func(addresses []string)
+	// Receive is given each peer's messages. It may block to slow them down.
+	Receive func(core.Message)
+	// Connected is told when a process of a peer accepts this one's stream.
+	Connected func(peer int, boot uint64)
+	// Disconnected is told when a peer's stream ends.
+	Disconnected func(peer int)
+}
+
+// A Network is one replica's connections.
+type Network struct {
+	cfg     Config
+	id      string
+	boot    string
+	book    *book
+	links   []*link    // by member, with nil for this one
+	callers []*inbound // the same
+	mux     *http.ServeMux
+	ctx     context.Context
+}
+
+// New prepares a Network. Its handlers are cut short when ctx ends.
+func New(ctx context.Context, cfg Config) *Network {
+	n := &Network{
+		cfg:     cfg,
+		id:      hex.EncodeToString(cfg.Network[:]),
+		boot:    strconv.FormatUint(cfg.Boot, 16),
+		book:    newBook(cfg),
+		links:   make([]*link, len(cfg.Identities)),
+		callers: make([]*inbound, len(cfg.Identities)),
+		mux:     http.NewServeMux(),
+		ctx:     ctx,
+	}
+	for _, member := range n.Peers() {
+		n.links[member], n.callers[member] = newLink(n, member), new(inbound)
+	}
+	n.Handle("POST", "stream", n.serveStream)
+	n.Handle("GET", "nothing", func(http.ResponseWriter, *http.Request) {})
+	return n
+}
+
+// Run keeps the streams up until New's context ends. It calls fail with
+// ErrSuperseded if a peer says that this process has been replaced.
+func (n *Network) Run(fail func(error)) {
+	var running sync.WaitGroup
+	for _, member := range n.Peers() {
+		running.Go(func() { n.links[member].run(fail) })
+	}
+	running.Wait()
+}
+
+// Peers lists the other members.
+func (n *Network) Peers() (peers []int) {
+	for member := range n.cfg.Identities {
+		if member != n.cfg.Self {
+			peers = append(peers, member)
+		}
+	}
+	return peers
+}
+
+// Addresses returns the members' current addresses.
+func (n *Network) Addresses() []string { return n.book.current() }
+
+// Send queues a message, or drops it. It never blocks.
+func (n *Network) Send(m core.Message) {
+	if s := n.links[m.To].session.Load(); s != nil {
+		s.outbox.add(m)
+	}
+}
+
+// Handle adds a request that peers may make with Do.
+func (n *Network) Handle(method, name string, handler http.HandlerFunc) {
+	n.mux.HandleFunc(method+" "+Path+name, handler)
+}
+
+// ServeHTTP serves the other members of this network, and nobody else.
+func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if n.caller(r) < 0 {
+		http.Error(w, "only the network's other replicas may call here", http.StatusForbidden)
+		return
+	}
+	if r.Header.Get(networkHeader) != n.id {
+		http.Error(w, "this replica belongs to network "+n.id, http.StatusMisdirectedRequest)
+		return
+	}
+	w.Header().Set(bootHeader, n.boot)
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	interrupted := make(chan struct{})
+	stop := context.AfterFunc(n.ctx, func() {
+		defer close(interrupted)
+		cancel()
+		r.Body.Close()
+		http.NewResponseController(w).SetWriteDeadline(time.Unix(1, 0))
+	})
+	defer func() {
+		if !stop() {
+			<-interrupted // w must not be touched after the handler returns
+		}
+	}()
+	n.mux.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// caller returns the peer that sent r, or -1.
+func (n *Network) caller(r *http.Request) int {
+	proved := transport.Caller(r)
+	member := slices.IndexFunc(n.cfg.Identities, func(id ed25519.PublicKey) bool { return id.Equal(proved) })
+	if member == n.cfg.Self {
+		return -1
+	}
+	return member
+}
+
+// introduce adds what both ends of a stream say about themselves.
+func (n *Network) introduce(header http.Header) {
+	header.Set(bootHeader, n.boot)
+	header[addressesHeader] = n.book.current()
+}

@@ -1,0 +1,139 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+)
+
+func TestOneProcessPerIdentity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var in inbound
+		first, second := io.NopCloser(strings.NewReader("")), io.NopCloser(strings.NewReader(""))
+		if !in.admit("first", first) {
+			t.Fatal("the first process was refused")
+		}
+		if in.check("second") != http.StatusLocked || in.admit("second", second) {
+			t.Fatal("a second process unseated one that is running")
+		}
+		time.Sleep(tenure)
+		if !in.admit("second", second) {
+			t.Fatal("a second process could not replace one that is silent")
+		}
+		if in.hear(first, time.Now()) {
+			t.Error("the replaced process is still heard")
+		}
+		in.leave(second)
+		if in.check("first") != http.StatusConflict {
+			t.Error("the replaced process may come back")
+		}
+	})
+}
+
+func TestOutboxOfAStalledPeerIsBounded(t *testing.T) {
+	o := newOutbox(t.Context())
+	bulky := core.Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: make([]byte, 1<<20)}}}}
+	for range 1000 {
+		o.add(bulky)
+	}
+	full := len(o.queue)
+	for range 100_000 {
+		o.add(core.Message{Raft: &raftpb.Message{}})
+	}
+	if full > bulkyLimit>>20 || len(o.queue) == full || o.bytes > outboxLimit+messageOverhead {
+		t.Errorf("it took %d bulky and %d small messages, %d bytes", full, len(o.queue)-full, o.bytes)
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	for _, m := range []core.Message{
+		{Raft: &raftpb.Message{Term: new(uint64(3)), Entries: []*raftpb.Entry{{Data: []byte("data")}}}},
+		{Control: &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: &peerpb.Ping{Sent: 5}}}},
+	} {
+		frame, _ := appendFrame(nil, m)
+		f.Add(frame)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := (&frameReader{r: bytes.NewReader(data)}).next()
+		if err != nil {
+			return
+		}
+		frame, _ := appendFrame(nil, m)
+		again, err := (&frameReader{r: bytes.NewReader(frame)}).next()
+		if err != nil || !proto.Equal(m.Raft, again.Raft) || !proto.Equal(m.Control, again.Control) {
+			t.Errorf("%v became %v (%v)", m, again, err)
+		}
+	})
+}
+
+type answering func(*http.Request) *http.Response
+
+func (a answering) RoundTrip(r *http.Request) (*http.Response, error) { return a(r), nil }
+
+// The gate takes a blob that is not found for one that is no longer wanted. It must
+// not hear that from a process that has started since, on an empty disk.
+func TestBulkAnswersComeFromOneProcess(t *testing.T) {
+	n := New(t.Context(), Config{Identities: make([]ed25519.PublicKey, 2), Configured: []string{"here:1", "there:1"}})
+	answerer := "a"
+	connect := func(boot uint64) {
+		n.links[1].session.Store(&session{ctx: t.Context(), address: "there:1", boot: boot, bulk: &http.Client{
+			Transport: answering(func(*http.Request) *http.Response {
+				return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{bootHeader: {answerer}}, Body: http.NoBody}
+			}),
+		}})
+	}
+	copyWhile := func(meanwhile func()) (map[int]uint64, error) {
+		return n.Throughout([]int{1}, func() error {
+			meanwhile()
+			if _, err := n.Do(t.Context(), 1, "GET", "blobs/00", nil); !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	connect(0xa)
+	if boots, err := copyWhile(func() {}); err != nil || boots[1] != 0xa {
+		t.Errorf("got %v, %v", boots, err)
+	}
+	if _, err := copyWhile(func() { answerer = "b" }); err == nil {
+		t.Error("a successor answered in its predecessor's session")
+	}
+	if _, err := copyWhile(func() { connect(0xb) }); err == nil {
+		t.Error("a new session went unnoticed")
+	}
+}
+
+func TestOnlyAnUploadThatStallsIsEnded(t *testing.T) {
+	for _, pause := range []time.Duration{stallAfter - time.Second, stallAfter + time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var ended bool
+			n := New(t.Context(), Config{Identities: make([]ed25519.PublicKey, 2), Configured: []string{"here:1", "there:1"}})
+			n.links[1].session.Store(&session{ctx: t.Context(), address: "there:1", boot: 0xa, bulk: &http.Client{
+				Transport: answering(func(r *http.Request) *http.Response {
+					for range 3 {
+						r.Body.Read(make([]byte, 1))
+						time.Sleep(pause)
+					}
+					ended = r.Context().Err() != nil
+					return &http.Response{StatusCode: http.StatusNotFound, Header: http.Header{bootHeader: {"a"}}, Body: http.NoBody}
+				}),
+			}})
+			n.Do(t.Context(), 1, "POST", "blobs", strings.NewReader("abc"))
+			if ended != (pause > stallAfter) {
+				t.Errorf("with a byte taken every %v, ended is %v", pause, ended)
+			}
+		})
+	}
+}

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+)
+
+const (
+	// PeerPath is the URL prefix under which Handler must be mounted.
+	PeerPath = peer.Path
+	// MaxCommandSize bounds a command. Anything bulky belongs in a blob.
+	MaxCommandSize = 1 << 20
+	// MaxBlobSize bounds a blob.
+	MaxBlobSize = blob.MaxSize
+)
+
+// A Replica is safe for concurrent use.
+type Replica struct {
+	cfg     Config
+	self    int
+	started time.Time
+
+	disk    *store.Disk
+	store   *store.Store
+	blobs   *blob.Store
+	network *peer.Network
+	loop    *loop
+
+	ctx  context.Context // ends when the replica stops, with the reason
+	stop context.CancelCauseFunc
+	// calls is held for reading by each call that uses the database.
+	calls sync.RWMutex
+}
+
+// Status is a replica's own view of the network, which may be stale.
+type Status struct {
+	Self      int    // this replica's place in Members
+	Leader    int    // the leader's place in Members, or -1
+	Open      bool   // past the recovery gate, and serving
+	Waiting   string // if not Open, what for, in words
+	Term      uint64
+	Committed uint64
+	Applied   uint64
+	Elections uint64   // leaders seen since this process started, the first included
+	Members   []Member // with their current addresses
+	// Recovering is set for the first moments after a start or a partition, while
+	// a leader is expected. It is not if other replicas were found to be open.
+	Recovering bool
+	// ClockError is how far this machine's clock is ahead of ledger time.
+	ClockError time.Duration
+	// RoundTrip is that to the nearest peer, or zero if none is heard.
+	RoundTrip time.Duration
+	// MissingBlobs counts the blobs that are kept but not yet held here.
+	MissingBlobs int
+	// LogCacheBytes is the memory that holds the log's newest entries.
+	LogCacheBytes uint64
+}
+
+// Handler serves the other replicas, and refuses a request whose TLS client
+// certificate is not a member's. It needs HTTP/2, and its requests are long
+// streams: the server must set no read or write timeout and no body limit.
+func (r *Replica) Handler() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if !r.calls.TryRLock() {
+			http.Error(w, "the replica has stopped", http.StatusServiceUnavailable)
+			return
+		}
+		defer r.calls.RUnlock()
+		r.network.ServeHTTP(w, request)
+	})
+}
+
+// Propose commits a command through whichever replica leads, and returns the
+// application's result once it has been applied here. One call applies its
+// command at most once, across changes of leader too. After an error other than
+// ErrOverloaded or ErrTooLarge, the command may or may not be applied.
+// The caller must not modify command afterward.
+func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
+	if len(command) > MaxCommandSize {
+		return nil, ErrTooLarge
+	}
+	return r.ask(ctx, r.loop.proposals, func(n *core.Node) (uint64, error) { return n.Propose(command) })
+}
+
+// Barrier returns once this replica has applied all that was committed anywhere
+// before the call, so that a read which follows it is linearizable.
+func (r *Replica) Barrier(ctx context.Context) error {
+	_, err := r.ask(ctx, r.loop.reads, (*core.Node).Read)
+	return err
+}
+
+// ask runs start on the loop, and waits for the answer to the id that it returns.
+func (r *Replica) ask(ctx context.Context, waiting map[uint64]chan<- answer, start func(*core.Node) (uint64, error)) (any, error) {
+	answered := make(chan answer, 1)
+	request := func(n *core.Node) {
+		if id, err := start(n); err != nil {
+			answered <- answer{err: err}
+		} else {
+			waiting[id] = answered
+		}
+	}
+	for requests := r.loop.requests; ; requests = nil {
+		select {
+		case requests <- request:
+		case a := <-answered:
+			return a.result, a.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-r.ctx.Done():
+			return nil, ErrNotReady
+		}
+	}
+}
+
+// Now estimates ledger time. It is the time that a command proposed now would
+// get, give or take the network's delay.
+func (r *Replica) Now() time.Time { return r.loop.view().epoch.Add(time.Since(r.started)) }
+
+// Status returns at once, whatever the state of the replica.
+func (r *Replica) Status() Status {
+	view := r.loop.view()
+	status := Status{
+		Self:          r.self,
+		Leader:        view.Leader,
+		Waiting:       view.Waiting,
+		Recovering:    view.Recovering,
+		Term:          view.Term,
+		Committed:     view.Committed,
+		Applied:       view.Applied,
+		Elections:     view.Elections,
+		ClockError:    r.cfg.WallClock().Sub(r.Now()),
+		RoundTrip:     view.RoundTrip,
+		MissingBlobs:  r.blobs.Missing(),
+		LogCacheBytes: view.CacheBytes,
+	}
+	if r.ctx.Err() != nil {
+		status.Leader, status.Waiting, status.Recovering = -1, "stopped", false
+	}
+	status.Open = status.Waiting == ""
+	for i, address := range r.network.Addresses() {
+		status.Members = append(status.Members, Member{Identity: r.cfg.Members[i].Identity, Address: address})
+	}
+	return status
+}
+
+// PutBlob returns once data is durable on this replica and on a majority. To
+// keep it, propose a command whose Apply calls Tx.KeepBlob. The caller must not
+// modify data afterward.
+func (r *Replica) PutBlob(ctx context.Context, data []byte) (Hash, error) {
+	if len(data) > MaxBlobSize {
+		return Hash{}, ErrTooLarge
+	}
+	if err := r.loop.view().Refusal; err != nil {
+		return Hash{}, err
+	}
+	ctx, leave, err := r.enter(ctx)
+	if err != nil {
+		return Hash{}, err
+	}
+	defer leave()
+	return r.blobs.Put(ctx, data)
+}
+
+// GetBlob reads a blob from this replica's disk or, failing that, from a peer.
+// The caller must not modify it.
+func (r *Replica) GetBlob(ctx context.Context, hash Hash) ([]byte, error) {
+	ctx, leave, err := r.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return r.blobs.Get(ctx, hash)
+}
+
+// enter keeps the database open until leave, and ends ctx if the replica stops.
+func (r *Replica) enter(ctx context.Context) (_ context.Context, leave func(), err error) {
+	if r.ctx.Err() != nil || !r.calls.TryRLock() {
+		return nil, nil, ErrNotReady
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	unhook := context.AfterFunc(r.ctx, func() { cancel(ErrNotReady) })
+	return ctx, func() {
+		unhook()
+		cancel(nil)
+		r.calls.RUnlock()
+	}, nil
+}

@@ -1,0 +1,154 @@
+package state
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Load implements [replica.Application].
+func (s *State) Load(db *pebble.DB) error {
+	saved, err := loadSaved(db)
+	if err != nil {
+		return err
+	}
+	rules, err := rules.Restore(s.genesis, saved)
+	if err != nil {
+		return err
+	}
+	if s.log, err = merklelog.Open(db); err != nil {
+		return err
+	}
+	if leaves := rules.Stats().Leaves; leaves != s.log.Size() {
+		return fmt.Errorf("the rules have counted %d leaves, and the log has %d", leaves, s.log.Size())
+	}
+	last, err := get(db, revision.at())
+	if err != nil {
+		return err
+	}
+	if last == nil {
+		last = appendNumbers(nil, 0, 0)
+	}
+	open := make([]watch.Update, len(saved.Jobs))
+	for i, record := range saved.Jobs {
+		if open[i], err = updateOf(db, record.Job); err != nil {
+			return err
+		}
+	}
+
+	s.retention = retention{period: s.genesis.Retention()}
+	s.next = Summary{Position: watch.Position{Revision: lastNumber(last[:8]), Head: s.log.Head()}, Stats: rules.Stats()}
+	s.setDB(db)
+	s.hub.Reset(s.next.Position, open)
+	s.summary.Store(new(s.next))
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rules, s.time, s.visible = rules, time.UnixMilli(int64(lastNumber(last))), make(chan struct{})
+	close(s.visible)
+	return nil
+}
+
+// Unload implements [replica.Application].
+func (s *State) Unload() {
+	s.setDB(nil)
+	s.hub.EndAll(errUnloaded)
+}
+
+func (s *State) setDB(db *pebble.DB) {
+	s.dbMu.Lock()
+	defer s.dbMu.Unlock()
+	s.db = db
+}
+
+func loadSaved(db pebble.Reader) (saved rules.Saved, err error) {
+	if saved.Counters, err = getMessage[rulespb.Counters](db, counters.at()); err != nil {
+		return saved, err
+	}
+	if saved.Operators, err = all[api.Operator](db, operators); err != nil {
+		return saved, err
+	}
+	if saved.Answers, err = all[rulespb.Answer](db, answers); err != nil {
+		return saved, err
+	}
+	err = scan(db, accounts.at(), accounts.end(), func(key, value []byte) error {
+		if balance := lastNumber(value); balance > 0 {
+			saved.Accounts = append(saved.Accounts, rules.Account{Key: [32]byte(key[1:]), Balance: balance})
+		}
+		return nil
+	})
+	if err != nil {
+		return saved, err
+	}
+	err = scan(db, openJobs.at(), openJobs.end(), func(key, _ []byte) error {
+		record, err := loadRecord(db, lastNumber(key))
+		saved.Jobs = append(saved.Jobs, record)
+		return err
+	})
+	if err != nil {
+		return saved, err
+	}
+	saved.Registries, err = loadRegistries(db, saved.Jobs)
+	return saved, err
+}
+
+func loadRecord(db pebble.Reader, id uint64) (record rules.Record, err error) {
+	if record.Job, err = storedJob(db, id); err != nil {
+		return record, err
+	}
+	if record.Key, err = get(db, jobKeys.at(id)); err != nil {
+		return record, err
+	}
+	if record.Sum, err = get(db, sums.at(id)); err != nil {
+		return record, err
+	}
+	record.Serials, err = loadSerials(db, record.Job)
+	return record, err
+}
+
+// loadRegistries returns those of the jobs that are drawing.
+func loadRegistries(db pebble.Reader, open []rules.Record) (registries []rules.Registry, err error) {
+	loaded := map[[32]byte]bool{}
+	for _, record := range open {
+		hash := [32]byte(record.Job.Requested.RegistryHash)
+		if record.Job.Stage != api.Stage_STAGE_DRAWING || loaded[hash] {
+			continue
+		}
+		loaded[hash] = true
+		data, err := get(db, registry.key(hash[:]))
+		if err != nil {
+			return nil, err
+		}
+		registries = append(registries, rules.Registry{Hash: hash, Data: data})
+	}
+	return registries, nil
+}
+
+func storedOperator(db pebble.Reader, identity []byte) (*api.Operator, error) {
+	return getMessage[api.Operator](db, operators.key(identity))
+}
+
+// storedJob reads a job that an index names, and so must exist.
+func storedJob(db pebble.Reader, id uint64) (*api.Job, error) {
+	record, err := getMessage[api.Job](db, jobs.at(id))
+	if record == nil && err == nil {
+		err = fmt.Errorf("the record of job %d is missing", id)
+	}
+	return record, err
+}
+
+// updateOf returns a job as watchers are given it.
+func updateOf(db pebble.Reader, record *api.Job) (update watch.Update, err error) {
+	update.Job = record
+	if record.Stage == api.Stage_STAGE_DECRYPTING {
+		update.Total, err = get(db, sums.at(record.Id))
+	}
+	return update, err
+}

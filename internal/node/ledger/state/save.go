@@ -1,0 +1,138 @@
+package state
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+)
+
+// A writer fills one transaction, and remembers the first error. After one, the
+// transaction is never committed.
+type writer struct {
+	tx  *replica.Tx
+	err error
+	// voted has, for each job, the chunks of its serials that have changed.
+	voted map[uint64][]uint64
+}
+
+func (w *writer) fail(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *writer) set(key, value []byte) { w.fail(w.tx.Set(key, value, nil)) }
+
+func (w *writer) setNumber(key []byte, n uint64) { w.set(key, appendNumbers(nil, n)) }
+
+func (w *writer) delete(key []byte) { w.fail(w.tx.Delete(key, nil)) }
+
+func (w *writer) encode(m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	w.fail(err)
+	return data
+}
+
+// appendEvents logs an entry's events, and indexes them.
+func (w *writer) appendEvents(log *merklelog.Appender, result rules.Result) {
+	if len(result.Events) > 0 && result.FirstLeaf != log.Size() {
+		w.fail(fmt.Errorf("the rules gave leaf %d to a log of %d", result.FirstLeaf, log.Size()))
+	}
+	for _, event := range result.Events {
+		w.index(event, log.Size())
+		w.fail(log.Append(w.tx, w.encode(event)))
+	}
+}
+
+func (w *writer) index(event *api.Event, leaf uint64) {
+	switch kind := event.Kind.(type) {
+	case *api.Event_Requested:
+		w.set(openJobs.at(event.Job), nil)
+		w.set(byRequester.key(kind.Requested.Requester, event.Job), nil)
+		w.refer(kind.Requested.RegistryHash, +1)
+	case *api.Event_Drawn:
+		for _, member := range kind.Drawn.Committee {
+			w.set(byOperator.key(member.Operator, event.Job), nil)
+		}
+	case *api.Event_Batch:
+		w.setNumber(batchLeaves.at(event.Job, uint64(kind.Batch.Number)), leaf)
+		for _, entry := range kind.Batch.Certificate.Entries {
+			w.setNumber(serialLeaves.at(event.Job, uint64(entry.Serial)), leaf)
+			w.noteVote(event.Job, entry.Serial)
+		}
+	}
+}
+
+func (w *writer) saveChanges(changes rules.Changes) {
+	if changes.Counters != nil {
+		w.set(counters.at(), w.encode(changes.Counters))
+	}
+	for _, account := range changes.Accounts {
+		w.setNumber(accounts.key(account.Key[:]), account.Balance)
+	}
+	for _, operator := range changes.Operators {
+		w.set(operators.key(operator.Identity), w.encode(operator))
+	}
+	for _, record := range changes.Jobs {
+		w.saveJob(record)
+	}
+	for _, answer := range changes.Answers {
+		w.set(answers.key(answer.Id), w.encode(answer))
+	}
+	for _, answer := range changes.Forgotten {
+		w.delete(answers.key(answer.Id))
+	}
+	for _, r := range changes.Registries {
+		w.saveRegistry(r)
+	}
+	for _, hash := range changes.Keep {
+		w.keepBlob(hash)
+	}
+	for _, hash := range changes.Release {
+		w.releaseBlob(hash)
+	}
+}
+
+func (w *writer) saveJob(record rules.Record) {
+	id := record.Job.Id
+	w.set(jobs.at(id), w.encode(record.Job))
+	if record.Key != nil {
+		w.set(jobKeys.at(id), record.Key)
+	}
+	if record.Sum != nil {
+		w.set(sums.at(id), record.Sum)
+	}
+	if record.Serials != nil {
+		w.saveSerials(id, record.Serials)
+	}
+	if record.Job.Stage.Final() {
+		w.archive(record.Job)
+	}
+}
+
+// archive moves a final job out of the open ones, and deletes the running sums
+// that never became a key or a total.
+func (w *writer) archive(record *api.Job) {
+	w.delete(openJobs.at(record.Id))
+	w.setNumber(finalJobs.at(record.Revision, record.Id), uint64(record.Final.TimeMs))
+	w.deleteSerials(record.Id)
+	if record.Keyed == nil {
+		w.delete(jobKeys.at(record.Id))
+	}
+	if record.Closed == nil {
+		w.delete(sums.at(record.Id))
+	}
+}
+
+// saveRegistry spares the disk a second copy: a rush of requests shares one.
+func (w *writer) saveRegistry(r rules.Registry) {
+	stored, err := get(w.tx, registry.key(r.Hash[:]))
+	if w.fail(err); stored == nil {
+		w.set(registry.key(r.Hash[:]), r.Data)
+	}
+}

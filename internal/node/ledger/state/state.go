@@ -1,0 +1,273 @@
+// Package state is the ledger's replicated state machine. It runs the rules of
+// package job on committed entries, stores what they change together with the
+// Merkle log, and answers questions about the outcome.
+//
+// Memory holds the open jobs, funded accounts, registered operators and unexpired
+// writes. History is only on disk, and a restart reads none of the jobs in it.
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// longSilence is a gap between entries that an idle ledger never shows, and nor
+// does an election.
+const longSilence = 3 * time.Second
+
+// State is a [replica.Application]. Its other methods are safe for concurrent
+// use. They tell of this replica only: for a linearizable read, put a barrier first.
+type State struct {
+	genesis *genesis.Genesis
+	signer  note.Signer
+	hub     *watch.Hub
+	summary atomic.Pointer[Summary]
+	undrawn chan struct{}
+
+	dbMu sync.RWMutex
+	db   *pebble.DB // nil while the replica has taken it away
+
+	// The rules run ahead of the database and the hub from Apply until Applied,
+	// which closes visible.
+	mu      sync.RWMutex
+	rules   *rules.State
+	time    time.Time
+	visible chan struct{}
+
+	// Only the replica's calls touch these.
+	log       *merklelog.Appender
+	retention retention
+	next      Summary
+	changed   []watch.Update
+}
+
+// A Summary describes the state after the last entry that has been applied.
+type Summary struct {
+	watch.Position
+	rules.Stats
+	appliedAt   time.Time // zero until this process applies an entry
+	steadySince time.Time
+}
+
+// SteadySince reports whether this replica has been applying entries, with no
+// long silence or outage, from the given time until now.
+func (s Summary) SteadySince(t time.Time) bool {
+	return time.Since(s.appliedAt) < longSilence && !s.steadySince.After(t)
+}
+
+// New returns a state that awaits Load. The signer signs its checkpoints.
+func New(g *genesis.Genesis, signer note.Signer) *State {
+	s := &State{genesis: g, signer: signer, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
+	s.summary.Store(new(Summary))
+	return s
+}
+
+// Hub has the open jobs, and takes watchers.
+func (s *State) Hub() *watch.Hub { return s.hub }
+
+// Summary never waits.
+func (s *State) Summary() Summary { return *s.summary.Load() }
+
+// Undrawn receives after a job has been requested.
+func (s *State) Undrawn() <-chan struct{} { return s.undrawn }
+
+// Apply implements [replica.Application]. Each result is a [job.Result].
+func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
+	steps, err := decodeEntries(entries)
+	if err != nil {
+		return nil, err
+	}
+	for i, step := range steps {
+		if identity := rules.FormerOf(step.Command); identity != nil {
+			if steps[i].Former, err = storedOperator(tx, identity); err != nil {
+				return nil, err
+			}
+		}
+	}
+	results, changes := s.run(steps)
+
+	w := &writer{tx: tx}
+	answers := make([]any, len(results))
+	for i, result := range results {
+		w.appendEvents(s.log, result)
+		answers[i] = result
+	}
+	w.saveChanges(changes)
+	last := steps[len(steps)-1]
+	w.set(revision.at(), appendNumbers(nil, last.Revision, uint64(last.Time.UnixMilli())))
+	s.retention.expire(w, last.Time)
+
+	for _, record := range changes.Jobs {
+		update, err := updateOf(tx, record.Job)
+		w.fail(err)
+		s.changed = append(s.changed, update)
+	}
+	s.summarize(steps)
+	return answers, w.err
+}
+
+func decodeEntries(entries []replica.Entry) ([]rules.Entry, error) {
+	steps := make([]rules.Entry, len(entries))
+	for i, entry := range entries {
+		steps[i] = rules.Entry{Revision: entry.Index, Time: entry.Time, Outage: entry.Outage}
+		if len(entry.Command) == 0 {
+			continue
+		}
+		var err error
+		if steps[i].Command, err = decode[rulespb.Command](entry.Command); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
+		}
+		if edition := steps[i].Command.Edition; edition > rules.Edition {
+			return nil, fmt.Errorf("entry %d is of edition %d of the rules, and this program has %d: upgrade it", entry.Index, edition, rules.Edition)
+		}
+	}
+	return steps, nil
+}
+
+func (s *State) run(steps []rules.Entry) ([]rules.Result, rules.Changes) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	results := make([]rules.Result, len(steps))
+	for i, step := range steps {
+		results[i] = s.rules.Apply(step)
+		s.time = step.Time
+	}
+	s.visible = make(chan struct{})
+	return results, s.rules.TakeChanges()
+}
+
+// summarize prepares what Applied will publish.
+func (s *State) summarize(steps []rules.Entry) {
+	now := time.Now()
+	steady := now.Sub(s.next.appliedAt) < longSilence
+	for _, step := range steps {
+		steady = steady && step.Outage < longSilence
+	}
+	if !steady {
+		s.next.steadySince = now
+	}
+	if s.next.Head.Size != s.log.Size() {
+		s.next.Head = s.log.Head()
+	}
+	s.next.Revision = steps[len(steps)-1].Revision
+	s.next.Stats = s.rules.Stats()
+	s.next.appliedAt = now
+}
+
+// Applied implements [replica.Application].
+func (s *State) Applied() {
+	s.hub.Publish(s.next.Position, s.changed)
+	s.summary.Store(new(s.next))
+	close(s.visible)
+	for _, update := range s.changed {
+		if update.Job.Stage == api.Stage_STAGE_DRAWING {
+			select {
+			case s.undrawn <- struct{}{}:
+			default:
+			}
+		}
+	}
+	s.changed = nil
+}
+
+// NextDeadline implements [replica.Application].
+func (s *State) NextDeadline() time.Time { return s.rules.NextDeadline() }
+
+// Check is the rules' own: it returns a refusal, or the outcome of a write that
+// is already done, or neither. When it returns, the other methods show a state
+// at least as recent as the one that it judged by.
+//
+// Since now is only an estimate, a command is not refused unless it also would
+// be at the last entry's time. A copy of a write that looks late may be on its
+// way with an earlier stamp, and then only the log can tell.
+func (s *State) Check(ctx context.Context, command *rulespb.Command, now time.Time) (*api.Outcome, error) {
+	var former *api.Operator
+	if identity := rules.FormerOf(command); identity != nil {
+		var err error
+		if former, _, err = s.Operator(ctx, identity); err != nil {
+			return nil, err
+		}
+	}
+	outcome, visible, err := s.check(command, former, now)
+	select {
+	case <-visible:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if empty, ok := errors.AsType[*rules.EmptyAccountError](err); ok {
+		if stored, err := s.get(accounts.key(empty.Account)); stored != nil || err != nil {
+			return nil, err
+		}
+	}
+	return outcome, err
+}
+
+func (s *State) check(command *rulespb.Command, former *api.Operator, now time.Time) (*api.Outcome, <-chan struct{}, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	outcome, err := s.rules.Check(command, former, now)
+	if err != nil {
+		outcome, err = s.rules.Check(command, former, s.time)
+	}
+	return outcome, s.visible, err
+}
+
+// Balance returns what an account holds.
+func (s *State) Balance(account []byte) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Balance(account)
+}
+
+// Operator returns an operator, even one that has left, or nil; and the epochs
+// that jobs may name.
+func (s *State) Operator(ctx context.Context, identity []byte) (*api.Operator, []uint64, error) {
+	for ctx.Err() == nil {
+		s.mu.RLock()
+		operator, epochs, visible := s.rules.Operator(identity), s.rules.EpochsInUse(identity), s.visible
+		s.mu.RUnlock()
+		if operator != nil {
+			return operator, epochs, nil
+		}
+		select {
+		case <-visible: // it may have left just now
+		case <-ctx.Done():
+			continue
+		}
+		stored, err := read(s, func(db pebble.Reader) (*api.Operator, error) { return storedOperator(db, identity) })
+		if stored == nil || stored.Left {
+			return stored, nil, err
+		}
+		// It has registered meanwhile, and only the rules know its epochs.
+	}
+	return nil, nil, ctx.Err()
+}
+
+// Operators returns every operator that has not left, in no order.
+func (s *State) Operators() []*api.Operator {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Operators()
+}
+
+// AwaitingBeacon returns the jobs that are drawing, oldest first.
+func (s *State) AwaitingBeacon() []*api.Job {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.AwaitingBeacon()
+}

@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// writeTimeout bounds the work on one write, the wait for a processor included.
+const writeTimeout = 30 * time.Second
+
+func (n *node) Submit(ctx context.Context, request *api.SubmitRequest) (response *api.SubmitResponse, err error) {
+	began := time.Now()
+	w, err := records.OpenWrite(request.Write, n.network.ID)
+	defer func() { n.metrics.observe(actionName(w), began, err) }()
+	if err != nil {
+		return nil, err
+	}
+	if err := checkAttachment(w, request.Attachment); err != nil {
+		return nil, err
+	}
+
+	id := records.WriteID(request.Write)
+	opened := &rulespb.Write{Id: id[:], Signer: request.Write.Signer, Write: w}
+	// A retry joins the first attempt, which therefore outlives its own caller.
+	outcome, err, _ := n.inFlight.Do(string(id[:]), func() (any, error) {
+		ctx, cancel := context.WithTimeout(n.life, writeTimeout)
+		defer cancel()
+		return n.execute(ctx, opened, request.Attachment)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.SubmitResponse{Outcome: outcome.(*api.Outcome)}, nil
+}
+
+// epochKey returns the key that a write brings, or nil.
+func epochKey(w *api.Write) *api.EpochKey {
+	if register := w.GetRegister(); register != nil {
+		return register.Key
+	}
+	return w.GetRotate().GetKey()
+}
+
+// checkAttachment ties the attachment to the signature, through its hash.
+func checkAttachment(w *api.Write, attachment []byte) error {
+	var want []byte
+	switch {
+	case w.GetDeal() != nil:
+		want = w.GetDeal().Hash
+	case w.GetSetAnchor() != nil:
+		want = w.GetSetAnchor().Hash
+	case w.GetGiveShare() != nil:
+		want = w.GetGiveShare().ProofHash
+	case epochKey(w) != nil:
+		want = epochKey(w).Hash
+	case len(attachment) > 0:
+		return api.Refuse(api.Reason_REASON_MALFORMED, "this kind of write takes no attachment")
+	default:
+		return nil
+	}
+	if hash := sha256.Sum256(attachment); !bytes.Equal(hash[:], want) {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the attachment does not have the hash that the write names")
+	}
+	return nil
+}
+
+func (n *node) execute(ctx context.Context, w *rulespb.Write, attachment []byte) (*api.Outcome, error) {
+	switch w.Write.Action.(type) {
+	case *api.Write_Deal, *api.Write_SetAnchor, *api.Write_GiveShare:
+		return n.contribute(ctx, w, attachment)
+	case *api.Write_Heartbeat:
+		return n.heartbeat(ctx, w)
+	}
+	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
+		return outcome, err
+	}
+	if key := epochKey(w.Write); key != nil {
+		if err := n.verifier.EpochKey(key, attachment); err != nil {
+			return nil, err
+		}
+		if _, err := n.replica.PutBlob(ctx, attachment); err != nil {
+			return nil, named(err)
+		}
+	}
+	return n.commit(ctx, w)
+}
+
+func writeCommand(w *rulespb.Write) *rulespb.Command {
+	return &rulespb.Command{Kind: &rulespb.Command_Write{Write: w}}
+}
+
+// check returns the answer to a write that needs no entry in the log, or else
+// nil and nil. It catches up before it refuses.
+func (n *node) check(ctx context.Context, w *rulespb.Write) (*api.Outcome, error) {
+	return lookUp(ctx, n, func() (*api.Outcome, bool, error) {
+		outcome, err := n.state.Check(ctx, writeCommand(w), n.replica.Now())
+		if archived, ok := errors.AsType[*rules.ArchivedError](err); ok {
+			outcome, err = n.answerFinal(archived.Job, w)
+			return outcome, true, err
+		}
+		return outcome, err == nil, err
+	})
+}
+
+// commit proposes a verified write, and returns the rules' answer.
+func (n *node) commit(ctx context.Context, w *rulespb.Write) (*api.Outcome, error) {
+	result, err := n.propose(ctx, writeCommand(w))
+	if err != nil {
+		return nil, err
+	}
+	if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
+		return n.answerFinal(archived.Job, w)
+	}
+	return result.Outcome, result.Err
+}
+
+func (n *node) answerFinal(id uint64, w *rulespb.Write) (*api.Outcome, error) {
+	record, err := n.state.Job(id)
+	if err != nil {
+		return nil, err
+	}
+	return rules.AnswerFinal(record, w)
+}

@@ -1,0 +1,235 @@
+// Package verify checks the dealings, anchors, shares and certificates that reach a
+// replica, on a work pool and before they are proposed. It keeps what the checks
+// of one job have in common. Its verdicts are refusals, ready to be sent.
+package verify
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+)
+
+// The caches hold the 300 jobs of a rush with committees of 20. Beyond that they
+// are refilled from the disk, which costs time and nothing else.
+const (
+	contextBudget = 32 << 20
+	keyBudget     = 96 << 20
+	sliceBudget   = 256 << 20
+	anchorBudget  = 128 << 20
+
+	// partSize is about what a cache's entry, or a share verifier, takes beside its bulk.
+	partSize    = 512
+	idleLife    = 5 * time.Minute
+	loadTimeout = 20 * time.Second
+)
+
+// BlobReader fetches a blob that the ledger's state names.
+type BlobReader func(ctx context.Context, hash [32]byte) ([]byte, error)
+
+// A Verifier is safe for concurrent use. The job records given to it must be the ledger's own.
+type Verifier struct {
+	network records.Network
+	pool    *workpool.Pool
+	blob    BlobReader
+
+	contexts *cache.Cache[uint64, *bfv.Job]
+	keys     *cache.Cache[[32]byte, *bfv.OperatorKey]
+	slices   *cache.Cache[uint64, *summed]
+	anchors  *cache.Cache[seat, *bfv.ShareVerifier]
+}
+
+type seat struct {
+	job    uint64
+	member int
+}
+
+// New returns a verifier with empty caches.
+func New(network records.Network, pool *workpool.Pool, blob BlobReader) *Verifier {
+	return &Verifier{
+		network:  network,
+		pool:     pool,
+		blob:     blob,
+		contexts: cache.New[uint64, *bfv.Job](contextBudget),
+		keys:     cache.New[[32]byte, *bfv.OperatorKey](keyBudget),
+		slices:   cache.New[uint64, *summed](sliceBudget),
+		anchors:  cache.New[seat, *bfv.ShareVerifier](anchorBudget),
+	}
+}
+
+// DropIdle frees what has not been used for some minutes.
+func (v *Verifier) DropIdle() {
+	v.contexts.DropIdle(idleLife)
+	v.keys.DropIdle(idleLife)
+	v.slices.DropIdle(idleLife)
+	v.anchors.DropIdle(idleLife)
+}
+
+// DropEnded frees what belongs to jobs that have been neither open nor asked
+// about for the given time. It should be called several times in that.
+func (v *Verifier) DropEnded(open []*api.Job, linger time.Duration) {
+	ids := make(map[uint64]bool, len(open))
+	for _, job := range open {
+		ids[job.Id] = true
+	}
+	isOpen := func(job uint64) bool { return ids[job] }
+	v.contexts.DropUnneeded(linger, isOpen)
+	v.slices.DropUnneeded(linger, isOpen)
+	v.anchors.DropUnneeded(linger, func(s seat) bool { return isOpen(s.job) })
+}
+
+// CachedBytes is roughly the memory that the caches hold.
+func (v *Verifier) CachedBytes() int {
+	return v.contexts.Bytes() + v.keys.Bytes() + v.slices.Bytes() + v.anchors.Bytes()
+}
+
+// EpochKey checks that data is the lattice key with the given digest.
+func (v *Verifier) EpochKey(named *api.EpochKey, data []byte) error {
+	key, err := bfv.ParseOperatorKey(v.network.Profile, data)
+	if err != nil {
+		return records.Refusal(err)
+	}
+	if digest := key.Digest(); !bytes.Equal(digest[:], named.Digest) {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the epoch key does not match its digest")
+	}
+	return nil
+}
+
+// Certificate checks a batch's signatures. It returns the certificate with
+// nothing in it that they do not cover, such as fields of a newer version.
+func (v *Verifier) Certificate(ctx context.Context, job *api.Job, certificate *api.Certificate) (*api.Certificate, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	var clean *api.Certificate
+	err = v.pool.Do(ctx, workpool.Small, func() error {
+		batch, err := records.VerifyCertificate(jobContext, job, certificate)
+		if err != nil {
+			return err
+		}
+		clean = records.Certificate(batch, nil)
+		for _, s := range certificate.Signatures {
+			clean.Signatures = append(clean.Signatures, &api.Certificate_Signature{Member: s.Member, Signature: s.Signature})
+		}
+		return nil
+	})
+	return clean, err
+}
+
+// A Proof is a dealing, an anchor or a share that is ready to be checked.
+type Proof struct {
+	// Class is how urgent the check is.
+	Class workpool.Class
+	// Check takes milliseconds of one processor, and waits for nothing.
+	Check func() error
+	// KeyPart is a dealing's part of the job key.
+	KeyPart []byte
+}
+
+// Dealing gathers what it takes to check a member's dealing.
+func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealing []byte) (Proof, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return Proof{}, err
+	}
+	if limit := jobContext.Params().MaxDealingSize(); len(dealing) > limit {
+		return Proof{}, tooLarge("dealing", len(dealing), limit)
+	}
+	parts, err := jobContext.Params().SplitDealing(dealing)
+	if err != nil {
+		return Proof{}, records.Refusal(err)
+	}
+	keys, err := v.committeeKeys(ctx, job)
+	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
+	return Proof{Class: workpool.Bulk, Check: check, KeyPart: parts.KeyPart}, err
+}
+
+// Anchor gathers what it takes to check a member's anchor.
+func (v *Verifier) Anchor(ctx context.Context, job *api.Job, member int, anchor []byte) (Proof, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return Proof{}, err
+	}
+	if limit := jobContext.Params().MaxAnchorSize(); len(anchor) > limit {
+		return Proof{}, tooLarge("anchor", len(anchor), limit)
+	}
+	verifier, err := v.plainVerifier(ctx, job, member)
+	check := func() error {
+		_, err := verifier.VerifyAnchor(anchor)
+		return records.Refusal(err)
+	}
+	return Proof{Class: workpool.Bulk, Check: check}, err
+}
+
+// Share gathers what it takes to check a member's share of a closed job's total.
+// An anchored share rests on the anchor that the record has for the member.
+func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member int, anchored bool, share bfv.Share) (Proof, error) {
+	jobContext, err := v.context(ctx, job)
+	if err != nil {
+		return Proof{}, err
+	}
+	params := jobContext.Params()
+	if limit := params.MaxShareProofSize(); len(share.Proof) > limit {
+		return Proof{}, tooLarge("share's proof", len(share.Proof), limit)
+	}
+	verifierOf := v.plainVerifier
+	if anchored {
+		verifierOf = v.anchoredVerifier
+	}
+	verifier, err := verifierOf(ctx, job, member)
+	check := func() error {
+		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)
+		if err != nil {
+			return err
+		}
+		return records.Refusal(verifier.Verify(ciphertext, share))
+	}
+	return Proof{Class: workpool.Urgent, Check: check}, err
+}
+
+func tooLarge(what string, size, limit int) error {
+	return api.Refuse(api.Reason_REASON_TOO_LARGE, "the %s has %d bytes; this job's limit is %d", what, size, limit)
+}
+
+func (v *Verifier) context(ctx context.Context, job *api.Job) (*bfv.Job, error) {
+	return v.contexts.Get(ctx, job.Id, func() (*bfv.Job, int, error) {
+		jobContext, err := v.network.Job(job)
+		// Most of it is one polynomial, in two forms of eight bytes a coefficient.
+		return jobContext, 2*8*v.network.Profile.Degree() + 4*partSize, err
+	})
+}
+
+func (v *Verifier) committeeKeys(ctx context.Context, job *api.Job) ([]*bfv.OperatorKey, error) {
+	keys := make([]*bfv.OperatorKey, len(job.Drawn.Committee))
+	for i, member := range job.Drawn.Committee {
+		var err error
+		if keys[i], err = v.operatorKey(ctx, [32]byte(member.Key.Hash)); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+func (v *Verifier) operatorKey(ctx context.Context, hash [32]byte) (*bfv.OperatorKey, error) {
+	return v.keys.Get(ctx, hash, func() (*bfv.OperatorKey, int, error) {
+		ctx, cancel := detach(ctx)
+		defer cancel()
+		data, err := v.blob(ctx, hash)
+		if err != nil {
+			return nil, 0, err
+		}
+		key, err := bfv.ParseOperatorKey(v.network.Profile, data)
+		return key, len(data), err
+	})
+}
+
+// detach is for filling a cache: others may be waiting when the first caller gives up.
+func detach(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+}

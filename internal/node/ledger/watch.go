@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
+)
+
+const (
+	defaultKeepalive = 2 * time.Second
+	minKeepalive     = 200 * time.Millisecond
+	maxKeepalive     = 30 * time.Second
+
+	maxWatchedIDs = 4096
+	// watchChunk is the size at which a response is sent with more to follow.
+	watchChunk = 256 << 10
+)
+
+var errWatches = api.Refuse(api.Reason_REASON_OVERLOADED, "your address has too many watches")
+
+func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	keepalive := cmp.Or(time.Duration(request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
+	switch {
+	case keepalive < minKeepalive || keepalive > maxKeepalive:
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the keepalive must be from %v to %v", minKeepalive, maxKeepalive)
+	case len(request.Ids) > maxWatchedIDs:
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "a watch may name at most %d jobs", maxWatchedIDs)
+	}
+	if err := checkOptionalKey("operator", request.Operator); err != nil {
+		return err
+	}
+	s := &watchStream{node: n, request: request, stream: stream, keepalive: keepalive, sent: request.AfterRevision}
+	// Operators are thousands, and each has the log proved whenever a stream speaks.
+	if request.AfterRevision > 0 && len(request.Operator) == 0 {
+		if err := s.resume(ctx); err != nil {
+			return err
+		}
+	} else if err := n.barrier(ctx); err != nil {
+		return err
+	}
+	s.caughtUp = true
+	return s.follow(ctx)
+}
+
+// resume is a barrier that does not keep its reader from the news. After an outage
+// that is what the reader came for, and it is known two round trips sooner.
+func (s *watchStream) resume(ctx context.Context) error {
+	n := s.node
+	if err := s.awaitGate(ctx); err != nil {
+		return err
+	}
+	if n.ready() != nil && !n.recovering() {
+		return n.barrier(ctx)
+	}
+	waiting, passed := context.WithCancel(ctx)
+	defer passed()
+	verdict := make(chan error, 1)
+	go func() {
+		defer passed()
+		verdict <- n.barrier(waiting)
+	}()
+	if err := s.follow(waiting); waiting.Err() == nil {
+		return err
+	}
+	return <-verdict
+}
+
+// awaitGate keeps a reader here while the whole ledger is starting. Sent away, it
+// would have to connect to one replica after another, none of them any further on.
+func (s *watchStream) awaitGate(ctx context.Context) error {
+	for spoke := time.Now(); ctx.Err() == nil; time.Sleep(touchRetry) {
+		if status := s.node.replica.Status(); status.Open || !status.Recovering {
+			break
+		}
+		if time.Since(spoke) >= s.keepalive-touchRetry {
+			spoke = time.Now()
+			if err := s.stream.Send(&api.WatchJobsResponse{Revision: s.sent}); err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// follow sends every change that has not been sent, until ctx ends.
+func (s *watchStream) follow(ctx context.Context) error {
+	filter := watch.Filter{IDs: s.request.Ids, Operator: s.request.Operator, Detail: s.request.Detail}
+	watcher, position, open, err := s.node.state.Hub().Watch(filter)
+	if err != nil {
+		return err
+	}
+	defer watcher.Close()
+
+	s.position = position
+	if s.caughtUp {
+		s.sent = min(s.sent, position.Revision) // a lying gateway may have told the reader of more
+	}
+	if err := s.begin(filter, open); err != nil {
+		return err
+	}
+	for {
+		var updates []watch.Update
+		if updates, s.position, err = watcher.Next(ctx, s.keepalive); err != nil {
+			return err
+		}
+		if err := s.send(updates); err != nil {
+			return err
+		}
+	}
+}
+
+// A watchStream is on its way to a position, and sends what that takes in chunks.
+type watchStream struct {
+	node      *node
+	request   *api.WatchJobsRequest
+	stream    *connect.ServerStream[api.WatchJobsResponse]
+	keepalive time.Duration
+
+	position watch.Position
+	// sent is the revision up to which nothing is left out.
+	sent uint64
+	// Once it has passed its barrier it is caught up, and synced at its next position.
+	caughtUp, synced bool
+
+	chunk     []*api.WatchJobsResponse_Update
+	chunkSize int
+}
+
+// begin sends the jobs that the reader has missed: the final ones from the disk,
+// and then the open ones.
+func (s *watchStream) begin(filter watch.Filter, open []watch.Update) error {
+	after := s.sent
+	ids := slices.Clone(filter.IDs)
+	if after > 0 && (filter.All() || len(filter.Operator) > 0) {
+		final, err := s.node.state.FinalBetween(after, s.position.Revision, filter.Operator)
+		if err != nil {
+			return err
+		}
+		ids = append(ids, final...)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		record, err := s.node.state.Job(id)
+		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+			continue // it may yet be requested
+		} else if err != nil {
+			return err
+		}
+		// One that became final after the position is on its way through the hub.
+		if record.Stage.Final() && after < record.Revision && record.Revision <= s.position.Revision {
+			if err := s.add(watch.Update{Job: record}); err != nil {
+				return err
+			}
+		}
+	}
+	return s.send(open)
+}
+
+// send sends the last updates before the position.
+func (s *watchStream) send(updates []watch.Update) error {
+	for _, update := range updates {
+		if update.Job.Revision <= s.sent {
+			continue // the reader has had it, perhaps from a replica that was further on
+		}
+		if err := s.add(update); err != nil {
+			return err
+		}
+	}
+	s.sent, s.synced = max(s.sent, s.position.Revision), s.caughtUp
+	return s.flush()
+}
+
+func (s *watchStream) add(update watch.Update) error {
+	if s.chunkSize >= watchChunk {
+		if err := s.flush(); err != nil {
+			return err
+		}
+	}
+	message := &api.WatchJobsResponse_Update{Job: update.Job}
+	if s.request.WithTotal {
+		message.Total = update.Total
+	}
+	s.chunk = append(s.chunk, message)
+	s.chunkSize += proto.Size(message)
+	return nil
+}
+
+func (s *watchStream) flush() error {
+	response := &api.WatchJobsResponse{
+		Updates:  s.chunk,
+		Revision: s.sent,
+		Synced:   s.synced,
+		Head:     s.position.Head,
+		TimeMs:   s.node.replica.Now().UnixMilli(),
+		Swamped:  s.node.lag.Swamped(),
+	}
+	s.chunk, s.chunkSize = nil, 0
+	return s.stream.Send(response)
+}

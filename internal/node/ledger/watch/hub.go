@@ -1,0 +1,196 @@
+// Package watch holds the open jobs as they may be shown, and tells each of
+// thousands of watchers about its own jobs and no others.
+//
+// Watching is level-triggered: a watcher has a set of jobs that it has yet to be
+// sent, not a queue of changes, so a slow one costs no more than a quick one.
+package watch
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// MaxWatchers bounds the watchers of one hub.
+const MaxWatchers = 50_000
+
+// A Position is a point in the ledger's history.
+type Position struct {
+	Revision uint64
+	Head     *api.LogHead
+}
+
+// An Update is a job's record and, while it is decrypting, its total. Neither
+// is ever changed.
+type Update struct {
+	Job   *api.Job
+	Total []byte
+}
+
+// A Hub is safe for concurrent use.
+type Hub struct {
+	mu       sync.RWMutex
+	position Position
+	open     map[uint64]Update
+
+	// unclosed counts ended watchers too, whose owners may be stuck in a send.
+	unclosed   int
+	watchers   set
+	unfiltered set
+	byID       index[uint64]
+	byOperator index[string]
+}
+
+type set map[*Watcher]struct{}
+
+type index[K comparable] map[K]set
+
+func (x index[K]) add(key K, w *Watcher) {
+	if x[key] == nil {
+		x[key] = set{}
+	}
+	x[key][w] = struct{}{}
+}
+
+func (x index[K]) remove(key K, w *Watcher) {
+	if delete(x[key], w); len(x[key]) == 0 {
+		delete(x, key)
+	}
+}
+
+// NewHub returns a hub with no jobs.
+func NewHub() *Hub {
+	return &Hub{
+		open:       map[uint64]Update{},
+		watchers:   set{},
+		unfiltered: set{},
+		byID:       index[uint64]{},
+		byOperator: index[string]{},
+	}
+}
+
+// Reset jumps to a position with these open jobs. It ends every watcher, since
+// they would miss the jobs that became final on the way.
+func (h *Hub) Reset(position Position, open []Update) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.endAll(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica has caught up from a snapshot"))
+	h.position = position
+	clear(h.open)
+	for _, update := range open {
+		h.open[update.Job.Id] = update
+	}
+}
+
+// Publish moves on to a position, given every job that changed on the way.
+func (h *Hub) Publish(position Position, changed []Update) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.position = position
+	for _, update := range changed {
+		job := update.Job
+		change := classify(h.open[job.Id].Job, job)
+		if job.Stage.Final() {
+			delete(h.open, job.Id)
+		} else {
+			h.open[job.Id] = update
+		}
+		h.notify(h.unfiltered, update, change)
+		h.notify(h.byID[job.Id], update, change)
+		for _, member := range job.GetDrawn().GetCommittee() {
+			h.notify(h.byOperator[string(member.Operator)], update, change)
+		}
+	}
+}
+
+type change int
+
+const (
+	ofTurnout change = iota
+	ofDetail
+	ofStage
+)
+
+func classify(before, after *api.Job) change {
+	switch {
+	case before.GetStage() != after.Stage:
+		return ofStage
+	case len(before.GetDealings()) != len(after.Dealings) || len(before.GetShares()) != len(after.Shares):
+		return ofDetail
+	default:
+		return ofTurnout
+	}
+}
+
+func (h *Hub) notify(watchers set, update Update, change change) {
+	for w := range watchers {
+		if !w.offer(update, change) {
+			h.end(w, api.Refuse(api.Reason_REASON_OVERLOADED, "the watcher is too far behind; resume it"))
+		}
+	}
+}
+
+// Position returns how far the hub has come.
+func (h *Hub) Position() Position {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.position
+}
+
+// Open returns an open job. Its Job is nil if there is none with this id.
+func (h *Hub) Open(id uint64) Update {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.open[id]
+}
+
+// AllOpen returns the open jobs, oldest first.
+func (h *Hub) AllOpen() []Update {
+	h.mu.RLock()
+	open := slices.Collect(maps.Values(h.open))
+	h.mu.RUnlock()
+	sortByID(open)
+	return open
+}
+
+func sortByID(updates []Update) {
+	slices.SortFunc(updates, func(a, b Update) int { return cmp.Compare(a.Job.Id, b.Job.Id) })
+}
+
+// Watchers counts the watchers that have not been closed.
+func (h *Hub) Watchers() int {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.unclosed
+}
+
+// EndAll ends every present watcher with err.
+func (h *Hub) EndAll(err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.endAll(err)
+}
+
+func (h *Hub) endAll(err error) {
+	for w := range h.watchers {
+		h.end(w, err)
+	}
+}
+
+func (h *Hub) end(w *Watcher, err error) {
+	if _, ok := h.watchers[w]; !ok {
+		return
+	}
+	delete(h.watchers, w)
+	delete(h.unfiltered, w)
+	h.byOperator.remove(string(w.filter.Operator), w)
+	for _, id := range w.filter.IDs {
+		h.byID.remove(id, w)
+	}
+	w.unsent, w.err = nil, err
+	sleep.Wake(w.now)
+}

@@ -1,0 +1,249 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+// A reader follows one stream, and checks that it never goes back. A replica that
+// stalls ends its streams, and only then does the reader resume.
+type reader struct {
+	*cluster
+	replica int
+	request *api.WatchJobsRequest
+	stream  *connect.ServerStreamForClient[api.WatchJobsResponse]
+	opened  time.Time
+	resumed bool
+
+	revision uint64
+	synced   bool
+	latest   map[uint64]*api.WatchJobsResponse_Update
+}
+
+// watch returns a reader that has had all that its stream begins with.
+func (c *cluster) watch(replica int, request *api.WatchJobsRequest) *reader {
+	r := c.newReader(replica, request)
+	r.until(func() bool { return r.synced })
+	return r
+}
+
+func (c *cluster) newReader(replica int, request *api.WatchJobsRequest) *reader {
+	r := &reader{cluster: c, replica: replica, request: request, latest: map[uint64]*api.WatchJobsResponse_Update{}}
+	r.open()
+	return r
+}
+
+func (r *reader) open() {
+	r.request.KeepaliveMs, r.opened = 200, time.Now()
+	r.stream = must(r.client.WatchJobs(hedge.Pin(r.ctx, r.replica), r.request))
+}
+
+func (r *reader) until(done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); {
+		if time.Now().After(deadline) {
+			r.t.Fatal("the stream never brought what was awaited")
+		}
+		if !r.stream.Receive() {
+			if !r.witnesses[r.replica].explains(rpc.Refusal(r.stream.Err()), r.opened) {
+				r.t.Fatalf("the stream ended: %v", r.stream.Err())
+			}
+			r.request.AfterRevision = cmp.Or(r.revision, r.request.AfterRevision)
+			r.synced, r.resumed = false, true
+			r.open()
+			continue
+		}
+		response := r.stream.Msg()
+		if response.Revision < r.revision || r.synced && !response.Synced {
+			r.t.Errorf("the stream went from revision %d to %d", r.revision, response.Revision)
+		}
+		for _, update := range response.Updates {
+			if job := update.Job; job.Revision <= r.latest[job.Id].GetJob().GetRevision() {
+				r.t.Errorf("job %d was sent again, at revision %d", job.Id, job.Revision)
+			}
+			r.latest[update.Job.Id] = update
+		}
+		r.revision, r.synced = response.Revision, response.Synced
+	}
+}
+
+func (r *reader) want(what string, stages map[uint64]api.Stage) {
+	r.t.Helper()
+	got := map[uint64]api.Stage{}
+	for id, update := range r.latest {
+		got[id] = update.Job.Stage
+	}
+	if !maps.Equal(got, stages) {
+		r.t.Errorf("%s has %v, want %v", what, got, stages)
+	}
+}
+
+func TestWatchFiltersAndResuming(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(6)
+	c.witnessStalls()
+	// The texts are long, so that a stream's beginning takes several responses.
+	spec := c.spec(time.Now().Add(time.Hour))
+	spec.Questions = nil
+	for range 24 {
+		spec.Questions = append(spec.Questions, &api.Question{Text: strings.Repeat("?", 1000), Options: []string{"yes", "no"}, Max: 1})
+	}
+	old := c.request(spec)
+	c.accept(old.cancel(c.treasury))
+	operator := old.job.Drawn.Committee[0].Operator
+	live, liveMine := c.watch(0, new(api.WatchJobsRequest)), c.watch(1, &api.WatchJobsRequest{Operator: operator})
+	from := live.revision
+
+	all, mine, open := map[uint64]api.Stage{}, map[uint64]api.Stage{}, map[uint64]api.Stage{}
+	var last uint64
+	for i := range 30 {
+		p, stage := c.request(spec), api.Stage_STAGE_KEYGEN
+		if i%2 == 0 {
+			open[p.job.Id] = stage
+		} else {
+			c.accept(p.cancel(c.treasury))
+			stage = api.Stage_STAGE_FAILED
+		}
+		if all[p.job.Id] = stage; p.job.MemberNumber(operator) != 0 {
+			mine[p.job.Id] = stage
+		}
+		last = must(c.client.GetJob(c.ctx, &api.GetJobRequest{Id: p.job.Id})).Job.Revision
+	}
+	for _, r := range []*reader{live, liveMine} {
+		r.until(func() bool { return r.revision >= last })
+	}
+	live.want("a live watch", all)
+	liveMine.want("an operator's live watch", mine)
+	c.watch(2, new(api.WatchJobsRequest)).want("a new watch", open)
+	c.watch(2, &api.WatchJobsRequest{AfterRevision: from}).want("a resumed watch", all)
+	c.watch(2, &api.WatchJobsRequest{AfterRevision: from, Operator: operator}).want("an operator's resumed watch", mine)
+	c.watch(2, &api.WatchJobsRequest{AfterRevision: last}).want("a watch that missed nothing", nil)
+	c.watch(2, &api.WatchJobsRequest{Ids: []uint64{1, 2, 2, 99}}).want("a watch by id",
+		map[uint64]api.Stage{1: api.Stage_STAGE_FAILED, 2: api.Stage_STAGE_KEYGEN})
+	c.watch(2, &api.WatchJobsRequest{Ids: []uint64{1, 3}, AfterRevision: from}).want("a resumed watch by id",
+		map[uint64]api.Stage{3: api.Stage_STAGE_FAILED})
+
+	for _, bad := range []*api.WatchJobsRequest{{KeepaliveMs: 1}, {Operator: []byte{1}}} {
+		stream := must(c.client.WatchJobs(hedge.Pin(c.ctx, 0), bad))
+		stream.Receive()
+		wantRefusal(t, bad.String(), rpc.Refusal(stream.Err()), api.Reason_REASON_MALFORMED)
+	}
+}
+
+func TestWatchDetailAndTotal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	c.witnessStalls()
+	var p *play
+	var id uint64
+	var detailed, plain *reader
+	// Any watch begins with whole records, so one that has been resumed shows nothing.
+	for plain == nil || plain.resumed {
+		p = c.request(c.spec(time.Now().Add(votingTime)))
+		id = p.job.Id
+		detailed, plain = c.watch(0, &api.WatchJobsRequest{Detail: true}), c.watch(0, &api.WatchJobsRequest{WithTotal: true})
+		c.accept(p.dealBy(1))
+		detailed.until(func() bool { return len(detailed.latest[id].Job.Dealings) == 1 })
+		plain.until(func() bool { return plain.revision >= detailed.revision })
+	}
+	if len(plain.latest[id].Job.Dealings) != 0 {
+		t.Error("a watch without detail was sent a dealing")
+	}
+	c.accept(p.dealBy(2))
+	p.fetchKey().vote([]uint64{1, 0, 0, 0}, 1)
+	detailed.until(func() bool { return detailed.latest[id].Job.Turnout.GetBallots() == 1 })
+
+	// A watch must outlast the time limits of other requests.
+	voted := time.Now()
+	detailed.until(func() bool { return time.Since(voted) > 8*time.Second })
+	p.close()
+	for _, r := range []*reader{detailed, plain} {
+		r.until(func() bool { return r.latest[id].Job.Stage == api.Stage_STAGE_DECRYPTING })
+	}
+	late := c.watch(0, &api.WatchJobsRequest{WithTotal: true})
+	if total := p.total.Bytes(); !bytes.Equal(plain.latest[id].Total, total) || !bytes.Equal(late.latest[id].Total, total) || detailed.latest[id].Total != nil {
+		t.Error("the total did not go to exactly those who asked for it")
+	}
+}
+
+// After a power cut a reader once went round the replicas until one could pass a barrier.
+func TestAResumedWatchWaitsForAStartingLedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	c.witnessStalls()
+	from := c.watch(0, new(api.WatchJobsRequest)).revision
+	p := c.request(c.spec(time.Now().Add(time.Hour)))
+	c.accept(p.cancel(c.treasury))
+	for _, r := range c.replicas {
+		r.stop()
+	}
+
+	// It waits only for a moment, which a slow machine may miss.
+	var stream *connect.ServerStreamForClient[api.WatchJobsResponse]
+	eventually(t, "a word from a replica that is at the gate", func() bool {
+		c.replicas[0].stop()
+		c.start(0)
+		var err error
+		stream, err = c.client.WatchJobs(hedge.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: from, KeepaliveMs: 200})
+		return err == nil && stream.Receive()
+	})
+	for more := true; more; more = stream.Receive() {
+		if said := stream.Msg(); said.Synced || len(said.Updates) > 0 || said.Revision != from || said.Head != nil || said.TimeMs != 0 {
+			t.Fatalf("a replica at the gate said %v", said)
+		}
+	}
+	wantRefusal(t, "a watch whose wait was in vain", rpc.Refusal(stream.Err()), api.Reason_REASON_UNAVAILABLE)
+
+	c.start(1)
+	c.start(2)
+	c.witnessStalls() // anew, since that outage must excuse nothing
+	c.watch(0, &api.WatchJobsRequest{AfterRevision: from}).want("a resumed watch", map[uint64]api.Stage{p.job.Id: api.Stage_STAGE_FAILED})
+}
+
+func TestAWatchResumedBeyondTheLogStillGetsNews(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	c.witnessStalls()
+	var r *reader
+	c.witnesses[0].despiteStalls(func() error {
+		r = c.newReader(0, &api.WatchJobsRequest{AfterRevision: 1 << 60})
+		for r.stream.Receive() && !r.stream.Msg().Synced {
+		}
+		return rpc.Refusal(r.stream.Err())
+	})
+	r.revision = r.stream.Msg().Revision
+	id := c.request(c.spec(time.Now().Add(time.Hour))).job.Id
+	r.until(func() bool { return r.latest[id] != nil })
+}
+
+// Until it notices, such a replica sends news. It must not say that there is no more.
+func TestAResumedWatchIsNotSyncedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	c.witnessStalls()
+	from := c.watch(0, new(api.WatchJobsRequest)).revision
+	c.replicas[1].stop()
+	c.replicas[2].stop()
+	stream := must(c.client.WatchJobs(hedge.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: from, KeepaliveMs: 200}))
+	for stream.Receive() {
+		if stream.Msg().Synced {
+			t.Fatalf("a replica that is alone said %v", stream.Msg())
+		}
+	}
+	wantRefusal(t, "a watch with no quorum", rpc.Refusal(stream.Err()), api.Reason_REASON_UNAVAILABLE)
+}

@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"cmp"
+	"log/slog"
+	"net"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// IdentityFile is the name of the operator's identity key in its keys folder.
+const IdentityFile = "identity.key"
+
+// What the zero durations of a [Config] stand for.
+const (
+	DefaultEpoch       = 24 * time.Hour
+	DefaultSpareDelay  = 250 * time.Millisecond
+	DefaultBackupDelay = 150 * time.Millisecond
+	DefaultRepairEvery = 30 * time.Minute
+)
+
+// Config is what an operator runs with. Genesis, KeysDir, DataDir and Listener are required.
+type Config struct {
+	Genesis *genesis.Genesis
+	// KeysDir holds [IdentityFile], the epoch keys and the record of answered totals.
+	KeysDir string
+	// DataDir holds pieces of ballots. It may be empty or out of date.
+	DataDir string
+
+	// Listener is closed by the time that Run returns.
+	Listener net.Listener
+	// Advertise is the address that others dial; by default, the listener's.
+	Advertise string
+	// Stake is taken from the operator's account; by default, the network's minimum.
+	Stake uint64
+	// Ledgers are the replicas' addresses, if not those in the genesis file.
+	Ledgers []string
+	// Proxy, if set, carries every outgoing connection.
+	Proxy *url.URL
+
+	// Epoch is how long one lattice key is offered to new jobs.
+	Epoch time.Duration
+	// SpareDelay is how long the members beyond the threshold wait before they
+	// deal or give a share.
+	SpareDelay time.Duration
+	// BackupDelay is how long each backup waits for the publisher before it.
+	BackupDelay time.Duration
+	// RepairEvery is the time between checks of all stored ballots.
+	RepairEvery time.Duration
+
+	// OwnsProcess lets the operator set GOMAXPROCS and the collector's pace.
+	OwnsProcess bool
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// Ready, if set, is called once at the start with a function that returns
+	// nil whenever the operator is registered and following the ledger.
+	Ready func(check func() error)
+}
+
+func (c Config) withDefaults() Config {
+	c.Advertise = cmp.Or(c.Advertise, c.Listener.Addr().String())
+	c.Stake = cmp.Or(c.Stake, c.Genesis.MinStake)
+	c.Epoch = cmp.Or(c.Epoch, DefaultEpoch)
+	c.SpareDelay = cmp.Or(c.SpareDelay, DefaultSpareDelay)
+	c.BackupDelay = cmp.Or(c.BackupDelay, DefaultBackupDelay)
+	c.RepairEvery = cmp.Or(c.RepairEvery, DefaultRepairEvery)
+	c.Log = cmp.Or(c.Log, slog.Default())
+	return c
+}

@@ -1,0 +1,156 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// headFile is in the keys folder, because the data folder may be rolled back.
+const headFile = "log-head"
+
+// headFormat has a fixed width, so that the file can be written in place.
+const (
+	headFormat  = "v%d %020d %064x %08x\n"
+	headVersion = 1
+)
+
+// ErrContradicted means that the ledger's log is not an extension of one that it
+// showed before: it has lost confirmed entries, or forked. Its totals are then
+// no longer write-once, and answering them could expose ballots.
+var ErrContradicted = errors.New("the ledger contradicts its own earlier log")
+
+// logHead is the longest log that this operator has seen.
+type logHead struct {
+	path string
+	log  *evidence.Network
+
+	mu          sync.Mutex
+	tree, saved tlog.Tree
+}
+
+func loadHead(path string, g *genesis.Genesis) (*logHead, error) {
+	log, err := evidence.NewNetwork(g)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := readHead(path)
+	return &logHead{path: path, log: log, tree: tree, saved: tree}, err
+}
+
+// readHead takes a missing or damaged file for a log of which nothing is known.
+// The record of answered totals, not this, is the last defence.
+func readHead(path string) (tlog.Tree, error) {
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return tlog.Tree{}, err
+	}
+	var version int
+	var tree tlog.Tree
+	var root []byte
+	fields, _ := fmt.Sscanf(string(text), "v%d %d %x", &version, &tree.N, &root)
+	if fields > 0 && version > headVersion {
+		return tlog.Tree{}, fmt.Errorf("%s is of version %d, and this program reads version %d", path, version, headVersion)
+	}
+	if copy(tree.Hash[:], root); formatHead(tree) != string(text) {
+		return tlog.Tree{}, nil
+	}
+	return tree, nil
+}
+
+func formatHead(tree tlog.Tree) string {
+	checksum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %x", tree.N, tree.Hash[:]))
+	return fmt.Sprintf(headFormat, headVersion, tree.N, tree.Hash[:], checksum)
+}
+
+func (h *logHead) get() tlog.Tree {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.tree
+}
+
+// follow takes a head from a stream that checkLedger has vouched for. A shorter
+// log is a replica that lags.
+func (h *logHead) follow(head *api.LogHead) error {
+	if len(head.GetRoot()) != tlog.HashSize {
+		return nil
+	}
+	return h.advance(tlog.Tree{N: int64(head.Size), Hash: tlog.Hash(head.Root)})
+}
+
+func (h *logHead) advance(tree tlog.Tree) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case tree.N > h.tree.N:
+		h.tree = tree
+	case tree.N == h.tree.N && tree.N > 0 && tree.Hash != h.tree.Hash:
+		return h.contradiction(fmt.Errorf("its first %d events have changed", tree.N))
+	}
+	return nil
+}
+
+// extend takes the answer to a linearizable GetCheckpoint since an earlier head.
+func (h *logHead) extend(earlier tlog.Tree, response *api.GetCheckpointResponse) error {
+	now, err := h.log.Extends(earlier, response)
+	if err != nil {
+		return h.contradiction(err)
+	}
+	return h.advance(now)
+}
+
+func (h *logHead) contradiction(how error) error {
+	return fmt.Errorf("%w: %v; tell those who run it, and remove %s only once every poll that was open is over",
+		ErrContradicted, how, h.path)
+}
+
+// save does not sync: thousands of idle operators would keep a disk busy, and a
+// head that is a little old still catches all but the shortest rollback.
+func (h *logHead) save() error {
+	h.mu.Lock()
+	tree, changed := h.tree, h.tree != h.saved
+	h.mu.Unlock()
+	if !changed {
+		return nil
+	}
+	f, err := os.OpenFile(h.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	written, err := f.WriteString(formatHead(tree))
+	if err = errors.Join(err, f.Truncate(int64(written)), f.Close()); err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.saved = tree
+	return nil
+}
+
+func (n *node) saveHead() {
+	if err := n.head.save(); err != nil {
+		n.log.Warn("cannot save the head of the log", "error", err)
+	}
+}
+
+// checkLedger has the ledger prove that its log extends the one last seen.
+func (n *node) checkLedger(ctx context.Context) error {
+	earlier := n.head.get()
+	response, err := persist(ctx, func() (*api.GetCheckpointResponse, error) {
+		return n.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(earlier.N)})
+	})
+	if err != nil {
+		return err
+	}
+	return n.head.extend(earlier, response)
+}

@@ -1,0 +1,155 @@
+package keyring
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+)
+
+var network = [32]byte{1}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func open(dir string) *Ring { return must(Open(dir, bfv.Toy, network)) }
+
+func TestKeysSurviveARestart(t *testing.T) {
+	dir, created := t.TempDir(), time.UnixMilli(1_800_000_000_000)
+	made := must(open(dir).Generate(7, created))
+	ring := open(dir)
+	if key := ring.Key(7); key == nil || key.Secret.Public().Digest() != made.Digest || !key.Created.Equal(created) {
+		t.Fatal("another key came back")
+	}
+	if _, err := ring.Generate(7, created); err == nil || open(dir).Key(7).Digest != made.Digest {
+		t.Error("an epoch's key was replaced")
+	}
+	if _, err := Open(dir, bfv.Toy, [32]byte{2}); err == nil {
+		t.Error("another network took the keys")
+	}
+}
+
+func TestOneTotalForEachJob(t *testing.T) {
+	dir := t.TempDir()
+	key := must(open(dir).Generate(1, time.Now()))
+	const jobs = 2*extentSize/slotSize + 5 // the file must grow twice
+
+	// Two totals race for every job, and exactly one may win.
+	var winners [jobs]atomic.Int32
+	var answers sync.WaitGroup
+	for job := range jobs {
+		for total := range byte(2) {
+			answers.Go(func() {
+				err := key.Answer(bfv.Digest{byte(job), byte(job >> 8)}, bfv.Digest{total})
+				if err == nil {
+					winners[job].Add(1 + int32(total))
+				} else if !errors.Is(err, ErrOtherTotal) {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	answers.Wait()
+
+	key = open(dir).Key(1)
+	for job := range jobs {
+		id, winner := bfv.Digest{byte(job), byte(job >> 8)}, byte(winners[job].Load()-1)
+		if winner > 1 {
+			t.Fatalf("job %d: both totals were answered, or neither", job)
+		}
+		if err := key.Answer(id, bfv.Digest{1 - winner}); !errors.Is(err, ErrOtherTotal) {
+			t.Fatalf("job %d: after a restart the other total got %v", job, err)
+		}
+		if err := key.Answer(id, bfv.Digest{winner}); err != nil {
+			t.Fatalf("job %d: the same total again: %v", job, err)
+		}
+	}
+}
+
+func TestDamageCondemnsTheKey(t *testing.T) {
+	damages := map[string]func([]byte) []byte{
+		"header":    func(b []byte) []byte { b[80] ^= 1; return b },
+		"answer":    func(b []byte) []byte { b[slotSize+3] ^= 1; return b },
+		"cut short": func(b []byte) []byte { return b[:slotSize+40] },
+		"empty":     func([]byte) []byte { return nil },
+	}
+	for name, damage := range damages {
+		ring := open(t.TempDir())
+		if err := must(ring.Generate(1, time.Now())).Answer(bfv.Digest{1}, bfv.Digest{2}); err != nil {
+			t.Fatal(err)
+		}
+		os.WriteFile(ring.path(1), damage(must(os.ReadFile(ring.path(1)))), 0o600)
+		if ring = open(ring.dir); ring.Key(1) != nil || !slices.Equal(ring.Epochs(), []uint64{1}) {
+			t.Errorf("%s: the key is still in use, or would never be erased", name)
+		}
+	}
+}
+
+func TestErase(t *testing.T) {
+	ring := open(t.TempDir())
+	old, current := must(ring.Generate(1, time.Now())), must(ring.Generate(2, time.Now()))
+	// A second name shows what becomes of the file's blocks.
+	blocks := filepath.Join(t.TempDir(), "blocks")
+	if err := os.Link(ring.path(1), blocks); err != nil || !bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
+		t.Fatal("cannot see the secret before erasing it:", err)
+	}
+	seed := bytes.Clone(old.Secret.Seed())
+	if err := ring.Erase(1); err != nil {
+		t.Fatal(err)
+	}
+	if bytes.Contains(must(os.ReadFile(blocks)), seed) {
+		t.Error("the secret was unlinked but not overwritten")
+	}
+	if bytes.Equal(old.Secret.Seed(), seed) {
+		t.Error("the secret is still in memory")
+	}
+	if ring.Key(1) != nil || old.Answer(bfv.Digest{1}, bfv.Digest{2}) == nil {
+		t.Error("an erased key still answers")
+	}
+	if left := must(os.ReadDir(ring.dir)); len(left) != 1 || open(ring.dir).Key(2).Digest != current.Digest {
+		t.Errorf("the folder holds %v, want only epoch 2", left)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(slices.Concat(header{createdMs: 5}.encode(), seal([]byte("job")), make([]byte, slotSize)))
+	f.Fuzz(func(t *testing.T, contents []byte) {
+		if _, answered, used, err := decode(contents); err == nil && (used > len(contents) || used <= len(answered)*slotSize) {
+			t.Fatalf("%d answers in %d of %d bytes", len(answered), used, len(contents))
+		}
+	})
+}
+
+// BenchmarkAnswer times the sync that stands between a total and its share.
+func BenchmarkAnswer(b *testing.B) {
+	key := must(open(b.TempDir()).Generate(1, time.Now()))
+	for job := 0; b.Loop(); job++ {
+		if err := key.Answer(bfv.Digest{byte(job), byte(job >> 8), byte(job >> 16)}, bfv.Digest{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// Taken for damaged, the key would be replaced and then erased.
+func TestAFileOfALaterVersionIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	key := must(open(dir).Generate(1, time.Now()))
+	later := seal([]byte("QGEPOCH2"), []byte("whatever that version keeps"))
+	if err := os.WriteFile(key.path, later, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(dir, bfv.Toy, network); err == nil {
+		t.Error("the file was passed over")
+	}
+}

@@ -1,0 +1,205 @@
+// Package operator is the node that sits on committees. For each of its jobs it
+// deals, verifies and keeps ballots, gives a decryption share, and publishes.
+//
+// It keeps little. The keys folder holds its identity, its epoch keys with the
+// totals that they have answered, and the last head of the log that it saw. The
+// data folder holds pieces of ballots, which its peers can give back. All else
+// is read from the ledger, so a restart needs no recovery step.
+package operator
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// lockPatience lets a process that was just killed let go of the keys folder.
+	lockPatience = 3 * time.Second
+	// retryPause spaces the attempts at a call that the ledger client gave up on.
+	retryPause = 200 * time.Millisecond
+)
+
+// A node is what the parts of a running operator share.
+type node struct {
+	config   Config
+	log      *slog.Logger
+	metrics  *metrics
+	network  records.Network
+	identity ed25519.PrivateKey
+	public   ed25519.PublicKey
+
+	dialer   transport.Dialer
+	ledger   *ledgerclient.Client
+	head     *logHead
+	keys     *keyring.Ring
+	store    *piecestore.Store
+	governor *sched.Governor
+	cpu      *sched.Scheduler
+
+	registered atomic.Bool
+	heard      atomic.Pointer[time.Time] // when the watch last spoke
+}
+
+// Run runs an operator until ctx ends or it has left the network, and then
+// returns nil. It fails if the ledger will not register it, and with
+// [ErrContradicted] if the ledger goes back on its word.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	lock, err := lockFolder(config.KeysDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	n, err := open(config.withDefaults())
+	if err != nil {
+		return err
+	}
+	defer n.ledger.Close()
+	defer n.store.Close()
+	if config.Ready != nil {
+		config.Ready(n.ready)
+	}
+	err = n.run(ctx)
+	n.saveHead()
+	if errors.Is(err, errLeft) || ctx.Err() != nil && !errors.Is(err, ErrContradicted) {
+		return nil
+	}
+	return err
+}
+
+func open(config Config) (*node, error) {
+	n := &node{config: config, log: config.Log, dialer: transport.Dialer{Proxy: config.Proxy}}
+	var err error
+	if n.network, err = records.NewNetwork(config.Genesis); err != nil {
+		return nil, err
+	}
+	if n.identity, err = keyfile.Read(filepath.Join(config.KeysDir, IdentityFile)); err != nil {
+		return nil, err
+	}
+	if n.keys, err = keyring.Open(config.KeysDir, n.network.Profile, n.network.ID); err != nil {
+		return nil, err
+	}
+	// Job numbers repeat from network to network.
+	if n.store, err = piecestore.Open(filepath.Join(config.DataDir, fmt.Sprintf("pieces-%x", n.network.ID[:8]))); err != nil {
+		return nil, err
+	}
+	if n.head, err = loadHead(filepath.Join(config.KeysDir, headFile), config.Genesis); err != nil {
+		return nil, err
+	}
+	n.public = keyfile.Public(n.identity)
+	n.ledger = ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: n.dialer, Addresses: config.Ledgers})
+	n.metrics = newMetrics(config.Metrics)
+	n.governor = sched.NewGovernor(config.OwnsProcess)
+	n.cpu = sched.New(sched.Slots(), func(tasks int) {
+		n.metrics.tasks.Set(float64(tasks))
+		n.governor.Demand(tasks)
+	})
+	return n, nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	membership, repairer := newMembership(n), newRepairer(n)
+	certifier := newCertifier(n, repairer)
+	watcher := newWatcher(n, func(job *api.Job) {
+		if job.Stage > api.Stage_STAGE_VOTING {
+			certifier.close(job.Id)
+		}
+		if job.Stage.Final() {
+			membership.jobEnded()
+		}
+		repairer.jobChanged(job)
+	})
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return transport.Serve(ctx, transport.NewServer(certifier.handler(), n.identity), n.config.Listener)
+	})
+	group.Go(func() error {
+		// Nothing is erased or dropped on the word of a ledger not yet checked.
+		if err := n.checkLedger(ctx); err != nil {
+			return err
+		}
+		group.Go(func() error { return membership.run(ctx) })
+		group.Go(func() error { return membership.heartbeat(ctx) })
+		group.Go(func() error { return repairer.run(ctx) })
+		return watcher.run(ctx)
+	})
+	return group.Wait()
+}
+
+func (n *node) ready() error {
+	if !n.registered.Load() {
+		return errors.New("not registered yet")
+	}
+	if !n.following() {
+		return errors.New("not hearing from the ledger")
+	}
+	return nil
+}
+
+func (n *node) following() bool {
+	heard := n.heard.Load()
+	return heard != nil && time.Since(*heard) < 3*watchKeepalive
+}
+
+// write submits one of this operator's writes until it gets an answer. Each of
+// them is harmless to repeat.
+func (n *node) write(ctx context.Context, w *api.Write, attachment []byte) (*api.Outcome, error) {
+	return persist(ctx, func() (*api.Outcome, error) { return n.ledger.Write(ctx, n.identity, w, attachment) })
+}
+
+// persist repeats a call to the ledger through an outage of any length.
+func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for {
+		result, err := call()
+		reason := api.ReasonOf(err)
+		if !reason.Retryable() && reason != api.Reason_REASON_EXPIRED || sleep.For(ctx, retryPause) != nil {
+			return result, err
+		}
+	}
+}
+
+// until returns the time left before a moment of ledger time.
+func (n *node) until(ms int64) time.Duration { return time.UnixMilli(ms).Sub(n.ledger.Now()) }
+
+// between returns a random duration, to keep thousands of operators out of step.
+func between(low, high time.Duration) time.Duration { return low + rand.N(max(high-low, 0)+1) }
+
+// lockFolder keeps a second process from answering with the same keys.
+func lockFolder(dir string) (*os.File, error) {
+	f, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return f, nil
+		}
+		if time.Since(start) > lockPatience {
+			f.Close()
+			return nil, fmt.Errorf("locking %s: %w; is another operator using it?", dir, err)
+		}
+	}
+}

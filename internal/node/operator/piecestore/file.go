@@ -1,0 +1,161 @@
+package piecestore
+
+import (
+	"cmp"
+	"errors"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// A file is one job's pieces, open and indexed. Its job's lock guards it.
+type file struct {
+	*os.File
+	end     int64
+	records map[BatchID]extent
+	uses    map[uint32]uses // by serial
+
+	syncs durable.Group
+	// listed is whether the file's name is known to be durable. syncs guards it.
+	listed bool
+}
+
+// An extent is where a record lies.
+type extent struct{ offset, size int64 }
+
+// uses counts the stored batches that a serial is in.
+type uses struct{ alone, shared uint16 }
+
+func openFile(path string, flags int) (*file, error) {
+	handle, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{File: handle, records: make(map[BatchID]extent), uses: make(map[uint32]uses)}
+	size, err := f.Seek(0, io.SeekEnd)
+	if err == nil {
+		f.end, err = scan(f, size, f.index)
+	}
+	if err == nil && f.end < size {
+		err = f.Truncate(f.end)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *file) index(offset int64, h header) {
+	f.records[h.batch] = extent{offset, h.size() + int64(h.length)}
+	for _, serial := range h.serials {
+		u := f.uses[serial]
+		if len(h.serials) == 1 {
+			u.alone++
+		} else {
+			u.shared++
+		}
+		f.uses[serial] = u
+	}
+}
+
+// admit refuses a new piece that would take any of its serials past its quota.
+func (f *file) admit(p Piece) error {
+	if _, known := f.records[p.Batch]; known || p.Accepted {
+		return nil
+	}
+	var over []uint32
+	for _, serial := range p.Serials {
+		u := f.uses[serial]
+		if alone := len(p.Serials) == 1; alone && u.alone >= MaxAlone || !alone && u.shared >= MaxShared {
+			over = append(over, serial)
+		}
+	}
+	if over != nil {
+		return &QuotaError{over}
+	}
+	return nil
+}
+
+// write appends a record. A batch that is there already is written over itself:
+// the bytes are the same, so a tear does no harm, and it mends a record that was
+// damaged or never reached the disk.
+func (f *file) write(h header, piece []byte) error {
+	place := extent{f.end, h.size() + int64(len(piece))}
+	earlier := f.records[h.batch]
+	if earlier.size == place.size {
+		place = earlier
+	}
+	_, err := f.WriteAt(h.encode(), place.offset)
+	if err == nil {
+		_, err = f.WriteAt(piece, place.offset+h.size())
+	}
+	switch {
+	case err != nil:
+		return errors.Join(err, f.Truncate(f.end))
+	case place != earlier:
+		f.index(place.offset, h)
+		f.end += place.size
+	}
+	return nil
+}
+
+func (f *file) sync() error {
+	if err := durable.SyncData(f.File); err != nil || f.listed {
+		return err
+	}
+	f.listed = true
+	return durable.SyncDir(filepath.Dir(f.Name()))
+}
+
+// read returns a batch's piece, which lies in the buffer.
+func (f *file) read(buffer *[]byte, batch BatchID) ([]byte, error) {
+	place, ok := f.records[batch]
+	if !ok {
+		return nil, ErrNotFound
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(place.size))
+	record := (*buffer)[:place.size]
+	if _, err := f.ReadAt(record, place.offset); err != nil {
+		return nil, errors.Join(ErrDamaged, err)
+	}
+	h, ok := decodeHeader(record)
+	if !ok || h.batch != batch || crc32.ChecksumIEEE(record[h.size():]) != h.checksum {
+		return nil, ErrDamaged
+	}
+	return record[h.size():], nil
+}
+
+// kept returns the records that keep wants, in the file's order, and their size.
+func (f *file) kept(keep func(BatchID) bool) (places []extent, size int64) {
+	for batch, place := range f.records {
+		if keep(batch) {
+			places, size = append(places, place), size+place.size
+		}
+	}
+	slices.SortFunc(places, func(a, b extent) int { return cmp.Compare(a.offset, b.offset) })
+	return places, size
+}
+
+// replace puts a file of just these records in f's place.
+func (f *file) replace(places []extent) error {
+	fresh, err := os.OpenFile(f.Name()+rewriteSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, 256<<10)
+	for i := 0; i < len(places) && err == nil; i++ {
+		// The wrapper hides ReadFrom, which would allocate a buffer each time.
+		_, err = io.CopyBuffer(struct{ io.Writer }{fresh}, io.NewSectionReader(f, places[i].offset, places[i].size), buffer)
+	}
+	if err = errors.Join(err, fresh.Sync(), fresh.Close()); err == nil {
+		err = os.Rename(fresh.Name(), f.Name())
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(fresh.Name()))
+	}
+	return durable.SyncDir(filepath.Dir(f.Name()))
+}

@@ -1,0 +1,121 @@
+package piecestore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+)
+
+// A record is, with integers little-endian:
+//
+//	magic (4) ‖ batch id (32) ‖ piece length (4) ‖ piece checksum (4) ‖
+//	number of serials (1) ‖ serials (4 each) ‖ checksum of all that (4) ‖ piece
+//
+// The header has its own checksum so that a file can be indexed without
+// reading its pieces, and the magic lets a scan find its way past damage.
+const (
+	magic         = "QGP1"
+	fixedSize     = len(magic) + 32 + 4 + 4 + 1
+	maxHeaderSize = fixedSize + 4*ballot.MaxBatch + crc32.Size
+	maxPieceSize  = 8 << 20
+)
+
+type header struct {
+	batch    BatchID
+	length   uint32
+	checksum uint32
+	serials  []uint32
+}
+
+func headerOf(p Piece) header {
+	return header{p.Batch, uint32(len(p.Data)), crc32.ChecksumIEEE(p.Data), p.Serials}
+}
+
+func (h header) size() int64 { return int64(fixedSize + 4*len(h.serials) + crc32.Size) }
+
+func (h header) encode() []byte {
+	data := append(make([]byte, 0, h.size()), magic...)
+	data = append(data, h.batch[:]...)
+	data = binary.LittleEndian.AppendUint32(data, h.length)
+	data = binary.LittleEndian.AppendUint32(data, h.checksum)
+	data = append(data, byte(len(h.serials)))
+	for _, serial := range h.serials {
+		data = binary.LittleEndian.AppendUint32(data, serial)
+	}
+	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+}
+
+// decodeHeader reads the header that data begins with, if it is sound.
+func decodeHeader(data []byte) (h header, ok bool) {
+	if len(data) < fixedSize || string(data[:len(magic)]) != magic {
+		return header{}, false
+	}
+	count := int(data[fixedSize-1])
+	end := fixedSize + 4*count
+	if count > ballot.MaxBatch || len(data) < end+crc32.Size ||
+		crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
+		return header{}, false
+	}
+	fields := data[len(magic):]
+	h = header{BatchID(fields), binary.LittleEndian.Uint32(fields[32:]), binary.LittleEndian.Uint32(fields[36:]), make([]uint32, count)}
+	for i := range h.serials {
+		h.serials[i] = binary.LittleEndian.Uint32(data[fixedSize+4*i:])
+	}
+	return h, h.length <= maxPieceSize
+}
+
+var errVersion = errors.New("piecestore: the file has a record of a version that this program does not read")
+
+// ofAnotherVersion tells a record whose magic ends in another digit from one of
+// ours that is torn or damaged just there.
+func ofAnotherVersion(data []byte) bool {
+	at := len(magic) - 1
+	if len(data) < len(magic) || string(data[:at]) != magic[:at] || data[at] <= magic[at] || data[at] > '9' {
+		return false
+	}
+	_, ours := decodeHeader(append([]byte(magic), data[len(magic):]...))
+	return !ours
+}
+
+// scan visits every whole record with a sound header, and returns the offset
+// at which the last one ends. What lies beyond is a torn tail.
+func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
+	buffer := make([]byte, maxHeaderSize)
+	for offset := int64(0); offset < size; {
+		n, err := r.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if offset == end && ofAnotherVersion(buffer[:n]) {
+			return 0, errVersion
+		}
+		h, ok := decodeHeader(buffer[:n])
+		if next := offset + h.size() + int64(h.length); ok && next <= size {
+			visit(offset, h)
+			offset, end = next, next
+		} else if offset, err = findMagic(r, offset+1, size); err != nil {
+			return 0, err
+		}
+	}
+	return end, nil
+}
+
+// findMagic returns the first offset from the given one at which a record may
+// begin, or size if there is none.
+func findMagic(r io.ReaderAt, offset, size int64) (int64, error) {
+	buffer := make([]byte, 4096)
+	for ; offset < size; offset += int64(len(buffer) - len(magic)) {
+		n, err := r.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return 0, err
+		}
+		if i := bytes.Index(buffer[:n], []byte(magic)); i >= 0 {
+			return offset + int64(i), nil
+		}
+	}
+	return size, nil
+}

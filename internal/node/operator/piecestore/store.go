@@ -1,0 +1,193 @@
+// Package piecestore keeps an operator's pieces of ballot batches on disk, in
+// one append-only file of checksummed records for each job. Only the files in
+// recent use are open and indexed, so memory does not follow the history.
+package piecestore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// Anyone who holds some valid ballots can shuffle them into new batches without
+// end. A cap on the job's bytes would let them lock honest voters out, so the
+// quota is by serial. It has two parts, because a stranger can use up only the
+// first: a ballot alone makes the same batch whoever sends it.
+const (
+	// MaxShared is how many batches a serial may share with others.
+	MaxShared = 16
+	// MaxAlone is how many different ballots of one serial may come alone.
+	MaxAlone = 8
+)
+
+const (
+	fileSuffix    = ".pieces"
+	rewriteSuffix = ".new"
+
+	// maxSyncs bounds the threads that wait for the disk.
+	maxSyncs = 4
+
+	// Prune rewrites a file of more than smallFile only to gain 1/worthRewriting of it.
+	smallFile      = 16 << 20
+	worthRewriting = 16
+)
+
+// The errors of a read.
+var (
+	ErrNotFound = errors.New("piecestore: no such piece")
+	ErrDamaged  = errors.New("piecestore: the piece is damaged")
+)
+
+// A QuotaError names the serials that are in too many stored batches.
+type QuotaError struct{ Serials []uint32 }
+
+func (e *QuotaError) Error() string {
+	return fmt.Sprintf("piecestore: serials %v are in too many batches", e.Serials)
+}
+
+// A BatchID is the digest that members sign.
+type BatchID = [32]byte
+
+// A Piece is this operator's part of one batch.
+type Piece struct {
+	Batch   BatchID
+	Serials []uint32
+	Data    []byte
+	// Accepted says that the ledger has the batch, so that no quota applies.
+	Accepted bool
+}
+
+// A Store is safe for concurrent use. Work on one job never waits for another's.
+type Store struct {
+	dir       string
+	syncSlots chan struct{}
+	buffers   sync.Pool
+
+	mu   sync.Mutex
+	jobs map[uint64]*jobFile
+}
+
+// Open returns the store in dir, which it creates if need be.
+func Open(dir string) (*Store, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), rewriteSuffix) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{dir: dir, syncSlots: make(chan struct{}, maxSyncs), jobs: make(map[uint64]*jobFile)}
+	s.buffers.New = func() any { return new([]byte) }
+	return s, nil
+}
+
+func (s *Store) path(job uint64) string {
+	return filepath.Join(s.dir, strconv.FormatUint(job, 10)+fileSuffix)
+}
+
+// Put returns nil once the piece is on disk. Puts that overlap share one sync.
+func (s *Store) Put(job uint64, p Piece) error {
+	if len(p.Serials) > ballot.MaxBatch || len(p.Data) > maxPieceSize {
+		return fmt.Errorf("piecestore: a piece of %d bytes and %d serials is too large", len(p.Data), len(p.Serials))
+	}
+	h := headerOf(p)
+	var written *file
+	err := s.use(job, os.O_CREATE, func(j *jobFile) error {
+		if err := j.file.admit(p); err != nil {
+			return err
+		}
+		written = j.file
+		return j.file.write(h, p.Data)
+	})
+	if err != nil {
+		return err
+	}
+	err = written.syncs.Sync(func() error {
+		s.syncSlots <- struct{}{}
+		defer func() { <-s.syncSlots }()
+		return written.sync()
+	})
+	if err != nil {
+		s.abandon(job, written)
+	}
+	return err
+}
+
+// Get returns a piece, or fails with [ErrNotFound] or [ErrDamaged].
+func (s *Store) Get(job uint64, batch BatchID) (piece []byte, err error) {
+	err = s.use(job, 0, func(j *jobFile) error {
+		piece, err = j.file.read(new([]byte), batch)
+		return err
+	})
+	return piece, err
+}
+
+// Check is Get for a caller that only wants the error.
+func (s *Store) Check(job uint64, batch BatchID) error {
+	buffer := s.buffers.Get().(*[]byte)
+	defer s.buffers.Put(buffer)
+	return s.use(job, 0, func(j *jobFile) error {
+		_, err := j.file.read(buffer, batch)
+		return err
+	})
+}
+
+// Prune drops the pieces of a job that keep does not want. It leaves a little
+// waste in a large file, rather than write all the rest again.
+func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
+	err := s.use(job, 0, func(j *jobFile) error {
+		places, size := j.file.kept(keep)
+		waste := j.file.end - size
+		if size > 0 && (waste == 0 || size > smallFile && waste < size/worthRewriting) {
+			return nil
+		}
+		defer j.close()
+		if size == 0 {
+			return os.Remove(s.path(job))
+		}
+		return j.file.replace(places)
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// Remove drops all of a job's pieces.
+func (s *Store) Remove(job uint64) error {
+	return s.Prune(job, func(BatchID) bool { return false })
+}
+
+// Jobs lists the jobs that have a file.
+func (s *Store) Jobs() ([]uint64, error) {
+	entries, err := os.ReadDir(s.dir)
+	var jobs []uint64
+	for _, entry := range entries {
+		number, ours := strings.CutSuffix(entry.Name(), fileSuffix)
+		if job, err := strconv.ParseUint(number, 10, 64); ours && err == nil {
+			jobs = append(jobs, job)
+		}
+	}
+	return jobs, err
+}
+
+// Size returns the bytes on disk for one job.
+func (s *Store) Size(job uint64) int64 {
+	info, err := os.Stat(s.path(job))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}

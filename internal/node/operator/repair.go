@@ -1,0 +1,193 @@
+package operator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// settleDelay keeps a job's first check away from its close, when the ledger is busiest.
+	settleDelay = 10 * time.Second
+	// A check that left something undone is repeated, ever more slowly.
+	minRepairRetry = 2 * time.Second
+	// roundsPerScrub is how many rounds pass before a sound job's pieces are read again.
+	roundsPerScrub = 48
+	// maxTending is how many jobs are checked at once.
+	maxTending  = 8
+	jobsPerPage = 100
+)
+
+// A repairer decides when each job's pieces are checked: at the start, once the
+// job has ended, in every round, when a reader finds damage, and as its
+// retention runs out.
+type repairer struct {
+	*node
+	peers *peers
+	wake  chan struct{}
+
+	mu   sync.Mutex
+	jobs map[uint64]*keptJob
+}
+
+// A keptJob is a job within its retention.
+type keptJob struct {
+	due   time.Time // zero if no check is planned
+	busy  bool
+	retry time.Duration
+	last  findings
+}
+
+func newRepairer(n *node) *repairer {
+	return &repairer{node: n, peers: newPeers(n), wake: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob)}
+}
+
+func (r *repairer) jobChanged(job *api.Job) {
+	switch {
+	case job.Stage == api.Stage_STAGE_VOTING:
+		r.plan(job.Id, r.config.RepairEvery)
+	case job.Stage.Final():
+		r.plan(job.Id, min(between(settleDelay, 3*settleDelay), r.config.RepairEvery))
+	}
+}
+
+func (r *repairer) damageFound(job uint64) {
+	r.mu.Lock()
+	if kept := r.jobs[job]; kept != nil {
+		kept.last.scrubbed = time.Time{}
+	}
+	r.mu.Unlock()
+	r.plan(job, minRepairRetry)
+}
+
+// plan sees to it that a job is checked within some time.
+func (r *repairer) plan(job uint64, within time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	kept := r.jobs[job]
+	if kept == nil {
+		kept = new(keptJob)
+		r.jobs[job] = kept
+	}
+	if due := time.Now().Add(within); kept.due.IsZero() || due.Before(kept.due) {
+		kept.due = due
+		sleep.Wake(r.wake)
+	}
+}
+
+func (r *repairer) run(ctx context.Context) error {
+	var checks sync.WaitGroup
+	defer checks.Wait()
+	// The watch reports every job from now on, so the ledger is asked for the
+	// earlier ones only once.
+	for pause := minRepairRetry; r.discover(ctx) != nil; pause = min(2*pause, r.config.RepairEvery) {
+		r.metrics.failures.WithLabelValues("Repair").Inc()
+		if err := sleep.For(ctx, pause); err != nil {
+			return err
+		}
+	}
+	for {
+		ready, next := r.take()
+		for job, last := range ready {
+			checks.Go(func() { r.check(ctx, job, last) })
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.wake:
+		case <-time.After(next):
+		}
+	}
+}
+
+// discover plans a check of each job that this operator has pieces of, or should have.
+func (r *repairer) discover(ctx context.Context) error {
+	stored, err := r.store.Jobs()
+	if err != nil {
+		return r.diskFailure(0, err)
+	}
+	for _, job := range stored {
+		r.plan(job, 0)
+	}
+	// A job that was requested before this can no longer be within its retention.
+	horizon := longestJob + r.config.Genesis.Retention()
+	request := &api.ListJobsRequest{Operator: r.public, Limit: jobsPerPage}
+	for {
+		page, err := persist(ctx, func() (*api.ListJobsResponse, error) { return r.ledger.ListJobs(ctx, request) })
+		if err != nil {
+			return err
+		}
+		for _, job := range page.Jobs {
+			if r.until(job.Requested.GetTimeMs()) < -horizon {
+				return nil
+			}
+			if r.retentionLeft(job) > 0 {
+				r.plan(job.Id, 0)
+			}
+		}
+		if request.Before = page.Next; page.Next == 0 {
+			return nil
+		}
+	}
+}
+
+// take marks the jobs that are due as busy, the newest first, and says how long
+// it is until the next one is.
+func (r *repairer) take() (ready map[uint64]findings, next time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	free, missing := maxTending, 0
+	for _, kept := range r.jobs {
+		if missing += kept.last.missing; kept.busy {
+			free--
+		}
+	}
+	r.metrics.missingPieces.Set(float64(missing))
+
+	ready, next = make(map[uint64]findings), r.config.RepairEvery
+	for _, job := range slices.Backward(slices.Sorted(maps.Keys(r.jobs))) {
+		switch kept := r.jobs[job]; {
+		case kept.busy || kept.due.IsZero():
+		case time.Until(kept.due) > 0:
+			next = min(next, time.Until(kept.due))
+		case len(ready) < free:
+			kept.busy, kept.due = true, time.Time{}
+			ready[job] = kept.last
+		}
+	}
+	return ready, next
+}
+
+// check tends one job and plans its next check.
+func (r *repairer) check(ctx context.Context, job uint64, last findings) {
+	found, err := r.tend(ctx, job, last)
+	r.governor.Stir()
+	if err != nil && ctx.Err() == nil {
+		r.metrics.failures.WithLabelValues("Repair").Inc()
+		r.log.Warn("cannot yet repair this member's pieces", "job", job, "missing", found.missing, "error", err)
+	}
+	defer sleep.Wake(r.wake)
+
+	r.mu.Lock()
+	kept := r.jobs[job]
+	kept.busy, kept.last = false, found
+	next := min(found.checkWithin, between(r.config.RepairEvery*9/10, r.config.RepairEvery))
+	switch {
+	case err != nil:
+		kept.retry = min(max(minRepairRetry, 2*kept.retry), r.config.RepairEvery)
+		next = between(kept.retry/2, kept.retry)
+	case found.done:
+		delete(r.jobs, job)
+	default:
+		kept.retry = 0
+	}
+	r.mu.Unlock()
+	if err != nil || !found.done {
+		r.plan(job, next)
+	}
+}

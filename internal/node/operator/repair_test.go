@@ -1,0 +1,179 @@
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+func (p *testPoll) batches() []*api.Batch {
+	response, err := p.ledger.ListBatches(p.ctx, &api.ListBatchesRequest{Job: p.id})
+	if p.check(err); len(response.Batches) == 0 {
+		p.t.Fatal("the poll has no batches")
+	}
+	return response.Batches
+}
+
+func (p *testPoll) holds(node *devnet.Node, batch *api.Batch) bool {
+	statement, err := records.Batch(p.job(), batch.Certificate)
+	p.check(err)
+	id := statement.ID()
+	_, err = p.service(node).GetPiece(p.ctx, &api.GetPieceRequest{Job: p.id, BatchDigest: id[:]})
+	return err == nil
+}
+
+func (p *testPoll) awaitRepair(nodes ...*devnet.Node) {
+	p.t.Helper()
+	for _, batch := range p.batches() {
+		for _, node := range nodes {
+			if pieces.Signed(batch.Certificate, slices.Index(p.members, node)+1) {
+				p.eventually(node.Name+" had its piece again", func() bool { return p.holds(node, batch) })
+			}
+		}
+	}
+}
+
+func (p *testPoll) awaitPiecesOfAll(nodes []*devnet.Node) {
+	p.t.Helper()
+	for _, batch := range p.batches() {
+		for _, node := range nodes {
+			p.eventually(node.Name+" held a piece of every batch", func() bool { return p.holds(node, batch) })
+		}
+	}
+}
+
+// expectBallots fetches every batch as an auditor would, which checks its digests.
+func (p *testPoll) expectBallots() {
+	p.t.Helper()
+	found := 0
+	for _, batch := range p.batches() {
+		ballots, err := p.client.Ballots(p.ctx, p.id, batch)
+		p.check(err)
+		found += len(ballots)
+	}
+	if found != int(p.votes) {
+		p.t.Fatalf("found %d of %d ballots", found, p.votes)
+	}
+}
+
+func (n *network) files(node *devnet.Node) []string {
+	paths, err := filepath.Glob(filepath.Join(node.DataDir, "*", "*.pieces"))
+	n.check(err)
+	return paths
+}
+
+func TestWipedMembersRepairThemselves(t *testing.T) {
+	n := start(t, devnet.Config{}, 10)
+	p := n.open(10, 6, 2*briefly, patience)
+	p.vote(6, 4)
+
+	// In the end no piece is left that a gateway brought: first while the poll
+	// is open, and then when it is final.
+	for wave, nodes := range slices.Collect(slices.Chunk(p.members, 3)) {
+		if wave == 2 {
+			p.expectTally()
+		}
+		n.restart(n.wipe, nodes...)
+		p.awaitRepair(nodes...)
+	}
+	for _, node := range p.members[:3] {
+		node.Kill()
+	}
+	p.expectBallots()
+
+	n.restart(n.wipe, p.members...)
+	n.eventually("the ballots were called gone", func() bool {
+		_, err := n.client.Ballots(n.ctx, p.id, p.batches()[0])
+		return api.ReasonOf(err) == api.Reason_REASON_GONE
+	})
+}
+
+func TestDamageIsMendedWithoutARestart(t *testing.T) {
+	n := start(t, devnet.Config{}, 3)
+	p := n.open(3, 3, time.Hour, patience)
+	p.vote(1, 1)
+	file, err := os.OpenFile(n.files(p.members[0])[0], os.O_WRONLY, 0)
+	n.check(err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte("rotten bytes"), 500)
+	if n.check(err); p.holds(p.members[0], p.batches()[0]) {
+		t.Fatal("a damaged piece was served")
+	}
+	p.awaitRepair(p.members[0])
+}
+
+func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
+	n := start(t, devnet.Config{}, 9, "--repair-every", "500ms")
+	p := n.open(9, 6, 2*briefly, patience)
+	p.vote(4, 3)
+	p.expectTally()
+
+	leavers, stayers := p.members[:3], p.members[3:]
+	for _, node := range leavers {
+		identity, err := keyfile.Read(filepath.Join(node.KeysDir, operator.IdentityFile))
+		n.check(err)
+		n.check(n.client.Leave(n.ctx, identity))
+	}
+	p.awaitPiecesOfAll(stayers)
+	for _, node := range leavers {
+		n.expectExit(node, "wait status 0x0)")
+		if epochs := n.epochs(node); len(epochs) > 0 {
+			t.Errorf("%s left, and kept epochs %v", node.Name, epochs)
+		}
+	}
+	for _, node := range stayers[:3] {
+		node.Kill()
+	}
+	p.expectBallots()
+
+	n.check(leavers[0].Start())
+	n.eventually("an operator that was started again rejoined", func() bool { return !n.record(leavers[0]).Left })
+}
+
+func TestOthersTakeOverFromMembersWhoStayAway(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: []string{"--away-after", "5s"}}, 9, "--repair-every", "500ms")
+	p := n.open(9, 6, time.Hour, patience)
+	p.vote(4, 3)
+	for _, node := range p.members[:3] {
+		node.Kill()
+	}
+	p.awaitPiecesOfAll(p.members[3:])
+	for _, node := range p.members[3:6] {
+		node.Kill()
+	}
+	p.expectBallots()
+}
+
+func TestUnacceptedAndExpiredPiecesAreDropped(t *testing.T) {
+	n := start(t, devnet.Config{Retention: 10 * time.Second}, 2, "--repair-every", "500ms")
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	member := p.members[0]
+	size := func() int64 {
+		info, err := os.Stat(n.files(member)[0])
+		n.check(err)
+		return info.Size()
+	}
+	accepted := size()
+	_, err := n.service(member).Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: [][]byte{p.ballot(50), p.ballot(51)}})
+	if n.check(err); size() <= accepted {
+		t.Fatal("a batch was signed and not stored")
+	}
+	p.expectTally()
+	n.eventually("the stray batch was dropped", func() bool { return size() == accepted })
+	p.expectBallots()
+
+	n.eventually("the poll's file was removed", func() bool { return len(n.files(member)) == 0 })
+	if early := time.Until(time.UnixMilli(p.job().Final.TimeMs).Add(10 * time.Second)); early > 0 {
+		t.Errorf("the ballots were dropped %v early", early)
+	}
+}

@@ -1,0 +1,144 @@
+package evidence
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+)
+
+// A Job is a job as far as the log shows it. The log may have gone further.
+type Job struct {
+	// Record holds the milestones and what follows from them, and nothing else.
+	// Publishing leaves no event, so its stage is never that.
+	Record *api.Job
+	// Crypto is what the job's proofs are bound to. It is nil until the draw.
+	Crypto *bfv.Job
+
+	network *Network
+}
+
+// Job rebuilds a job from the proof of its milestones, and checks that its
+// questions and committee are those of its job digest.
+func (n *Network) Job(id uint64, proof *api.LogProof) (*Job, error) {
+	record, err := n.Record(id, proof)
+	if err != nil {
+		return nil, err
+	}
+	return n.Bind(record)
+}
+
+// Record rebuilds a job's record from the proof of its milestones. Unlike
+// [Network.Job] it leaves the digests unchecked.
+func (n *Network) Record(id uint64, proof *api.LogProof) (*api.Job, error) {
+	events, err := n.Events(proof)
+	if err != nil {
+		return nil, err
+	}
+	return assemble(id, events)
+}
+
+// Bind checks the digests of a record.
+func (n *Network) Bind(record *api.Job) (*Job, error) {
+	if digest := n.RequestDigest(record.GetId(), record.GetRequested()); !bytes.Equal(digest[:], record.GetRequested().GetDigest()) {
+		return nil, fmt.Errorf("%w: the request of poll %d is not of this network", ErrWrongJob, record.GetId())
+	}
+	job := &Job{Record: record, network: n}
+	if record.GetDrawn() == nil {
+		return job, nil
+	}
+	var err error
+	if job.Crypto, err = n.Network.Job(record); err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrWrongJob, err)
+	}
+	return job, nil
+}
+
+// assemble puts a job's milestones together, and checks that they come in an
+// order that a job can take with none left out.
+func assemble(id uint64, events []Event) (*api.Job, error) {
+	job := &api.Job{Id: id}
+	for i, event := range events {
+		if event.GetJob() != id || (i > 0 && event.Index <= events[i-1].Index) || !advance(job, event.Event) {
+			return nil, fmt.Errorf("%w: event %d is not the next milestone of poll %d", ErrWrongJob, event.Index, id)
+		}
+		job.Leaves = append(job.Leaves, event.Index)
+	}
+	switch {
+	case job.Requested == nil:
+		return nil, fmt.Errorf("%w: poll %d has no request", ErrWrongJob, id)
+	case job.Final != nil && job.Payment == nil:
+		return nil, fmt.Errorf("%w: poll %d is final and its fee is not settled", ErrWrongJob, id)
+	}
+	return job, nil
+}
+
+// endsIn gives the only stage in which a job can end in each way. Cancellation
+// and a ledger outage can end several.
+var endsIn = map[api.Failure]api.Stage{
+	api.Failure_FAILURE_UNSPECIFIED:          api.Stage_STAGE_DECRYPTING,
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   api.Stage_STAGE_DRAWING,
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: api.Stage_STAGE_DRAWING,
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:       api.Stage_STAGE_KEYGEN,
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:      api.Stage_STAGE_VOTING,
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   api.Stage_STAGE_DECRYPTING,
+}
+
+// advance applies a milestone to job, and reports whether it may come next.
+func advance(job *api.Job, event *api.Event) bool {
+	before := job.Stage
+	switch kind := event.GetKind().(type) {
+	case *api.Event_Requested:
+		job.Requested, job.Stage = kind.Requested, api.Stage_STAGE_DRAWING
+	case *api.Event_Drawn:
+		job.Drawn, job.Stage = kind.Drawn, api.Stage_STAGE_KEYGEN
+	case *api.Event_Keyed:
+		job.Keyed, job.Stage = kind.Keyed, api.Stage_STAGE_VOTING
+		job.Dealings = kind.Keyed.GetDealings()
+	case *api.Event_Closed:
+		job.Closed, job.Stage = kind.Closed, api.Stage_STAGE_DECRYPTING
+		job.Turnout = kind.Closed.GetTurnout()
+	case *api.Event_Final:
+		job.Final, job.Stage = kind.Final, api.Stage_STAGE_FAILED
+		job.Turnout, job.Shares = kind.Final.GetTurnout(), kind.Final.GetShares()
+		if kind.Final.GetFailure() == api.Failure_FAILURE_UNSPECIFIED {
+			job.Stage = api.Stage_STAGE_COMPLETE
+		}
+		only, restricted := endsIn[kind.Final.GetFailure()]
+		return !before.Final() && (!restricted || before == only)
+	case *api.Event_Payment:
+		first := job.Payment == nil
+		job.Payment = kind.Payment
+		return before.Final() && first
+	default:
+		return false
+	}
+	return job.Stage == before+1
+}
+
+// Poll checks that key is the job's, and returns what makes and checks ballots.
+func (j *Job) Poll(key []byte) (*ballot.Poll, error) {
+	poll, err := j.network.Poll(j.Record, key)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrWrongKey, err)
+	}
+	return poll, nil
+}
+
+// OperatorKey checks that data is the key that the draw pinned for a member.
+func (j *Job) OperatorKey(member uint32, data []byte) (*bfv.OperatorKey, error) {
+	committee := j.Record.GetDrawn().GetCommittee()
+	if member < 1 || uint64(member) > uint64(len(committee)) {
+		return nil, fmt.Errorf("%w: there is no member %d", ErrWrongKey, member)
+	}
+	key, err := bfv.ParseOperatorKey(j.network.Profile, data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: member %d: %v", ErrWrongKey, member, err)
+	}
+	if digest := key.Digest(); !bytes.Equal(digest[:], committee[member-1].GetKey().GetDigest()) {
+		return nil, fmt.Errorf("%w: it is not the one pinned for member %d", ErrWrongKey, member)
+	}
+	return key, nil
+}

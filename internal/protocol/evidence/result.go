@@ -1,0 +1,162 @@
+package evidence
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A ResultCheck verifies that a job's result is the decryption of its committed
+// total. It trusts the ledger to have summed the dealings and the ballots.
+//
+// Each step can be taken as soon as its input exists: Prepare once the job has
+// a key, VerifyAnchor and VerifyShare as anchors and shares are accepted, and
+// Finish, which is only arithmetic, once the job is complete. It is safe for concurrent use.
+type ResultCheck struct {
+	job *Job
+
+	mu        sync.Mutex
+	verifiers map[footing]*bfv.ShareVerifier
+	verified  map[uint32]verifiedShare
+}
+
+// A footing is what a member's share rests on: the hash of a verified anchor, or
+// if that is empty, the member's slice.
+type footing struct {
+	member uint32
+	anchor string
+}
+
+// A verifiedShare remembers its total, because a share may be verified before
+// the log has been consulted on which total is the committed one.
+type verifiedShare struct {
+	value       []byte
+	totalDigest bfv.Digest
+	totalC0     []byte
+}
+
+// NewResultCheck starts to check the result of a job that has its key.
+func (j *Job) NewResultCheck() (*ResultCheck, error) {
+	if len(j.Record.GetKeyed().GetKeyDigest()) != len(bfv.Digest{}) {
+		return nil, fmt.Errorf("%w: poll %d has no key", ErrWrongJob, j.Record.GetId())
+	}
+	return &ResultCheck{
+		job:       j,
+		verifiers: map[footing]*bfv.ShareVerifier{},
+		verified:  map[uint32]verifiedShare{},
+	}, nil
+}
+
+// Prepare takes a member's operator key and its slice of the summed dealings.
+func (r *ResultCheck) Prepare(member uint32, operatorKey, slice []byte) error {
+	key, err := r.job.OperatorKey(member, operatorKey)
+	if err != nil {
+		return err
+	}
+	keyDigest := bfv.Digest(r.job.Record.GetKeyed().GetKeyDigest())
+	verifier, err := r.job.Crypto.NewShareVerifier(keyDigest, int(member), key, slice)
+	if err != nil {
+		return fmt.Errorf("%w: member %d's slice: %v", ErrWrongShare, member, err)
+	}
+	r.keep(footing{member: member}, verifier)
+	return nil
+}
+
+// VerifyAnchor checks a prepared member's anchor.
+func (r *ResultCheck) VerifyAnchor(member uint32, anchor []byte) error {
+	plain := r.verifier(footing{member: member})
+	if plain == nil {
+		return fmt.Errorf("%w: member %d's key and slice were not given", ErrWrongShare, member)
+	}
+	anchored, err := plain.VerifyAnchor(anchor)
+	if err != nil {
+		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
+	}
+	hash := sha256.Sum256(anchor)
+	r.keep(footing{member, string(hash[:])}, anchored)
+	return nil
+}
+
+// LacksAnchor reports whether a share rests on an anchor that is yet to be verified.
+func (r *ResultCheck) LacksAnchor(share *api.Share) bool {
+	return len(share.GetAnchorHash()) > 0 && r.verifier(footingOf(share)) == nil
+}
+
+func footingOf(share *api.Share) footing {
+	return footing{share.GetMember(), string(share.GetAnchorHash())}
+}
+
+func (r *ResultCheck) keep(f footing, verifier *bfv.ShareVerifier) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.verifiers[f] = verifier
+}
+
+func (r *ResultCheck) verifier(f footing) *bfv.ShareVerifier {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.verifiers[f]
+}
+
+// VerifyShare checks the proof of a prepared member's share of total. If it
+// rests on an anchor, that must have been verified.
+func (r *ResultCheck) VerifyShare(total []byte, share *api.Share, proof []byte) error {
+	member, verifier := share.GetMember(), r.verifier(footingOf(share))
+	if verifier == nil {
+		return fmt.Errorf("%w: member %d's key, slice or anchor was not given", ErrWrongShare, member)
+	}
+	params := r.job.Crypto.Params()
+	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrWrongTotal, err)
+	}
+	if err := verifier.Verify(ciphertext, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
+		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
+	}
+	verified := verifiedShare{share.GetValue(), bfv.CiphertextDigest(total), ciphertext.C0()}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.verified[member] = verified
+	return nil
+}
+
+// Finish checks the job's proven final record: that each of its shares was
+// verified against the committed total, and that they give its counts.
+func (r *ResultCheck) Finish(record *api.Job) error {
+	if record.GetId() != r.job.Record.GetId() || record.GetStage() != api.Stage_STAGE_COMPLETE {
+		return fmt.Errorf("%w: poll %d is not complete", ErrWrongJob, r.job.Record.GetId())
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	closed := record.GetClosed()
+	for _, share := range record.GetFinal().GetShares() {
+		verified, ok := r.verified[share.GetMember()]
+		if !ok || !bytes.Equal(verified.value, share.GetValue()) {
+			return fmt.Errorf("%w: member %d's share has no proof", ErrWrongShare, share.GetMember())
+		}
+		if !bytes.Equal(verified.totalDigest[:], closed.GetTotalDigest()) || !bytes.Equal(verified.totalC0, closed.GetTotalC0()) {
+			return fmt.Errorf("%w: member %d's share is not of the committed total", ErrWrongTotal, share.GetMember())
+		}
+	}
+	return CheckCounts(r.job.Crypto.Params(), record)
+}
+
+// CheckCounts checks that a complete job's shares give its counts. It says
+// nothing of whether the shares are right; a [ResultCheck] does both.
+func CheckCounts(params *bfv.Params, record *api.Job) error {
+	final := record.GetFinal()
+	counts, err := records.Tally(params, record.GetClosed(), final.GetShares())
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrWrongResult, err)
+	}
+	if !slices.Equal(counts, final.GetCounts()) {
+		return fmt.Errorf("%w: the shares give %v, not %v", ErrWrongResult, counts, final.GetCounts())
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package records
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+)
+
+// The limits of a request. Texts are measured in bytes of UTF-8.
+const (
+	MaxTitle    = 256
+	MaxQuestion = 1024
+	MaxOption   = 256
+	// MaxText bounds all of a poll's texts together, since they travel with its record.
+	MaxText = 32 << 10
+	// MaxVoters bounds the ledger's map of who has voted to 128 KiB.
+	MaxVoters = 1 << 20
+
+	MinWindow = 100 * time.Millisecond
+	MaxWindow = 24 * time.Hour
+	// MaxDuration is how far ahead a poll may close. Its members must stay, and
+	// keep their keys, until then.
+	MaxDuration = 90 * 24 * time.Hour
+)
+
+const requestLabel = "quorumglass/v1/request"
+
+// Contests returns a job's questions in the form that package ballot takes.
+// They are valid if [Params] accepts the spec.
+func Contests(spec *api.JobSpec) []ballot.Contest {
+	// An int may have only 32 bits.
+	small := func(x uint32) int { return int(min(x, math.MaxInt32)) }
+	contests := make([]ballot.Contest, len(spec.GetQuestions()))
+	for i, q := range spec.GetQuestions() {
+		contests[i] = ballot.Contest{
+			Options:  len(q.GetOptions()),
+			Min:      small(q.GetMin()),
+			Max:      small(q.GetMax()),
+			TopScore: small(q.GetMaxScore()),
+		}
+	}
+	return contests
+}
+
+// Params checks all of a request that does not depend on the ledger's state or
+// time, and returns the job's parameters. It refuses as InvalidJob.
+func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
+	if err := checkLimits(spec); err != nil {
+		return nil, err
+	}
+	questions, err := ballot.Questions(Contests(spec))
+	if err != nil {
+		return nil, Refusal(err)
+	}
+	if err := checkTexts(spec); err != nil {
+		return nil, err
+	}
+	params, err := bfv.NewParams(bfv.Spec{
+		Profile:   profile,
+		Members:   int(spec.Committee),
+		Threshold: int(spec.Threshold),
+		MaxWeight: spec.MaxWeight,
+		Questions: questions,
+	})
+	return params, Refusal(err)
+}
+
+func checkLimits(spec *api.JobSpec) error {
+	fits := func(ms int64) bool { return ms >= MinWindow.Milliseconds() && ms <= MaxWindow.Milliseconds() }
+	switch {
+	case len(spec.GetRegistrar()) != ed25519.PublicKeySize:
+		return invalid("the registrar is not an Ed25519 public key")
+	case spec.MaxVoters < 1 || spec.MaxVoters > MaxVoters:
+		return invalid("a poll has 1 to %d voters, not %d", MaxVoters, spec.MaxVoters)
+	case !fits(spec.KeygenWindowMs) || !fits(spec.DecryptWindowMs):
+		return invalid("the key and decryption windows must each last from %v to %v", MinWindow, MaxWindow)
+	}
+	return nil
+}
+
+func checkTexts(spec *api.JobSpec) error {
+	if err := checkText(spec.Title, MaxTitle); err != nil {
+		return invalid("the title %v", err)
+	}
+	total := len(spec.Title)
+	for i, q := range spec.Questions {
+		if err := checkText(q.Text, MaxQuestion); err != nil {
+			return invalid("question %d %v", i+1, err)
+		}
+		total += len(q.Text)
+		for j, option := range q.Options {
+			if err := checkText(option, MaxOption); err != nil {
+				return invalid("option %d of question %d %v", j+1, i+1, err)
+			}
+			total += len(option)
+		}
+	}
+	if total > MaxText {
+		return invalid("the poll's texts have %d bytes in all; the limit is %d", total, MaxText)
+	}
+	return nil
+}
+
+// checkText keeps out control characters, with which a poll could take over the
+// terminal that shows it. That set is the same in every version of Unicode, so
+// replicas of different builds agree.
+func checkText(text string, limit int) error {
+	switch {
+	case len(text) > limit:
+		return fmt.Errorf("has %d bytes; the limit is %d", len(text), limit)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Errorf("must be one line of UTF-8 with no control characters")
+	}
+	return nil
+}
+
+// RequestDigest commits to the network, the job's number and all of a request
+// but the digest itself. It goes field by field because a message has no one encoding.
+func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
+	spec := requested.GetSpec()
+	state := transcript.New(requestLabel)
+	absorb := func(numbers ...uint64) {
+		for _, number := range numbers {
+			state.AbsorbUint(number)
+		}
+	}
+	state.Absorb(n.ID[:])
+	absorb(id, uint64(requested.GetTimeMs()))
+	state.Absorb(requested.GetRequester())
+	state.Absorb(requested.GetRegistryHash())
+
+	state.AbsorbString(spec.GetTitle())
+	absorb(uint64(len(spec.GetQuestions())))
+	for _, q := range spec.GetQuestions() {
+		state.AbsorbString(q.GetText())
+		absorb(uint64(len(q.GetOptions())))
+		for _, option := range q.GetOptions() {
+			state.AbsorbString(option)
+		}
+		absorb(uint64(q.GetMin()), uint64(q.GetMax()), uint64(q.GetMaxScore()))
+	}
+	absorb(uint64(spec.GetCommittee()), uint64(spec.GetThreshold()))
+	state.Absorb(spec.GetRegistrar())
+	absorb(uint64(spec.GetMaxVoters()), spec.GetMaxWeight(), uint64(spec.GetMinBallots()))
+	absorb(uint64(spec.GetClosesMs()), uint64(spec.GetKeygenWindowMs()), uint64(spec.GetDecryptWindowMs()))
+	absorb(spec.GetFee())
+	return state.Digest()
+}

@@ -1,0 +1,145 @@
+package rules
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Changes lists the records to store, each once and in a fixed order.
+type Changes struct {
+	Counters  *rulespb.Counters // nil if unchanged
+	Accounts  []Account
+	Operators []*api.Operator
+	Jobs      []Record
+	// Answers are to be stored, and after that Forgotten ones deleted.
+	Answers, Forgotten []*rulespb.Answer
+	// Registries are those that new requests name. One may be stored already.
+	Registries []Registry
+	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
+	// reference to it, and Release for each that has ended; apply Keep first.
+	// A job's references outlive it: when its retention ends, release [Blobs].
+	Keep, Release [][32]byte
+}
+
+// An Account is a balance. An empty one leaves memory, but is stored all the
+// same: see [EmptyAccountError].
+type Account struct {
+	Key     [32]byte
+	Balance uint64
+}
+
+// A Record is a job with its bulky parts. In [Changes], a part is nil unless it changed.
+type Record struct {
+	Job *api.Job
+	// Key is the sum of the dealings so far: the job's key once Job.Keyed is set.
+	Key []byte
+	// Sum is the sum of the batches so far: the total once Job.Closed is set.
+	Sum []byte
+	// Serials marks who has voted, and is needed only while the job is voting.
+	Serials []byte
+}
+
+// A Registry is an encoded api.Registry and its SHA-256.
+type Registry struct {
+	Hash [32]byte
+	Data []byte
+}
+
+// Blobs returns the references that [Changes] has added to Keep on a job's behalf.
+func Blobs(record *api.Job) [][32]byte {
+	var hashes []hash
+	for _, member := range record.GetDrawn().GetCommittee() {
+		hashes = append(hashes, hash(member.Key.Hash))
+	}
+	for _, dealing := range record.GetDealings() {
+		hashes = append(hashes, hash(dealing.Hash))
+	}
+	for _, anchor := range record.GetAnchors() {
+		hashes = append(hashes, hash(anchor.Hash))
+	}
+	for _, share := range record.GetShares() {
+		hashes = append(hashes, hash(share.ProofHash))
+	}
+	return hashes
+}
+
+// A changeSet names what has changed. Records are gathered only when they are
+// taken, so that a sum to which many batches were added is encoded once.
+type changeSet struct {
+	counters            bool
+	accounts, operators []key
+	jobs                map[*openJob]parts
+	answers, forgotten  []*rulespb.Answer
+	registries          []Registry
+	keep, release       []hash
+}
+
+// parts picks among a job's bulky parts.
+type parts struct{ key, ballots bool }
+
+func (c *changeSet) markJob(j *openJob, more parts) {
+	if c.jobs == nil {
+		c.jobs = make(map[*openJob]parts)
+	}
+	marked := c.jobs[j]
+	c.jobs[j] = parts{key: marked.key || more.key, ballots: marked.ballots || more.ballots}
+}
+
+func (c *changeSet) markRegistry(registry Registry) {
+	if !slices.ContainsFunc(c.registries, func(r Registry) bool { return r.Hash == registry.Hash }) {
+		c.registries = append(c.registries, registry)
+	}
+}
+
+// TakeChanges returns what has changed since it was last called.
+func (s *State) TakeChanges() Changes {
+	set := s.changed
+	s.changed = changeSet{}
+
+	changes := Changes{
+		Answers:    set.answers,
+		Forgotten:  set.forgotten,
+		Registries: set.registries,
+		Keep:       set.keep,
+		Release:    set.release,
+	}
+	if set.counters {
+		changes.Counters = s.counters()
+	}
+	for _, account := range distinct(set.accounts) {
+		changes.Accounts = append(changes.Accounts, Account{Key: account, Balance: s.accounts[account]})
+	}
+	for _, identity := range distinct(set.operators) {
+		op := s.operators[identity]
+		changes.Operators = append(changes.Operators, op)
+		if op.Left {
+			delete(s.operators, identity)
+		}
+	}
+	byID := func(a, b *openJob) int { return cmp.Compare(a.record.Id, b.record.Id) }
+	for _, j := range slices.SortedFunc(maps.Keys(set.jobs), byID) {
+		changes.Jobs = append(changes.Jobs, j.export(set.jobs[j]))
+	}
+	return changes
+}
+
+func (s *State) counters() *rulespb.Counters {
+	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt}
+	for _, j := range s.agenda {
+		if j.lostMs != 0 {
+			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})
+		}
+	}
+	return counters
+}
+
+// distinct sorts keys in place and drops the repeats.
+func distinct(keys []key) []key {
+	slices.SortFunc(keys, func(a, b key) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Compact(keys)
+}

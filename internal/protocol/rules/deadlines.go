@@ -1,0 +1,77 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// fireDeadlines ends the stages whose time has come, earliest first. A deadline
+// is the first instant at which a message is too late.
+func (s *State) fireDeadlines() {
+	for len(s.agenda) > 0 && s.agenda[0].record.DeadlineMs <= s.step.now {
+		switch j := s.agenda[0]; j.record.Stage {
+		case api.Stage_STAGE_DRAWING:
+			s.timeOut(j, api.Failure_FAILURE_RANDOMNESS_TIMEOUT, nil)
+		case api.Stage_STAGE_KEYGEN:
+			s.timeOut(j, api.Failure_FAILURE_KEYGEN_TIMEOUT, absentFrom(j.record.Dealings, j.params.Members))
+		case api.Stage_STAGE_VOTING:
+			s.close(j)
+		case api.Stage_STAGE_DECRYPTING:
+			s.timeOut(j, api.Failure_FAILURE_DECRYPTION_TIMEOUT, absentFrom(j.record.Shares, j.params.Members))
+		default:
+			s.complete(j, nil)
+		}
+	}
+}
+
+// timeOut blames nobody if outages took more than half of the window.
+func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
+	if from, until := j.window(); 2*j.lostMs > until-from {
+		failure, absent = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil
+	}
+	s.fail(j, failure, absent)
+}
+
+func absentFrom[M interface{ GetMember() uint32 }](messages []M, members int) []uint32 {
+	var absent []uint32
+	for member := uint32(1); member <= uint32(members); member++ {
+		if !slices.ContainsFunc(messages, func(m M) bool { return m.GetMember() == member }) {
+			absent = append(absent, member)
+		}
+	}
+	return absent
+}
+
+// chargeOutage books an outage that has just ended to the windows it overlapped.
+func (s *State) chargeOutage(ms int64) {
+	if ms <= 0 {
+		return
+	}
+	for _, j := range s.agenda {
+		from, until := j.window()
+		if overlap := min(until, s.step.now) - max(from, s.step.now-ms); overlap > 0 {
+			j.lostMs += overlap
+			s.changed.counters = true
+		}
+	}
+}
+
+// window returns the span in which the job next needs the ledger to be there.
+// While voting that is already the decryption's, since an outage may hide the close.
+func (j *openJob) window() (from, until int64) {
+	record, spec := j.record, j.record.Spec()
+	switch {
+	case record.Stage == api.Stage_STAGE_DRAWING || j.squeezed():
+		return record.Requested.TimeMs, record.DeadlineMs
+	case record.Stage == api.Stage_STAGE_KEYGEN:
+		return record.Drawn.TimeMs, record.DeadlineMs
+	}
+	return spec.ClosesMs, spec.ClosesMs + spec.DecryptWindowMs
+}
+
+// squeezed reports whether the close cuts the key window short. Then what an
+// outage took from the draw was taken from the members too.
+func (j *openJob) squeezed() bool {
+	return j.record.Stage == api.Stage_STAGE_KEYGEN && j.record.DeadlineMs == j.record.Spec().ClosesMs
+}

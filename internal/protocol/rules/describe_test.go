@@ -1,0 +1,110 @@
+package rules_test
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+)
+
+// describe writes a result as the scenarios show it: the new leaves, then the answer.
+func describe(result rules.Result) string {
+	var lines []string
+	for _, event := range result.Events {
+		line := describeEvent(event)
+		if event.Job != 0 {
+			line = fmt.Sprintf("job %d %s", event.Job, line)
+		}
+		lines = append(lines, "+ "+line)
+	}
+	outcome := result.Outcome
+	switch refusal, refused := errors.AsType[*api.Refusal](result.Err); {
+	case refused && refusal.Serials != nil:
+		lines = append(lines, fmt.Sprintf("%v %v", refusal, refusal.Serials))
+	case refused:
+		lines = append(lines, refusal.Error())
+	case outcome.GetAlreadyFinal():
+		lines = append(lines, "ok, already "+describeFinal(outcome.Final))
+	case outcome.GetFinal() != nil:
+		lines = append(lines, "ok, "+describeFinal(outcome.Final))
+	case outcome.GetJob() != 0:
+		lines = append(lines, fmt.Sprint("ok, job ", outcome.Job))
+	case outcome != nil:
+		lines = append(lines, "ok")
+	}
+	return cmp.Or(strings.Join(lines, "\n"), "nothing happens")
+}
+
+func describeEvent(event *api.Event) string {
+	switch kind := event.Kind.(type) {
+	case *api.Event_Transferred:
+		return fmt.Sprintf("%s pays %s %d", nameOf(kind.Transferred.From), nameOf(kind.Transferred.To), kind.Transferred.Amount)
+	case *api.Event_Operator:
+		return nameOf(kind.Operator.Identity) + ": " + describeOperator(kind.Operator)
+	case *api.Event_Requested:
+		return "requested by " + nameOf(kind.Requested.Requester)
+	case *api.Event_Drawn:
+		var members []string
+		for _, member := range kind.Drawn.Committee {
+			members = append(members, fmt.Sprintf("%s (epoch %d)", nameOf(member.Operator), member.Key.Epoch))
+		}
+		return "drawn: " + strings.Join(members, ", ")
+	case *api.Event_Keyed:
+		return fmt.Sprint("keyed by members ", membersOf(kind.Keyed.Dealings))
+	case *api.Event_Batch:
+		var serials []uint32
+		for _, entry := range kind.Batch.Certificate.Entries {
+			serials = append(serials, entry.Serial)
+		}
+		return fmt.Sprintf("batch %d: serials %v", kind.Batch.Number, serials)
+	case *api.Event_Closed:
+		return fmt.Sprintf("closed with %d ballots of weight %d", kind.Closed.Turnout.Ballots, kind.Closed.Turnout.Weight)
+	case *api.Event_Final:
+		return describeFinal(kind.Final)
+	}
+	var payouts []string
+	for _, payout := range event.GetPayment().Payouts {
+		payouts = append(payouts, fmt.Sprintf("%s %d", nameOf(payout.Account), payout.Amount))
+	}
+	if payouts == nil {
+		return fmt.Sprint("refunds ", event.GetPayment().Refund)
+	}
+	return "pays " + strings.Join(payouts, ", ")
+}
+
+func describeFinal(final *api.Final) string {
+	if final.Failure != api.Failure_FAILURE_UNSPECIFIED {
+		return fmt.Sprintf("failed: %s, absent %v", final.Failure.Name(), final.Absent)
+	}
+	publisher := cmp.Or(nameOf(final.Publisher), "the ledger")
+	return fmt.Sprintf("complete: %v from the shares of %v, published by %s", final.Counts, membersOf(final.Shares), publisher)
+}
+
+func describeOperator(op *api.Operator) string {
+	text := fmt.Sprintf("at %s, stake %d, epoch %d", op.Address, op.Stake, op.Key.Epoch)
+	if op.Away {
+		text += ", away"
+	}
+	if op.Leaving {
+		text += ", leaving"
+	}
+	if op.Left {
+		text += ", left"
+	}
+	return text
+}
+
+func describeJob(j *api.Job) string {
+	return fmt.Sprintf("job %d is %s until %v, with %d ballots", j.Id, j.Stage.Name(), time.UnixMilli(j.DeadlineMs).Sub(epoch), j.Turnout.Ballots)
+}
+
+func membersOf[M interface{ GetMember() uint32 }](messages []M) (members []uint32) {
+	for _, m := range messages {
+		members = append(members, m.GetMember())
+	}
+	return members
+}

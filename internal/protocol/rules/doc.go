@@ -1,0 +1,39 @@
+// Package rules holds the ledger's rules: accounts, operators, and the life of a
+// job from its request to the settling of its fee. docs/jobs.md tells them in prose.
+//
+// The rules are a deterministic state machine with no I/O, clock or goroutine.
+// A ledger replica drives one like this:
+//
+//	state, err := job.Restore(genesis, saved)
+//	for each group of committed entries {
+//		for each entry {
+//			result := state.Apply(entry) // append result.Events to the Merkle log
+//		}
+//		changes := state.TakeChanges() // store them atomically with those leaves
+//	}
+//
+// Commands arrive verified: signatures, proofs and beacons are the business of
+// the replica that proposes them. Any command may be applied twice.
+//
+// # Final jobs
+//
+// A job leaves memory in the entry that makes it final. A later Cancel, Deal,
+// SetAnchor, GiveShare or Publish for it is refused with an [*ArchivedError], upon
+// which the ledger reads the job's record from disk and gets the true answer from
+// [AnswerFinal]. The rules keep no batches either: a retried batch is refused,
+// as AlreadyVoted or TooLate, and before passing on any refusal of a batch the
+// ledger looks up the stored batch of its first serial and asks [SameBatch].
+//
+// # Operators that have left
+//
+// These leave memory too, once TakeChanges has listed them. Only a Register or a
+// Leave depends on such a record, so the ledger reads it from disk and hands it
+// in with the command: see [FormerOf]. All that has been taken must be stored by then.
+//
+// # Sharing
+//
+// No message or byte slice is changed once the rules have been given it or have
+// handed it out, so callers may keep and share them, and must not change them
+// either. Apply and TakeChanges need the State to themselves; all its other
+// methods only read, and may run side by side.
+package rules

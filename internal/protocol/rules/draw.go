@@ -1,0 +1,103 @@
+package rules
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// maxOpenJobs bounds the memory that jobs take.
+const maxOpenJobs = 10_000
+
+func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (plan, error) {
+	params, err := records.Params(s.network.Profile, spec)
+	switch {
+	case err != nil:
+		return plan{}, err
+	case spec.ClosesMs <= now || spec.ClosesMs > now+records.MaxDuration.Milliseconds():
+		return refuse(api.Reason_REASON_INVALID_JOB, "the poll closes at %s, and must close within %d days after ledger time, %s",
+			clock(spec.ClosesMs), int(records.MaxDuration.Hours()/24), clock(now))
+	case len(s.open) >= maxOpenJobs:
+		return refuse(api.Reason_REASON_OVERLOADED, "%d jobs are open, which is the limit", maxOpenJobs)
+	}
+	cost := spec.Fee + s.genesis.DrawCharge
+	if cost < spec.Fee {
+		cost = math.MaxUint64 // more than any account holds
+	}
+	if err := s.checkFunds(requester, cost, "the fee with the draw charge"); err != nil {
+		return plan{}, err
+	}
+	return will(s.jobCount+1, func() { s.request(requester, spec, params) }), nil
+}
+
+// request escrows the fee, which from now on is in no account but in the job's record.
+func (s *State) request(requester []byte, spec *api.JobSpec, params *bfv.Params) {
+	s.debit(requester, spec.Fee+s.genesis.DrawCharge)
+	s.burnt += s.genesis.DrawCharge
+	s.jobCount++
+
+	registry := s.roster.freeze()
+	s.changed.markRegistry(registry.encoded)
+	registryHash := registry.encoded.Hash // a copy, or the record would keep the registry in memory
+	requested := &api.Requested{TimeMs: s.step.now, Requester: requester, Spec: spec, RegistryHash: registryHash[:]}
+	digest := s.network.RequestDigest(s.jobCount, requested)
+	requested.Digest = digest[:]
+
+	j := &openJob{params: params, registry: registry.drawn, record: &api.Job{
+		Id:         s.jobCount,
+		Revision:   s.step.revision,
+		Stage:      api.Stage_STAGE_DRAWING,
+		DeadlineMs: s.step.now + min(s.genesis.DrawWindowMs, spec.ClosesMs-s.step.now),
+		Requested:  requested,
+		Turnout:    new(api.Turnout),
+	}}
+	s.admit(j)
+	s.changed.markJob(j, parts{})
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Requested{Requested: requested}})
+}
+
+func (s *State) drawAll(draw *rulespb.Draw) {
+	for _, entry := range draw.GetEntries() {
+		if j, ok := s.drawing[entry.GetJob()]; ok && len(entry.Beacon.GetSignature()) > 0 {
+			s.draw(j, entry.Beacon)
+		}
+	}
+}
+
+// draw seats the committee, and pins the key that each member has now.
+func (s *State) draw(j *openJob, beacon *api.Beacon) {
+	identities, ok := j.registry.Draw(j.record.Requested, beacon)
+	if !ok {
+		s.fail(j, api.Failure_FAILURE_NOT_ENOUGH_OPERATORS, nil)
+		return
+	}
+	drawn := &api.Drawn{TimeMs: s.step.now, Beacon: beacon}
+	for _, identity := range identities {
+		op := copyOperator(s.Operator(identity))
+		op.Committees++
+		op.OpenJobs++
+		s.putOperator(op)
+		s.changed.keep = append(s.changed.keep, hash(op.Key.Hash))
+		drawn.Committee = append(drawn.Committee, &api.Member{Operator: identity, Address: op.Address, Key: op.Key})
+	}
+	context, err := s.network.Bind(j.record.Requested, j.params, drawn.Committee)
+	if err != nil {
+		panic(fmt.Sprintf("job: the draw gave job %d an impossible committee: %v", j.record.Id, err))
+	}
+	digest := context.Digest()
+	drawn.JobDigest = digest[:]
+
+	record := s.edit(j)
+	record.Drawn = drawn
+	record.BatchesSigned = make([]uint32, len(identities))
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Drawn{Drawn: drawn}})
+	spec := record.Spec()
+	s.advance(j, api.Stage_STAGE_KEYGEN, min(s.step.now+spec.KeygenWindowMs, spec.ClosesMs))
+	if !j.squeezed() {
+		j.lostMs = 0
+	}
+}

@@ -1,0 +1,99 @@
+package rules
+
+import (
+	"bytes"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// complete ends a job that is publishing. The ledger itself is no publisher.
+func (s *State) complete(j *openJob, publisher []byte) {
+	s.finish(j, api.Stage_STAGE_COMPLETE, &api.Final{Counts: j.counts, Shares: j.record.Shares, Publisher: publisher})
+}
+
+func (s *State) fail(j *openJob, failure api.Failure, absent []uint32) {
+	s.finish(j, api.Stage_STAGE_FAILED, &api.Final{Failure: failure, Absent: absent})
+}
+
+// finish is the only place where a job becomes final or a fee is settled. It
+// takes the job out of memory, which is why neither can happen twice.
+func (s *State) finish(j *openJob, stage api.Stage, final *api.Final) {
+	record := s.edit(j)
+	s.advance(j, stage, 0)
+	final.TimeMs, final.Turnout = s.step.now, record.Turnout
+	record.Final = final
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Final{Final: final}})
+	record.Payment = s.settle(record)
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Payment{Payment: record.Payment}})
+	s.step.mayDepart = true
+}
+
+func (s *State) planCancel(signer []byte, cancel *api.Cancel) (plan, error) {
+	j, err := s.find(cancel.GetJob())
+	if err != nil {
+		return plan{}, err
+	}
+	if err := checkRequester(j.record, signer); err != nil {
+		return plan{}, err
+	}
+	if j.record.Turnout.GetBallots() > 0 {
+		return refuse(api.Reason_REASON_TOO_LATE, "job %d has acknowledged a ballot, and can no longer be cancelled", cancel.Job)
+	}
+	return will(cancel.Job, func() { s.fail(j, api.Failure_FAILURE_CANCELLED, nil) }), nil
+}
+
+func checkRequester(record *api.Job, signer []byte) error {
+	if !bytes.Equal(signer, record.Requested.Requester) {
+		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only its requester may cancel job %d", record.Id)
+	}
+	return nil
+}
+
+// An ArchivedError refuses a write for a job that is final. It wraps a TooLate
+// refusal, which [AnswerFinal] may overturn.
+type ArchivedError struct{ Job uint64 }
+
+func (e *ArchivedError) Error() string { return e.Unwrap().Error() }
+
+func (e *ArchivedError) Unwrap() error {
+	return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d has ended", e.Job)
+}
+
+// AnswerFinal answers a write that met an [*ArchivedError], given that job's record.
+func AnswerFinal(record *api.Job, w *rulespb.Write) (*api.Outcome, error) {
+	outcome := &api.Outcome{Job: record.Id}
+	var err error
+	switch action := w.GetWrite().GetAction().(type) {
+	case *api.Write_Deal:
+		_, _, err = judgeDeal(record, w.Signer, action.Deal)
+	case *api.Write_SetAnchor:
+		_, _, err = judgeAnchor(record, w.Signer, action.SetAnchor)
+	case *api.Write_GiveShare:
+		_, _, err = judgeShare(record, w.Signer, action.GiveShare)
+	case *api.Write_Cancel:
+		err = checkRequester(record, w.Signer)
+		if err == nil && record.Final.GetFailure() != api.Failure_FAILURE_CANCELLED {
+			err = ended(record)
+		}
+	case *api.Write_Publish:
+		outcome.Final, outcome.AlreadyFinal = record.Final, true
+		err = ended(record)
+		if record.Stage == api.Stage_STAGE_COMPLETE {
+			err = checkCounts(action.Publish, record.Final.Counts)
+		}
+	default:
+		err = ended(record)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return outcome, nil
+}
+
+func ended(record *api.Job) error {
+	if record.Stage == api.Stage_STAGE_FAILED {
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d has failed: %s", record.Id, record.Final.GetFailure().Name())
+	}
+	return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d is complete", record.Id)
+}

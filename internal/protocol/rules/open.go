@@ -1,0 +1,132 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// An openJob is a job that is not final, with what its next steps need.
+type openJob struct {
+	// record is replaced, never changed, once the entry that made it has ended.
+	record *api.Job
+	params *bfv.Params
+
+	registry *records.Registry // while drawing
+	key      []byte            // from the first dealing
+	sum      *bfv.Ciphertext   // from the first batch
+	serials  serialSet         // while voting
+	counts   []uint64          // while publishing
+
+	// lostMs is how much of the job's present window went to outages.
+	lostMs int64
+}
+
+func (j *openJob) export(wanted parts) Record {
+	record := Record{Job: j.record}
+	if wanted.key {
+		record.Key = j.key
+	}
+	if wanted.ballots {
+		record.Serials = slices.Clone(j.serials)
+		if j.sum != nil {
+			record.Sum = j.sum.Bytes()
+		}
+	}
+	return record
+}
+
+// find returns an open job. For one that is final, the error is an [*ArchivedError].
+func (s *State) find(id uint64) (*openJob, error) {
+	if j, ok := s.open[id]; ok {
+		return j, nil
+	}
+	if id == 0 || id > s.jobCount {
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "there is no job %d", id)
+	}
+	return nil, &ArchivedError{Job: id}
+}
+
+// edit gives a job a new record, which may be changed until the entry ends. The
+// copy is shallow: what it points to must be replaced, not changed.
+func (s *State) edit(j *openJob) *api.Job {
+	old := j.record
+	j.record = &api.Job{
+		Id:            old.Id,
+		Revision:      s.step.revision,
+		Stage:         old.Stage,
+		DeadlineMs:    old.DeadlineMs,
+		Requested:     old.Requested,
+		Drawn:         old.Drawn,
+		Keyed:         old.Keyed,
+		Closed:        old.Closed,
+		Leaves:        slices.Clip(old.Leaves),
+		Dealings:      slices.Clip(old.Dealings),
+		Anchors:       slices.Clip(old.Anchors),
+		Shares:        slices.Clip(old.Shares),
+		Turnout:       old.Turnout,
+		BatchesSigned: old.BatchesSigned,
+	}
+	s.changed.markJob(j, parts{})
+	return j.record
+}
+
+// logMilestone logs an event of a job that is being edited.
+func (s *State) logMilestone(j *openJob, event *api.Event) {
+	event.Job = j.record.Id
+	j.record.Leaves = append(j.record.Leaves, s.log(event))
+}
+
+// advance moves a job that is being edited to a later stage.
+func (s *State) advance(j *openJob, stage api.Stage, deadline int64) {
+	s.dismiss(j)
+	j.record.Stage, j.record.DeadlineMs = stage, deadline
+	if !stage.Final() {
+		s.admit(j)
+	}
+}
+
+// admit lists a job under its stage and deadline, and dismiss undoes that.
+func (s *State) admit(j *openJob) {
+	s.open[j.record.Id] = j
+	if j.record.Stage == api.Stage_STAGE_DRAWING {
+		s.drawing[j.record.Id] = j
+	}
+	s.agenda = slices.Insert(s.agenda, s.placeOnAgenda(j), j)
+}
+
+func (s *State) dismiss(j *openJob) {
+	delete(s.open, j.record.Id)
+	if j.record.Stage == api.Stage_STAGE_DRAWING {
+		delete(s.drawing, j.record.Id)
+		j.registry = nil
+		s.step.mayDepart = true
+	}
+	at := s.placeOnAgenda(j)
+	s.agenda = slices.Delete(s.agenda, at, at+1)
+}
+
+func (s *State) placeOnAgenda(j *openJob) int {
+	at, _ := slices.BinarySearchFunc(s.agenda, j, func(a, b *openJob) int {
+		return cmp.Or(cmp.Compare(a.record.DeadlineMs, b.record.DeadlineMs), cmp.Compare(a.record.Id, b.record.Id))
+	})
+	return at
+}
+
+// checkStage refuses a message that is taken in only one stage.
+func checkStage(record *api.Job, stage api.Stage, messages string) error {
+	switch {
+	case record.Stage < stage:
+		return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d is %s, and takes no %s yet", record.Id, record.Stage.Name(), messages)
+	case record.Stage > stage:
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "job %d is %s, and takes no more %s", record.Id, record.Stage.Name(), messages)
+	}
+	return nil
+}
+
+// clock writes a ledger time for a refusal.
+func clock(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }

@@ -1,0 +1,227 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+const (
+	// maxOperators keeps a registry within one response of the API.
+	maxOperators = 50_000
+	maxAddress   = 255
+)
+
+func isRegistered(op *api.Operator) bool { return op != nil && !op.Left }
+
+// FormerOf returns the identity whose stored record the rules need along with a
+// command, in case it is of an operator that has left. For most it is nil.
+func FormerOf(command *rulespb.Command) []byte {
+	w := command.GetWrite()
+	if w.GetWrite().GetRegister().GetKey() != nil || w.GetWrite().GetLeave() != nil {
+		return w.Signer
+	}
+	return nil
+}
+
+// latestRecord prefers memory, which is ahead of what has been stored.
+func (s *State) latestRecord(identity []byte, former *api.Operator) *api.Operator {
+	if op := s.Operator(identity); op != nil || !former.GetLeft() {
+		return op
+	}
+	return former
+}
+
+func copyOperator(op *api.Operator) *api.Operator {
+	return &api.Operator{
+		Identity:   op.Identity,
+		Address:    op.Address,
+		Stake:      op.Stake,
+		Key:        op.Key,
+		Away:       op.Away,
+		Leaving:    op.Leaving,
+		Left:       op.Left,
+		Earned:     op.Earned,
+		Committees: op.Committees,
+		OpenJobs:   op.OpenJobs,
+	}
+}
+
+// putOperator is the only way in which an operator's record changes.
+func (s *State) putOperator(op *api.Operator) {
+	identity := key(op.Identity)
+	s.roster.update(s.operators[identity], op)
+	s.operators[identity] = op
+	s.changed.operators = append(s.changed.operators, identity)
+}
+
+// amend changes a copy of an operator's record, stores it and logs it.
+func (s *State) amend(old *api.Operator, change func(*api.Operator)) {
+	op := copyOperator(old)
+	change(op)
+	s.putOperator(op)
+	s.log(&api.Event{Kind: &api.Event_Operator{Operator: op}})
+}
+
+func (s *State) registered(identity []byte) (*api.Operator, error) {
+	op := s.Operator(identity)
+	if !isRegistered(op) {
+		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "the signer is not a registered operator")
+	}
+	return op, nil
+}
+
+func (s *State) planRegister(identity []byte, former *api.Operator, register *api.Register) (plan, error) {
+	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
+	if address := register.GetAddress(); address == "" || len(address) > maxAddress || strings.ContainsFunc(address, unprintable) {
+		return refuse(api.Reason_REASON_MALFORMED, "an address has 1 to %d printable ASCII characters and no spaces", maxAddress)
+	}
+	if register.Key == nil {
+		return s.planUpdate(identity, register)
+	}
+
+	old := s.latestRecord(identity, former)
+	if isRegistered(old) {
+		return refuse(api.Reason_REASON_DUPLICATE, "this operator is registered already")
+	}
+	if err := checkNextKey(old, register.Key); err != nil {
+		return plan{}, err
+	}
+	switch {
+	case register.Stake < s.genesis.MinStake:
+		return refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "the least stake is %d, not %d", s.genesis.MinStake, register.Stake)
+	case s.roster.count >= maxOperators:
+		return refuse(api.Reason_REASON_NOT_ALLOWED, "the network is full, with %d operators", maxOperators)
+	}
+	if err := s.checkFunds(identity, register.Stake, "the stake"); err != nil {
+		return plan{}, err
+	}
+	return will(0, func() {
+		s.debit(identity, register.Stake)
+		s.changed.keep = append(s.changed.keep, hash(register.Key.Hash))
+		past := &api.Operator{Identity: identity, Earned: old.GetEarned(), Committees: old.GetCommittees()}
+		s.amend(past, func(op *api.Operator) {
+			op.Address, op.Stake, op.Key = register.Address, register.Stake, register.Key
+		})
+	}), nil
+}
+
+// planUpdate moves an operator or raises its stake. Only leaving lowers a stake.
+func (s *State) planUpdate(identity []byte, register *api.Register) (plan, error) {
+	old, err := s.registered(identity)
+	if err != nil {
+		return plan{}, err
+	}
+	raise := max(register.Stake, old.Stake) - old.Stake
+	if err := s.checkFunds(identity, raise, "raising the stake"); err != nil {
+		return plan{}, err
+	}
+	return will(0, func() {
+		if raise == 0 && register.Address == old.Address {
+			return
+		}
+		s.debit(identity, raise)
+		s.amend(old, func(op *api.Operator) { op.Address, op.Stake = register.Address, op.Stake+raise })
+	}), nil
+}
+
+// checkNextKey holds epochs to a rising order, across leaving and coming back
+// too, so that an epoch never names two keys.
+func checkNextKey(op *api.Operator, next *api.EpochKey) error {
+	switch {
+	case !isHash(next.GetHash()) || !isHash(next.GetDigest()):
+		return api.Refuse(api.Reason_REASON_MALFORMED, "an epoch key needs a hash and a digest")
+	case op != nil && next.Epoch <= op.Key.Epoch:
+		return api.Refuse(api.Reason_REASON_DUPLICATE, "epoch %d is not after this operator's last, %d", next.Epoch, op.Key.Epoch)
+	}
+	return nil
+}
+
+func (s *State) planRotate(identity []byte, rotate *api.Rotate) (plan, error) {
+	old, err := s.registered(identity)
+	if err != nil {
+		return plan{}, err
+	}
+	if err := checkNextKey(old, rotate.GetKey()); err != nil {
+		return plan{}, err
+	}
+	return will(0, func() {
+		s.changed.keep = append(s.changed.keep, hash(rotate.Key.Hash))
+		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
+		s.amend(old, func(op *api.Operator) { op.Key = rotate.Key })
+	}), nil
+}
+
+func (s *State) planLeave(identity []byte, former *api.Operator) (plan, error) {
+	old := s.latestRecord(identity, former)
+	if old == nil {
+		return refuse(api.Reason_REASON_NOT_ALLOWED, "the signer has never been an operator")
+	}
+	// Even a Leave that does nothing is remembered, lest it be replayed after a return.
+	return will(0, func() {
+		if !old.Leaving && !old.Left {
+			s.amend(old, func(op *api.Operator) { op.Leaving = true })
+			s.step.mayDepart = true
+		}
+	}), nil
+}
+
+// releaseLeavers lets go the leaving operators that no job can name any more.
+func (s *State) releaseLeavers() {
+	if !s.step.mayDepart {
+		return
+	}
+	s.step.mayDepart = false
+	for _, identity := range distinct(slices.Collect(maps.Keys(s.roster.idleLeavers))) {
+		if s.mayBeDrawn(identity) {
+			continue
+		}
+		old := s.operators[identity]
+		s.credit(old.Identity, old.Stake)
+		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
+		s.amend(old, func(op *api.Operator) { op.Stake, op.Away, op.Leaving, op.Left = 0, false, false, true })
+	}
+}
+
+func (s *State) mayBeDrawn(identity key) bool {
+	for _, j := range s.drawing {
+		if j.registry.Has(identity[:]) {
+			return true
+		}
+	}
+	return false
+}
+
+// planHeartbeat has something to do only for an operator that is away.
+func (s *State) planHeartbeat(identity []byte) (plan, error) {
+	op, err := s.registered(identity)
+	switch {
+	case err != nil:
+		return plan{}, err
+	case !op.Away:
+		return done(0), nil
+	}
+	return will(0, func() { s.setAway(identity, false) }), nil
+}
+
+func (s *State) markPresence(presence *rulespb.Presence) {
+	present := make(map[string]bool)
+	for _, identity := range presence.GetPresent() {
+		present[string(identity)] = true
+		s.setAway(identity, false)
+	}
+	for _, identity := range presence.GetAway() {
+		if !present[string(identity)] {
+			s.setAway(identity, true)
+		}
+	}
+}
+
+func (s *State) setAway(identity []byte, away bool) {
+	if old := s.Operator(identity); isRegistered(old) && old.Away != away {
+		s.amend(old, func(op *api.Operator) { op.Away = away })
+	}
+}

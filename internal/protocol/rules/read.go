@@ -1,0 +1,119 @@
+package rules
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// NextDeadline returns the time of the earliest deadline, or zero if no job is open.
+func (s *State) NextDeadline() time.Time {
+	if len(s.agenda) == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(s.agenda[0].record.DeadlineMs)
+}
+
+// Job returns an open job, or nil.
+func (s *State) Job(id uint64) *api.Job {
+	if j, ok := s.open[id]; ok {
+		return j.record
+	}
+	return nil
+}
+
+// Record returns an open job with all of its parts, freshly encoded.
+func (s *State) Record(id uint64) (Record, bool) {
+	j, ok := s.open[id]
+	if !ok {
+		return Record{}, false
+	}
+	return j.export(parts{key: true, ballots: true}), true
+}
+
+// OpenJobs returns the open jobs, oldest first.
+func (s *State) OpenJobs() []*api.Job { return oldestFirst(s.open) }
+
+// AwaitingBeacon returns the jobs that are drawing, oldest first.
+func (s *State) AwaitingBeacon() []*api.Job { return oldestFirst(s.drawing) }
+
+func oldestFirst(jobs map[uint64]*openJob) []*api.Job {
+	var records []*api.Job
+	for _, id := range slices.Sorted(maps.Keys(jobs)) {
+		records = append(records, jobs[id].record)
+	}
+	return records
+}
+
+// Balance returns what an account holds.
+func (s *State) Balance(account []byte) uint64 {
+	if !isKey(account) {
+		return 0
+	}
+	return s.accounts[key(account)]
+}
+
+// Operator returns an operator, or nil. One that has left is forgotten at the next TakeChanges.
+func (s *State) Operator(identity []byte) *api.Operator {
+	if !isKey(identity) {
+		return nil
+	}
+	return s.operators[key(identity)]
+}
+
+// Operators returns every operator that has not left, in no order.
+func (s *State) Operators() []*api.Operator {
+	operators := make([]*api.Operator, 0, s.roster.count)
+	for _, op := range s.operators {
+		if !op.Left {
+			operators = append(operators, op)
+		}
+	}
+	return operators
+}
+
+// EpochsInUse returns, in rising order, an operator's current epoch and those
+// that open jobs have pinned.
+func (s *State) EpochsInUse(identity []byte) []uint64 {
+	op := s.Operator(identity)
+	if !isRegistered(op) {
+		return nil
+	}
+	epochs := []uint64{op.Key.Epoch}
+	if op.OpenJobs == 0 {
+		return epochs
+	}
+	for _, j := range s.agenda {
+		if member := j.record.MemberNumber(identity); member != 0 {
+			epochs = append(epochs, j.record.Drawn.Committee[member-1].Key.Epoch)
+		}
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
+}
+
+// Stats are the sizes of things.
+type Stats struct {
+	Jobs, Leaves, Burnt                uint64
+	OpenJobs, Operators, OperatorsAway int
+	// Accounts counts those that hold money.
+	Accounts int
+}
+
+// Stats counts without looking at any record.
+func (s *State) Stats() Stats {
+	return Stats{
+		Jobs:          s.jobCount,
+		Leaves:        s.leafCount,
+		Burnt:         s.burnt,
+		OpenJobs:      len(s.open),
+		Operators:     s.roster.count,
+		OperatorsAway: s.roster.away,
+		Accounts:      len(s.accounts),
+	}
+}
+
+func isKey(b []byte) bool  { return len(b) == len(key{}) }
+func isHash(b []byte) bool { return len(b) == len(hash{}) }

@@ -1,0 +1,139 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Saved is the latest of each record that [Changes] has listed. Order does not matter.
+type Saved struct {
+	Counters  *rulespb.Counters // nil in a new network
+	Accounts  []Account         // empty ones may be left out
+	Operators []*api.Operator   // those that have left may be left out
+	Jobs      []Record          // the open ones
+	Answers   []*rulespb.Answer
+	// Registries must include those of the jobs that are drawing.
+	Registries []Registry
+}
+
+// Restore returns the state that was saved. With nothing saved that is a new
+// network's, whose first changes include the accounts of the genesis.
+func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
+	network, err := records.NewNetwork(g)
+	if err != nil {
+		return nil, err
+	}
+	s := &State{
+		genesis:   g,
+		network:   network,
+		accounts:  make(map[key]uint64),
+		operators: make(map[key]*api.Operator),
+		answers:   newAnswers(),
+		open:      make(map[uint64]*openJob),
+		drawing:   make(map[uint64]*openJob),
+		roster:    roster{idleLeavers: make(map[key]struct{})},
+	}
+	if saved.Counters == nil {
+		for _, account := range g.Accounts {
+			s.credit(account.Key, account.Balance)
+		}
+		s.changed.counters = true
+		return s, nil
+	}
+
+	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
+	for _, account := range saved.Accounts {
+		if account.Balance > 0 {
+			s.accounts[account.Key] = account.Balance
+		}
+	}
+	for _, op := range saved.Operators {
+		if !op.Left {
+			s.putOperator(op)
+		}
+	}
+	for _, answer := range saved.Answers {
+		s.answers.add(answer)
+	}
+	if err := s.restoreJobs(saved); err != nil {
+		return nil, err
+	}
+	s.changed = changeSet{}
+	return s, nil
+}
+
+func (s *State) restoreJobs(saved Saved) error {
+	parsed := make(map[hash]*records.Registry)
+	for _, record := range saved.Jobs {
+		j, err := s.restoreJob(record)
+		if err == nil && j.record.Stage == api.Stage_STAGE_DRAWING {
+			j.registry, err = restoreRegistry(hash(j.record.Requested.RegistryHash), saved.Registries, parsed)
+		}
+		if err != nil {
+			return fmt.Errorf("job: cannot restore job %d: %w", record.Job.GetId(), err)
+		}
+		s.admit(j)
+	}
+	for _, loss := range saved.Counters.Losses {
+		j, ok := s.open[loss.Job]
+		if !ok {
+			return fmt.Errorf("job: job %d is open, but was not saved", loss.Job)
+		}
+		j.lostMs = loss.Ms
+	}
+	return nil
+}
+
+func (s *State) restoreJob(record Record) (*openJob, error) {
+	stage := record.Job.GetStage()
+	if stage.Final() {
+		return nil, fmt.Errorf("it is %s", stage.Name())
+	}
+	params, err := records.Params(s.network.Profile, record.Job.Spec())
+	if err != nil {
+		return nil, err
+	}
+	j := &openJob{record: record.Job, params: params}
+	if len(j.record.Dealings) > 0 {
+		if _, err := bfv.ParseKey(params.Profile, record.Key); err != nil {
+			return nil, err
+		}
+		j.key = record.Key
+	}
+	if j.record.Turnout.GetBatches() > 0 {
+		if j.sum, err = bfv.ParseCiphertext(params.Profile, params.Counters, record.Sum); err != nil {
+			return nil, err
+		}
+	}
+	switch stage {
+	case api.Stage_STAGE_VOTING:
+		j.serials = newSerialSet(j.record.Spec().MaxVoters)
+		copy(j.serials, record.Serials)
+		if marked, counted := j.serials.count(), j.record.Turnout.GetBallots(); marked != counted {
+			return nil, fmt.Errorf("it has %d serials for %d ballots", marked, counted)
+		}
+	case api.Stage_STAGE_PUBLISHING:
+		j.counts, err = records.Tally(params, j.record.Closed, j.record.Shares)
+	}
+	return j, err
+}
+
+// restoreRegistry parses each registry once, however many jobs name it.
+func restoreRegistry(name hash, saved []Registry, parsed map[hash]*records.Registry) (*records.Registry, error) {
+	if registry, ok := parsed[name]; ok {
+		return registry, nil
+	}
+	at := slices.IndexFunc(saved, func(r Registry) bool { return r.Hash == name })
+	if at < 0 {
+		return nil, fmt.Errorf("its registry %x was not saved", name)
+	}
+	registry, err := records.ParseRegistry(name[:], saved[at].Data)
+	parsed[name] = registry
+	return registry, err
+}

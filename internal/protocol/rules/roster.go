@@ -1,0 +1,87 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// The roster keeps up with the operators' records, so that no command has to
+// go through them all.
+type roster struct {
+	count, away int // of those that have not left
+
+	// entries is the registry that a request would get now.
+	entries []*api.Registry_Entry
+	// frozen is a copy of entries that requests share until entries change.
+	frozen *frozenRegistry
+
+	// idleLeavers are leaving and sit on no committee.
+	idleLeavers map[key]struct{}
+}
+
+type frozenRegistry struct {
+	encoded Registry
+	drawn   *records.Registry
+}
+
+// update takes note that an operator's record, nil if it had none, was replaced.
+func (r *roster) update(old, op *api.Operator) {
+	r.tally(old, -1)
+	r.tally(op, +1)
+	if op.Leaving && op.OpenJobs == 0 {
+		r.idleLeavers[key(op.Identity)] = struct{}{}
+	} else {
+		delete(r.idleLeavers, key(op.Identity))
+	}
+
+	was, is := isListed(old), isListed(op)
+	if was == is && (!is || old.Stake == op.Stake && old.Away == op.Away) {
+		return
+	}
+	r.frozen = nil
+	at, _ := records.FindEntry(r.entries, op.Identity)
+	entry := &api.Registry_Entry{Operator: op.Identity, Stake: op.Stake, Away: op.Away}
+	switch {
+	case !is:
+		r.entries = slices.Delete(r.entries, at, at+1)
+	case !was:
+		r.entries = slices.Insert(r.entries, at, entry)
+	default:
+		r.entries[at] = entry
+	}
+}
+
+func isListed(op *api.Operator) bool { return isRegistered(op) && !op.Leaving }
+
+func (r *roster) tally(op *api.Operator, by int) {
+	if isRegistered(op) {
+		r.count += by
+		if op.Away {
+			r.away += by
+		}
+	}
+}
+
+// freeze returns the registry as it stands.
+func (r *roster) freeze() *frozenRegistry {
+	if r.frozen != nil {
+		return r.frozen
+	}
+	entries := slices.Clone(r.entries)
+	drawn, err := records.NewRegistry(entries)
+	if err != nil {
+		panic(fmt.Sprintf("job: the roster is out of order: %v", err))
+	}
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{}, &api.Registry{Entries: entries})
+	if err != nil {
+		panic(fmt.Sprintf("job: cannot encode the registry: %v", err))
+	}
+	r.frozen = &frozenRegistry{encoded: Registry{Hash: sha256.Sum256(data), Data: data}, drawn: drawn}
+	return r.frozen
+}

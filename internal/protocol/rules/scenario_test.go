@@ -1,0 +1,206 @@
+package rules_test
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// TestScenarios plays the files in testdata; -rewrite records their output anew.
+// Each begins with alice holding 1000, bob 50, and op1 to op6 100 each.
+//
+// A directive is named for its command, and [scenario.command] shows the
+// arguments. Any may have at=TIME, from the start, and outage=DURATION. One with
+// as=NAME can be sent once more by "again as=NAME". "reach stage=STAGE" quietly
+// requests a job and takes it to that stage. "tick" is an entry with no command.
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		s := &scenario{world: newWorld(t, newGenesis(bfv.Toy, 6)), named: make(map[string]*rulespb.Command)}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s.t, s.directive = t, d
+			return s.play()
+		})
+		s.checkUnchanged()
+	})
+}
+
+type scenario struct {
+	*world
+	directive *datadriven.TestData
+	named     map[string]*rulespb.Command
+}
+
+func (s *scenario) play() string {
+	at := epoch.Add(s.duration("at", s.now.Sub(epoch)))
+	s.require(!at.Before(s.now), "%s: time goes back", s.directive.Pos)
+	s.now = at
+
+	switch s.directive.Cmd {
+	case "operators":
+		for i := range s.number("count", 3) {
+			s.must(s.register(fmt.Sprint("op", i+1), "host:1", 10, 1))
+		}
+		return "ok"
+	case "reach":
+		return s.reach(s.text("stage", ""))
+	case "show":
+		return s.show(s.texts("accounts"))
+	case "again":
+		return describe(s.submit(s.named[s.text("as", "")], 0))
+	}
+	command := s.command()
+	if w := command.GetWrite(); w != nil && s.directive.HasArg("expires") {
+		w.Write.ExpiresMs = epoch.Add(s.duration("expires", 0)).UnixMilli()
+	}
+	s.named[s.text("as", "")] = command
+	return describe(s.submit(command, s.duration("outage", 0)))
+}
+
+func (s *scenario) command() *rulespb.Command {
+	id, by, op := s.number("job", 1), s.text("by", "alice"), s.text("op", "")
+	member, version := s.member(id, s.number("member", 0)), int(s.number("version", 1))
+	switch s.directive.Cmd {
+	case "tick":
+		return nil
+	case "transfer":
+		return s.transfer(by, s.text("to", ""), s.number("amount", 0))
+	case "register":
+		return s.register(op, s.text("address", "host:1"), s.number("stake", 10), s.number("epoch", 0))
+	case "rotate":
+		return s.rotate(op, s.number("epoch", 0))
+	case "leave":
+		return s.leave(op)
+	case "heartbeat":
+		return s.heartbeat(op)
+	case "presence":
+		return presence(s.texts("away"), s.texts("present"))
+	case "request":
+		return s.request(by, s.askedFor())
+	case "cancel":
+		return s.cancel(by, id)
+	case "draw":
+		return draw(s.numbers("job", 1)...)
+	case "deal":
+		command := s.deal(member, id, version)
+		command.GetWrite().KeyPart = s.spoil(command.GetWrite().KeyPart)
+		return command
+	case "batch":
+		command := s.batch(id, s.specOf(id), s.numbers("serials"), s.numbers("weights"), s.numbers("signers", 1, 2))
+		command.GetBatch().Sum = s.spoil(command.GetBatch().Sum)
+		return command
+	case "anchor":
+		command := s.anchor(member, id, version)
+		set := command.GetWrite().Write.GetSetAnchor()
+		set.Hash = s.spoil(set.Hash)
+		return command
+	case "share":
+		command := s.share(member, id, version)
+		if on := s.numbers("anchor"); on != nil { // a member and a version
+			restingOn(anchorHash(s.member(id, on[0]), id, int(on[1])), command)
+		}
+		give := command.GetWrite().Write.GetGiveShare()
+		give.Value = s.spoil(give.Value)
+		return command
+	case "publish":
+		return s.publish(by, id, s.numbers("counts"))
+	}
+	s.t.Fatalf("%s: no such directive", s.directive.Pos)
+	return nil
+}
+
+func (s *scenario) spoil(data []byte) []byte {
+	if s.directive.HasArg("truncated") {
+		return data[1:]
+	}
+	return data
+}
+
+func (s *scenario) askedFor() *api.JobSpec {
+	spec := s.spec()
+	spec.Committee, spec.Threshold = uint32(s.number("n", 3)), uint32(s.number("t", 2))
+	spec.Fee, spec.MaxWeight = s.number("fee", spec.Fee), s.number("max-weight", spec.MaxWeight)
+	spec.MinBallots = uint32(s.number("min-ballots", 2))
+	spec.ClosesMs = epoch.Add(s.duration("closes", s.now.Sub(epoch)+time.Minute)).UnixMilli()
+	return spec
+}
+
+// reach has members 1 and 2 do all the work, and serials 0 to 2 vote.
+func (s *scenario) reach(stage string) string {
+	id := s.must(s.request("alice", s.askedFor())).Job
+	for s.state.Job(id).GetStage().Name() != stage {
+		switch j := s.state.Job(id); j.GetStage() {
+		case api.Stage_STAGE_DRAWING:
+			s.must(draw(id))
+		case api.Stage_STAGE_KEYGEN:
+			s.must(s.deal(s.member(id, uint64(len(j.Dealings)+1)), id, 1))
+		case api.Stage_STAGE_VOTING:
+			s.must(s.batch(id, j.Spec(), []uint64{0, 1, 2}, nil, []uint64{1, 2}))
+			s.now = time.UnixMilli(j.DeadlineMs)
+			s.apply(nil, 0)
+		case api.Stage_STAGE_DECRYPTING:
+			s.must(s.share(s.member(id, uint64(len(j.Shares)+1)), id, 1))
+		default:
+			s.t.Fatalf("%s: the job never gets there", s.directive.Pos)
+		}
+	}
+	return describeJob(s.state.Job(id))
+}
+
+func (s *scenario) show(accounts []string) string {
+	var lines []string
+	for _, name := range accounts {
+		line := fmt.Sprintf("%s holds %d", name, s.state.Balance(keyOf(name)))
+		if op := s.disk.operator(keyOf(name)); op != nil {
+			line += fmt.Sprintf("; %s, earned %d, open jobs %d, epochs in use %v",
+				describeOperator(op), op.Earned, op.OpenJobs, s.state.EpochsInUse(op.Identity))
+		}
+		lines = append(lines, line)
+	}
+	for _, j := range s.state.OpenJobs() {
+		lines = append(lines, describeJob(j))
+	}
+	if len(lines) == 0 {
+		return "no open job"
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (s *scenario) texts(name string) []string {
+	arg, _ := s.directive.Arg(name)
+	return arg.Vals
+}
+
+func (s *scenario) text(name, otherwise string) string {
+	return append(s.texts(name), otherwise)[0]
+}
+
+func (s *scenario) numbers(name string, otherwise ...uint64) []uint64 {
+	if !s.directive.HasArg(name) {
+		return otherwise
+	}
+	var numbers []uint64
+	for _, text := range s.texts(name) {
+		number, err := strconv.ParseUint(text, 10, 64)
+		s.require(err == nil, "%s: %v", s.directive.Pos, err)
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+func (s *scenario) number(name string, otherwise uint64) uint64 {
+	return s.numbers(name, otherwise)[0]
+}
+
+func (s *scenario) duration(name string, otherwise time.Duration) time.Duration {
+	d, err := time.ParseDuration(s.text(name, otherwise.String()))
+	s.require(err == nil, "%s: %v", s.directive.Pos, err)
+	return d
+}

@@ -1,0 +1,165 @@
+package rules
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Edition numbers these rules in every command. A program that would apply some
+// entry differently from this one must have a later edition.
+const Edition = 0
+
+// A key names an account or an operator, and a hash a blob or a write.
+type (
+	key  = [32]byte
+	hash = [32]byte
+)
+
+// State is all that the rules remember.
+type State struct {
+	genesis *genesis.Genesis
+	network records.Network
+
+	jobCount, leafCount, burnt uint64
+
+	accounts  map[key]uint64
+	operators map[key]*api.Operator // one that leaves stays until its record has been taken
+	answers   answers
+	open      map[uint64]*openJob
+
+	// These follow from the above, and are kept for speed.
+	agenda  []*openJob          // the open jobs by deadline, then id
+	drawing map[uint64]*openJob // those that await a beacon
+	roster  roster
+
+	changed changeSet
+	step    step
+}
+
+// step holds the entry that is being applied and what has come of it so far.
+type step struct {
+	revision uint64
+	now      int64
+	events   []*api.Event
+	// mayDepart is set when something that held back a leaving operator has ended.
+	mayDepart bool
+}
+
+// An Entry is one step of the ledger.
+type Entry struct {
+	// Revision rises from entry to entry. It is stamped on the jobs that change.
+	Revision uint64
+	// Time is ledger time, which never goes back.
+	Time time.Time
+	// Outage is for how long before Time the ledger took no writes.
+	Outage time.Duration
+	// Command is nil in an entry that only moves time on.
+	Command *rulespb.Command
+	// Former is the stored record, if any, of the operator that [FormerOf] names.
+	Former *api.Operator
+}
+
+// A Result is what came of an entry.
+type Result struct {
+	// Outcome is set if the command was accepted, now or before.
+	Outcome *api.Outcome
+	// Err is set if it was refused. It is or wraps an *api.Refusal.
+	Err error
+	// Events are the log's new leaves, and the first has the index FirstLeaf.
+	// Those of deadlines come first; an accepted batch's is the last.
+	Events    []*api.Event
+	FirstLeaf uint64
+}
+
+// Apply fires the deadlines that are due, and then runs the entry's command.
+func (s *State) Apply(entry Entry) Result {
+	s.step = step{revision: entry.Revision, now: entry.Time.UnixMilli()}
+	result := Result{FirstLeaf: s.leafCount}
+
+	s.chargeOutage(entry.Outage.Milliseconds())
+	s.fireDeadlines()
+	s.releaseLeavers()
+	s.forgetExpired()
+	if entry.Command != nil {
+		result.Outcome, result.Err = s.run(entry.Command, entry.Former)
+		s.releaseLeavers()
+	}
+	result.Events = s.step.events
+	return result
+}
+
+// Check tells, cheaply and without changing anything, whether a command is worth
+// verifying and logging. It needs no key part or sum. It returns a refusal, or
+// the outcome of a write that is already done, or neither: go ahead. former is as in an [Entry].
+//
+// A replica that lags may refuse what a current one would not, so it should
+// catch up and ask again before it passes a refusal on.
+//
+// Check lets through a doomed write whose refusal has to be remembered, such as
+// a transfer of more than an account holds. Otherwise a copy of it that is still
+// in flight could succeed after its author had been told no.
+func (s *State) Check(command *rulespb.Command, former *api.Operator, now time.Time) (*api.Outcome, error) {
+	p, err := s.plan(command, former, now.UnixMilli())
+	if p.commit != nil && err == nil {
+		return nil, nil
+	}
+	return p.outcome, err
+}
+
+// A plan is what an admissible command would do. Making one changes nothing,
+// which is how [State.Check] and [State.Apply] come to share every rule.
+type plan struct {
+	outcome *api.Outcome
+	// commit is nil if there is nothing left to do. If it fails, the command is
+	// refused and has had no effect, except that the refusal may be remembered.
+	commit func() error
+}
+
+// done is the plan of a command that has had its effect already.
+func done(job uint64) plan { return plan{outcome: &api.Outcome{Job: job}} }
+
+// will is the plan of a command that can no longer be refused.
+func will(job uint64, effect func()) plan {
+	return plan{outcome: &api.Outcome{Job: job}, commit: func() error { effect(); return nil }}
+}
+
+func (s *State) run(command *rulespb.Command, former *api.Operator) (*api.Outcome, error) {
+	p, err := s.plan(command, former, s.step.now)
+	if p.commit != nil {
+		err = p.commit()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return p.outcome, nil
+}
+
+func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) (plan, error) {
+	switch kind := command.GetKind().(type) {
+	case *rulespb.Command_Write:
+		return s.planWrite(kind.Write, former, now)
+	case *rulespb.Command_Batch:
+		return s.planBatch(kind.Batch)
+	case *rulespb.Command_Draw:
+		return will(0, func() { s.drawAll(kind.Draw) }), nil
+	case *rulespb.Command_Presence:
+		return will(0, func() { s.markPresence(kind.Presence) }), nil
+	}
+	return refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
+}
+
+func refuse(reason api.Reason, format string, args ...any) (plan, error) {
+	return plan{}, api.Refuse(reason, format, args...)
+}
+
+// log appends an event to the ledger's log, and returns its position.
+func (s *State) log(event *api.Event) uint64 {
+	s.step.events = append(s.step.events, event)
+	s.leafCount++
+	s.changed.counters = true
+	return s.leafCount - 1
+}

@@ -1,0 +1,147 @@
+package rules
+
+import (
+	"errors"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// planWrite sees to it that a write takes effect once, however often it comes.
+func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (plan, error) {
+	if !isHash(w.GetId()) || !isKey(w.GetSigner()) {
+		return refuse(api.Reason_REASON_MALFORMED, "the write lacks an id or a signer")
+	}
+	if err := checkExpiry(w.Write, now); err != nil {
+		return plan{}, err
+	}
+	if answer, ok := s.answers.byID[hash(w.Id)]; ok {
+		if answer.Refusal != nil {
+			return plan{}, answer.Refusal
+		}
+		return plan{outcome: answer.Outcome}, nil
+	}
+
+	switch action := w.Write.GetAction().(type) {
+	// A repeat of these shows in the job's own record, or does no harm.
+	case *api.Write_Deal:
+		return s.planDeal(w, action.Deal)
+	case *api.Write_SetAnchor:
+		return s.planAnchor(w.Signer, action.SetAnchor)
+	case *api.Write_GiveShare:
+		return s.planShare(w.Signer, action.GiveShare)
+	case *api.Write_Heartbeat:
+		return s.planHeartbeat(w.Signer)
+
+	// A job accepts only one of these, so they need no bound of their own.
+	case *api.Write_Publish:
+		p, err := s.planPublish(w.Signer, action.Publish)
+		return s.remembering(w, p), err
+	case *api.Write_Cancel:
+		p, err := s.planCancel(w.Signer, action.Cancel)
+		return s.remembering(w, p), err
+	}
+	return s.planAccountWrite(w, former, now)
+}
+
+func checkExpiry(w *api.Write, now int64) error {
+	lifetime := records.MaxLifetime
+	if w.GetHeartbeat() != nil {
+		lifetime = records.MaxHeartbeatLifetime
+	}
+	switch expires := w.GetExpiresMs(); {
+	case expires <= now:
+		return api.Refuse(api.Reason_REASON_EXPIRED, "the write expired at %s, and ledger time is %s", clock(expires), clock(now))
+	case expires > now+lifetime.Milliseconds():
+		return api.Refuse(api.Reason_REASON_MALFORMED,
+			"the write expires at %s, over %v after ledger time, %s; check your clock", clock(expires), lifetime, clock(now))
+	}
+	return nil
+}
+
+// planAccountWrite plans the writes that belong to no job yet. Whether they are
+// admissible can change from no to yes, so a refusal is remembered too.
+func (s *State) planAccountWrite(w *rulespb.Write, former *api.Operator, now int64) (plan, error) {
+	p, err := s.planAction(w, former, now)
+	holds := s.Balance(w.Signer) + s.Operator(w.Signer).GetStake()
+	switch {
+	case err == nil:
+		holds -= s.spending(w.Write)
+	case mayChange(api.ReasonOf(err)):
+		p = plan{commit: func() error { return err }}
+	default:
+		return plan{}, err
+	}
+	if !s.answers.haveRoom(key(w.Signer), holds) {
+		return refuse(api.Reason_REASON_OVERLOADED,
+			"the ledger remembers too many writes, and for now takes more only from accounts that hold more")
+	}
+	if err != nil && s.Balance(w.Signer) == 0 {
+		return s.remembering(w, p), &EmptyAccountError{Account: w.Signer, Refusal: err}
+	}
+	return s.remembering(w, p), nil
+}
+
+// spending is what an admissible write takes from its signer.
+func (s *State) spending(w *api.Write) uint64 {
+	if spec := w.GetRequest(); spec != nil {
+		return spec.Fee + s.genesis.DrawCharge
+	}
+	return w.GetTransfer().GetAmount()
+}
+
+// An EmptyAccountError is how [State.Check] refuses a signer who has no money.
+// If the stored accounts show that it once had some, the write should be logged
+// all the same, so that its refusal is remembered. Otherwise it should not: any
+// stranger could then fill the log.
+type EmptyAccountError struct {
+	Account []byte
+	Refusal error
+}
+
+func (e *EmptyAccountError) Error() string { return e.Refusal.Error() }
+func (e *EmptyAccountError) Unwrap() error { return e.Refusal }
+
+// mayChange reports whether a refusal is meant as final, yet rests on state that may change.
+func mayChange(reason api.Reason) bool {
+	return reason == api.Reason_REASON_INSUFFICIENT_FUNDS ||
+		reason == api.Reason_REASON_NOT_ALLOWED ||
+		reason == api.Reason_REASON_DUPLICATE
+}
+
+func (s *State) planAction(w *rulespb.Write, former *api.Operator, now int64) (plan, error) {
+	signer := w.Signer
+	switch action := w.Write.GetAction().(type) {
+	case *api.Write_Transfer:
+		return s.planTransfer(w, action.Transfer)
+	case *api.Write_Register:
+		return s.planRegister(signer, former, action.Register)
+	case *api.Write_Rotate:
+		return s.planRotate(signer, action.Rotate)
+	case *api.Write_Leave:
+		return s.planLeave(signer, former)
+	case *api.Write_Request:
+		return s.planRequest(signer, action.Request, now)
+	}
+	return refuse(api.Reason_REASON_MALFORMED, "the write has no action that this ledger knows")
+}
+
+// remembering makes a plan keep its answer until the write expires.
+func (s *State) remembering(w *rulespb.Write, p plan) plan {
+	commit := p.commit
+	if commit == nil {
+		return p
+	}
+	p.commit = func() error {
+		err := commit()
+		answer := &rulespb.Answer{Id: w.Id, Signer: w.Signer, ExpiresMs: w.Write.ExpiresMs}
+		if !errors.As(err, &answer.Refusal) {
+			answer.Outcome = p.outcome
+		}
+		s.answers.add(answer)
+		s.changed.answers = append(s.changed.answers, answer)
+		return err
+	}
+	return p
+}

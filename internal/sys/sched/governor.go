@@ -1,0 +1,139 @@
+package sched
+
+import (
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/timerslack"
+)
+
+const (
+	// maxProcessors verify about five times the ballots that one job may bring.
+	maxProcessors = 8
+
+	// The collector's usual pace would start a cycle for nearly every large
+	// batch, since an operator's live heap is only a few megabytes.
+	restingGCPercent = 100
+	busyGCPercent    = 200
+
+	// restAfter is how long without work before processors and memory are given
+	// back. Taking memory again costs page faults, so it is not done in a hurry.
+	restAfter = 15 * time.Second
+
+	// timerSlack saves whole cores across thousands of operators.
+	timerSlack = 2 * time.Millisecond
+)
+
+// Slots returns how many tasks a scheduler should run at once on this machine.
+func Slots() int { return min(runtime.NumCPU(), maxProcessors) }
+
+// A Governor sizes the Go runtime to the work at hand, so that thousands of
+// operators fit on one machine. Every processor that a process has ever used
+// leaves a thread behind, so it has one unless a backlog calls for more.
+type Governor struct {
+	runtime settings
+
+	mu         sync.Mutex
+	processors int
+	tasks      int
+	holds      int
+	lastWork   time.Time
+	timer      *time.Timer // nil while at rest
+}
+
+// settings is what a Governor does to the process.
+type settings struct {
+	setProcessors func(int) int
+	setGCPercent  func(int) int
+	freeMemory    func()
+}
+
+// NewGovernor returns a governor of the whole process or, if there are others
+// in the process to think of, one that changes nothing.
+func NewGovernor(ownsProcess bool) *Governor {
+	if !ownsProcess {
+		ignore := func(int) int { return 0 }
+		return newGovernor(settings{ignore, ignore, func() {}})
+	}
+	timerslack.Allow(timerSlack)
+	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory})
+}
+
+func newGovernor(runtime settings) *Governor {
+	runtime.setProcessors(1)
+	g := &Governor{runtime: runtime, processors: 1}
+	g.Demand(0) // starting up leaves garbage too
+	return g
+}
+
+// freeMemory collects twice, because a sync.Pool survives one collection.
+func freeMemory() {
+	runtime.GC()
+	debug.FreeOSMemory()
+}
+
+// Demand reports how many tasks could be running now.
+func (g *Governor) Demand(tasks int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tasks = tasks
+	if wanted := min(tasks, Slots()); wanted > g.processors {
+		if g.processors == 1 {
+			g.runtime.setGCPercent(busyGCPercent)
+		}
+		// Each change stops the world, so take few steps.
+		g.processors = min(max(wanted, 2*g.processors), Slots())
+		g.runtime.setProcessors(g.processors)
+	}
+	g.stir()
+}
+
+// Stir reports work that needed no slot, but may have left garbage.
+func (g *Governor) Stir() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stir()
+}
+
+func (g *Governor) stir() {
+	g.lastWork = time.Now()
+	if g.timer == nil {
+		g.timer = time.AfterFunc(restAfter, g.restIfQuiet)
+	}
+}
+
+// Hold keeps the process from resting, ahead of work that must be quick, until
+// release is called.
+func (g *Governor) Hold() (release func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.holds++
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.holds--
+		g.stir()
+	}
+}
+
+func (g *Governor) restIfQuiet() {
+	g.mu.Lock()
+	if wait := restAfter - time.Since(g.lastWork); wait > 0 {
+		g.timer.Reset(wait)
+		g.mu.Unlock()
+		return
+	}
+	g.timer = nil
+	quiet := g.tasks == 0 && g.holds == 0 // if not, their end stirs the timer
+	if quiet && g.processors > 1 {
+		g.processors = 1
+		g.runtime.setProcessors(1)
+		g.runtime.setGCPercent(restingGCPercent)
+	}
+	g.mu.Unlock()
+	if quiet {
+		g.runtime.freeMemory()
+	}
+}

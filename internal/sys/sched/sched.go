@@ -1,0 +1,128 @@
+// Package sched shares an operator's processors among its jobs, and keeps
+// the process small while there is nothing to do.
+package sched
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"time"
+)
+
+// A Class ranks work before its deadline does.
+type Class int
+
+const (
+	// Committee work, a dealing or a share, goes first. Anyone can send ballots
+	// for free, and must not be able to starve it.
+	Committee Class = iota
+	// Ballots are batches to be verified.
+	Ballots
+	// Background work has nobody waiting for it.
+	Background
+)
+
+// A Scheduler runs a bounded number of tasks at once: the most urgent class
+// first, and within a class the earliest deadline. Its queue is as long as the
+// number of its callers, which they must bound.
+type Scheduler struct {
+	slots  int
+	demand func(tasks int)
+
+	mu       sync.Mutex
+	running  int
+	waiting  queue
+	arrivals uint64
+}
+
+// New returns a scheduler of so many slots. It reports every change in the
+// number of tasks, running and waiting, to demand, one call at a time.
+func New(slots int, demand func(tasks int)) *Scheduler {
+	return &Scheduler{slots: slots, demand: demand}
+}
+
+// Do waits for a slot and calls work, which must compute and never wait. If ctx
+// ends first, the work is dropped.
+func (s *Scheduler) Do(ctx context.Context, class Class, deadline time.Time, work func() error) error {
+	t := &task{class: class, deadline: deadline, start: make(chan struct{})}
+	s.mu.Lock()
+	s.arrivals++
+	t.arrival = s.arrivals
+	heap.Push(&s.waiting, t)
+	s.dispatch()
+	s.mu.Unlock()
+	defer s.leave(t)
+
+	select {
+	case <-t.start:
+	case <-ctx.Done():
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return work()
+}
+
+func (s *Scheduler) leave(t *task) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if t.index == started {
+		s.running--
+	} else {
+		heap.Remove(&s.waiting, t.index)
+	}
+	s.dispatch()
+}
+
+func (s *Scheduler) dispatch() {
+	s.demand(s.running + len(s.waiting))
+	for s.running < s.slots && len(s.waiting) > 0 {
+		s.running++
+		close(heap.Pop(&s.waiting).(*task).start)
+	}
+}
+
+// started is the index of a task that has left the queue.
+const started = -1
+
+type task struct {
+	class    Class
+	deadline time.Time
+	arrival  uint64
+	index    int
+	start    chan struct{}
+}
+
+type queue []*task
+
+func (q queue) Len() int { return len(q) }
+
+func (q queue) Less(i, j int) bool {
+	switch a, b := q[i], q[j]; {
+	case a.class != b.class:
+		return a.class < b.class
+	case !a.deadline.Equal(b.deadline):
+		return a.deadline.Before(b.deadline)
+	default:
+		return a.arrival < b.arrival
+	}
+}
+
+func (q queue) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *queue) Push(x any) {
+	t := x.(*task)
+	t.index = len(*q)
+	*q = append(*q, t)
+}
+
+func (q *queue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	t.index, (*q)[last] = started, nil
+	*q = (*q)[:last]
+	return t
+}

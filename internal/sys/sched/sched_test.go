@@ -1,0 +1,102 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestOrderAndDropping(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var demand int
+		s := New(1, func(tasks int) { demand = tasks })
+		busy := make(chan struct{})
+		go s.Do(t.Context(), Background, time.Time{}, func() error { <-busy; return nil })
+		synctest.Wait()
+
+		var ran []string
+		queue := func(ctx context.Context, name string, class Class, in time.Duration) {
+			go func() {
+				err := s.Do(ctx, class, time.Now().Add(in), func() error { ran = append(ran, name); return nil })
+				if !errors.Is(err, ctx.Err()) {
+					t.Errorf("%s: got %v, want %v", name, err, ctx.Err())
+				}
+			}()
+			synctest.Wait()
+		}
+		unwanted, drop := context.WithCancel(t.Context())
+		queue(t.Context(), "prepare", Background, 0)
+		queue(t.Context(), "first batch", Ballots, time.Second)
+		queue(t.Context(), "second batch", Ballots, time.Second)
+		queue(t.Context(), "late dealing", Committee, time.Hour)
+		queue(unwanted, "unwanted share", Committee, time.Second)
+		queue(t.Context(), "share", Committee, time.Minute)
+		drop()
+		if synctest.Wait(); demand != 6 {
+			t.Errorf("demand is %d with one task running and five waiting", demand)
+		}
+		close(busy)
+		synctest.Wait()
+		if want := []string{"share", "late dealing", "first batch", "second batch", "prepare"}; !slices.Equal(ran, want) || demand != 0 {
+			t.Errorf("ran %q and left a demand of %d, want %q", ran, demand, want)
+		}
+	})
+}
+
+func TestSlotsAreNeitherExceededNorLost(t *testing.T) {
+	const slots = 3
+	s := New(slots, func(int) {})
+	var running atomic.Int32
+	var callers sync.WaitGroup
+	for i := range 2000 {
+		callers.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%50)*20*time.Microsecond)
+			defer cancel()
+			s.Do(ctx, Class(i%3), time.Now(), func() error {
+				if running.Add(1) > slots {
+					t.Error("more tasks than slots are running")
+				}
+				time.Sleep(time.Microsecond)
+				running.Add(-1)
+				return nil
+			})
+		})
+	}
+	if callers.Wait(); s.running != 0 || len(s.waiting) != 0 {
+		t.Errorf("%d running and %d waiting after all have returned", s.running, len(s.waiting))
+	}
+}
+
+func TestGovernorGivesBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var processors, freed atomic.Int64
+		g := newGovernor(settings{
+			setProcessors: func(n int) int { return int(processors.Swap(int64(n))) },
+			setGCPercent:  func(int) int { return 0 },
+			freeMemory:    func() { freed.Add(1) },
+		})
+		expect := func(when string, wantProcessors int, wantFreed int64) {
+			t.Helper()
+			time.Sleep(10 * restAfter)
+			if processors.Load() != int64(wantProcessors) || freed.Load() != wantFreed {
+				t.Errorf("%s: %d processors and %d frees, want %d and %d", when, processors.Load(), freed.Load(), wantProcessors, wantFreed)
+			}
+		}
+		expect("after starting", 1, 1)
+		g.Demand(1)
+		expect("with one task", 1, 1)
+		g.Demand(1000)
+		expect("with a backlog", Slots(), 1)
+		release := g.Hold()
+		g.Demand(0)
+		expect("while held", Slots(), 1)
+		release()
+		expect("at rest", 1, 2)
+		expect("still at rest", 1, 2)
+	})
+}
