@@ -5,6 +5,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -81,3 +82,8 @@ func (j *Job) AnchorOf(member int) []byte {
 
 // Spec returns what the job's requester asked for.
 func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }
+
+// RollSize returns how many voters the job's roll has, which turnout is a part of.
+func (j *Job) RollSize() uint32 {
+	return cmp.Or(j.GetRoll().GetSize(), j.Spec().GetRollSize(), j.Spec().GetMaxVoters())
+}

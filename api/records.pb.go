@@ -176,6 +176,9 @@ type Job struct {
 	// How many accepted batches each member signed, in committee order.
 	BatchesSigned []uint32  `protobuf:"varint,15,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
 	Anchors       []*Anchor `protobuf:"bytes,16,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	// A milestone, between keyed and closed.
+	Sealed        *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Roll          *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +325,137 @@ func (x *Job) GetAnchors() []*Anchor {
 	return nil
 }
 
+func (x *Job) GetSealed() *Sealed {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *Job) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+// Roll is how many may vote, as the registrar last said.
+type Roll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	// How many serials the registrar has revoked.
+	Revoked       uint32 `protobuf:"varint,2,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Roll) Reset() {
+	*x = Roll{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Roll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Roll) ProtoMessage() {}
+
+func (x *Roll) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Roll.ProtoReflect.Descriptor instead.
+func (*Roll) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Roll) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Roll) GetRevoked() uint32 {
+	if x != nil {
+		return x.Revoked
+	}
+	return 0
+}
+
+// Gateway is a node that takes a poll's ballots.
+type Gateway struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Where voters reach it.
+	Url string `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	// The host and port that members dial.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gateway) Reset() {
+	*x = Gateway{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gateway) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gateway) ProtoMessage() {}
+
+func (x *Gateway) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
+func (*Gateway) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Gateway) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Gateway) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *Gateway) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // JobSpec is what a requester asks for.
 type JobSpec struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -341,13 +475,34 @@ type JobSpec struct {
 	KeygenWindowMs  int64  `protobuf:"varint,10,opt,name=keygen_window_ms,json=keygenWindowMs,proto3" json:"keygen_window_ms,omitempty"`
 	DecryptWindowMs int64  `protobuf:"varint,11,opt,name=decrypt_window_ms,json=decryptWindowMs,proto3" json:"decrypt_window_ms,omitempty"`
 	Fee             uint64 `protobuf:"varint,12,opt,name=fee,proto3" json:"fee,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How many are on the roll, which turnout is a part of. The other serials up
+	// to max_voters are spare. Zero means that none is.
+	RollSize uint32 `protobuf:"varint,13,opt,name=roll_size,json=rollSize,proto3" json:"roll_size,omitempty"`
+	// With less weight than this the job fails, as with too few ballots.
+	MinWeight uint64 `protobuf:"varint,14,opt,name=min_weight,json=minWeight,proto3" json:"min_weight,omitempty"`
+	// No ballot is taken before this time.
+	OpensMs int64 `protobuf:"varint,15,opt,name=opens_ms,json=opensMs,proto3" json:"opens_ms,omitempty"`
+	// The names of the groups by which results are given, if any.
+	Groups []string `protobuf:"bytes,16,rep,name=groups,proto3" json:"groups,omitempty"`
+	// A group with fewer ballots than this is withheld.
+	GroupMinimum uint32 `protobuf:"varint,17,opt,name=group_minimum,json=groupMinimum,proto3" json:"group_minimum,omitempty"`
+	// Gateways of the requester's own, beside the network's.
+	Gateways []*Gateway `protobuf:"bytes,18,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// The rest is only for pages to show. A description may have several lines.
+	Description string `protobuf:"bytes,19,opt,name=description,proto3" json:"description,omitempty"`
+	Organiser   string `protobuf:"bytes,20,opt,name=organiser,proto3" json:"organiser,omitempty"`
+	Contact     string `protobuf:"bytes,21,opt,name=contact,proto3" json:"contact,omitempty"`
+	// Show each voter the options in an order of their own.
+	Shuffle bool `protobuf:"varint,22,opt,name=shuffle,proto3" json:"shuffle,omitempty"`
+	// Leave the poll out of the explorer's list. That does not make it secret.
+	Unlisted      bool `protobuf:"varint,23,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +514,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +527,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobSpec) GetTitle() string {
@@ -459,6 +614,83 @@ func (x *JobSpec) GetFee() uint64 {
 	return 0
 }
 
+func (x *JobSpec) GetRollSize() uint32 {
+	if x != nil {
+		return x.RollSize
+	}
+	return 0
+}
+
+func (x *JobSpec) GetMinWeight() uint64 {
+	if x != nil {
+		return x.MinWeight
+	}
+	return 0
+}
+
+func (x *JobSpec) GetOpensMs() int64 {
+	if x != nil {
+		return x.OpensMs
+	}
+	return 0
+}
+
+func (x *JobSpec) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *JobSpec) GetGroupMinimum() uint32 {
+	if x != nil {
+		return x.GroupMinimum
+	}
+	return 0
+}
+
+func (x *JobSpec) GetGateways() []*Gateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
+func (x *JobSpec) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *JobSpec) GetOrganiser() string {
+	if x != nil {
+		return x.Organiser
+	}
+	return ""
+}
+
+func (x *JobSpec) GetContact() string {
+	if x != nil {
+		return x.Contact
+	}
+	return ""
+}
+
+func (x *JobSpec) GetShuffle() bool {
+	if x != nil {
+		return x.Shuffle
+	}
+	return false
+}
+
+func (x *JobSpec) GetUnlisted() bool {
+	if x != nil {
+		return x.Unlisted
+	}
+	return false
+}
+
 // Question is a question as people see it. Without max_score, a voter picks
 // from min to max of the options, and each option has one counter. With it, a
 // voter gives every option a score from 0 to max_score, each option has one
@@ -470,13 +702,14 @@ type Question struct {
 	Min           uint32                 `protobuf:"varint,3,opt,name=min,proto3" json:"min,omitempty"`
 	Max           uint32                 `protobuf:"varint,4,opt,name=max,proto3" json:"max,omitempty"`
 	MaxScore      uint32                 `protobuf:"varint,5,opt,name=max_score,json=maxScore,proto3" json:"max_score,omitempty"`
+	Description   string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +721,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +734,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Question) GetText() string {
@@ -539,6 +772,13 @@ func (x *Question) GetMaxScore() uint32 {
 	return 0
 }
 
+func (x *Question) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
 type Requested struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs    int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -548,14 +788,16 @@ type Requested struct {
 	// the unique id in the job digest, and what the beacon signs.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Names the Registry that the committee is drawn from.
-	RegistryHash  []byte `protobuf:"bytes,5,opt,name=registry_hash,json=registryHash,proto3" json:"registry_hash,omitempty"`
+	RegistryHash []byte `protobuf:"bytes,5,opt,name=registry_hash,json=registryHash,proto3" json:"registry_hash,omitempty"`
+	// The poll's gateways, for good: the network's at this time, and then its own.
+	Gateways      []*Gateway `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Requested) Reset() {
 	*x = Requested{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +809,7 @@ func (x *Requested) String() string {
 func (*Requested) ProtoMessage() {}
 
 func (x *Requested) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +822,7 @@ func (x *Requested) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requested.ProtoReflect.Descriptor instead.
 func (*Requested) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Requested) GetTimeMs() int64 {
@@ -618,6 +860,13 @@ func (x *Requested) GetRegistryHash() []byte {
 	return nil
 }
 
+func (x *Requested) GetGateways() []*Gateway {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 // Registry lists the operators as they stood at a request, ordered by key.
 type Registry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +877,7 @@ type Registry struct {
 
 func (x *Registry) Reset() {
 	*x = Registry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +889,7 @@ func (x *Registry) String() string {
 func (*Registry) ProtoMessage() {}
 
 func (x *Registry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +902,7 @@ func (x *Registry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry.ProtoReflect.Descriptor instead.
 func (*Registry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Registry) GetEntries() []*Registry_Entry {
@@ -675,7 +924,7 @@ type Drawn struct {
 
 func (x *Drawn) Reset() {
 	*x = Drawn{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +936,7 @@ func (x *Drawn) String() string {
 func (*Drawn) ProtoMessage() {}
 
 func (x *Drawn) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +949,7 @@ func (x *Drawn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Drawn.ProtoReflect.Descriptor instead.
 func (*Drawn) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Drawn) GetTimeMs() int64 {
@@ -743,7 +992,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +1004,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +1017,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Beacon) GetSignature() []byte {
@@ -797,7 +1046,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1058,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1071,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Member) GetOperator() []byte {
@@ -858,7 +1107,7 @@ type EpochKey struct {
 
 func (x *EpochKey) Reset() {
 	*x = EpochKey{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1119,7 @@ func (x *EpochKey) String() string {
 func (*EpochKey) ProtoMessage() {}
 
 func (x *EpochKey) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1132,7 @@ func (x *EpochKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochKey.ProtoReflect.Descriptor instead.
 func (*EpochKey) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochKey) GetEpoch() uint64 {
@@ -918,7 +1167,7 @@ type Dealing struct {
 
 func (x *Dealing) Reset() {
 	*x = Dealing{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1179,7 @@ func (x *Dealing) String() string {
 func (*Dealing) ProtoMessage() {}
 
 func (x *Dealing) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1192,7 @@ func (x *Dealing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dealing.ProtoReflect.Descriptor instead.
 func (*Dealing) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Dealing) GetMember() uint32 {
@@ -978,7 +1227,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1239,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1252,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Keyed) GetTimeMs() int64 {
@@ -1028,17 +1277,19 @@ func (x *Keyed) GetDealings() []*Dealing {
 }
 
 type Turnout struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ballots       uint32                 `protobuf:"varint,1,opt,name=ballots,proto3" json:"ballots,omitempty"`
-	Weight        uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	Batches       uint32                 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Ballots uint32                 `protobuf:"varint,1,opt,name=ballots,proto3" json:"ballots,omitempty"`
+	Weight  uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	Batches uint32                 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
+	// The ballots of each group, if the job has groups.
+	Groups        []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Turnout) Reset() {
 	*x = Turnout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1301,7 @@ func (x *Turnout) String() string {
 func (*Turnout) ProtoMessage() {}
 
 func (x *Turnout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1314,7 @@ func (x *Turnout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turnout.ProtoReflect.Descriptor instead.
 func (*Turnout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Turnout) GetBallots() uint32 {
@@ -1087,20 +1338,29 @@ func (x *Turnout) GetBatches() uint32 {
 	return 0
 }
 
+func (x *Turnout) GetGroups() []uint32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Certificate says that a threshold of members verified and stored a batch of
 // ballots, and that they add up to a given sum.
 type Certificate struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Entries       []*Certificate_Entry     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	SumDigest     []byte                   `protobuf:"bytes,2,opt,name=sum_digest,json=sumDigest,proto3" json:"sum_digest,omitempty"`
-	Signatures    []*Certificate_Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	state      protoimpl.MessageState   `protogen:"open.v1"`
+	Entries    []*Certificate_Entry     `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	SumDigest  []byte                   `protobuf:"bytes,2,opt,name=sum_digest,json=sumDigest,proto3" json:"sum_digest,omitempty"`
+	Signatures []*Certificate_Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	// Commits to every member's piece of the batch.
+	PiecesRoot    []byte `protobuf:"bytes,4,opt,name=pieces_root,json=piecesRoot,proto3" json:"pieces_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate) Reset() {
 	*x = Certificate{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1372,7 @@ func (x *Certificate) String() string {
 func (*Certificate) ProtoMessage() {}
 
 func (x *Certificate) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1385,7 @@ func (x *Certificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate.ProtoReflect.Descriptor instead.
 func (*Certificate) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Certificate) GetEntries() []*Certificate_Entry {
@@ -1149,20 +1409,32 @@ func (x *Certificate) GetSignatures() []*Certificate_Signature {
 	return nil
 }
 
+func (x *Certificate) GetPiecesRoot() []byte {
+	if x != nil {
+		return x.PiecesRoot
+	}
+	return nil
+}
+
 // Batch records the acknowledgement of some ballots.
 type Batch struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// A job's batches are numbered from 0.
-	Number        uint32       `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	Certificate   *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Number      uint32       `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Certificate *Certificate `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The serials of the entries that were not counted, since they had voted or
+	// were revoked. Their ciphertexts were taken out of the sum.
+	Skipped []uint32 `protobuf:"varint,4,rep,packed,name=skipped,proto3" json:"skipped,omitempty"`
+	// The weight of all the job's ballots, with this batch.
+	TotalWeight   uint64 `protobuf:"varint,5,opt,name=total_weight,json=totalWeight,proto3" json:"total_weight,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1446,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1459,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Batch) GetTimeMs() int64 {
@@ -1211,6 +1483,467 @@ func (x *Batch) GetCertificate() *Certificate {
 	return nil
 }
 
+func (x *Batch) GetSkipped() []uint32 {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+func (x *Batch) GetTotalWeight() uint64 {
+	if x != nil {
+		return x.TotalWeight
+	}
+	return 0
+}
+
+// Revoked records that the registrar withdrew passes that had not voted.
+type Revoked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Serials       []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoked) Reset() {
+	*x = Revoked{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoked) ProtoMessage() {}
+
+func (x *Revoked) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
+func (*Revoked) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Revoked) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Revoked) GetSerials() []uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+// Enlarged records that the registrar put more voters on the roll.
+type Enlarged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	RollSize      uint32                 `protobuf:"varint,2,opt,name=roll_size,json=rollSize,proto3" json:"roll_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enlarged) Reset() {
+	*x = Enlarged{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enlarged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enlarged) ProtoMessage() {}
+
+func (x *Enlarged) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enlarged.ProtoReflect.Descriptor instead.
+func (*Enlarged) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Enlarged) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Enlarged) GetRollSize() uint32 {
+	if x != nil {
+		return x.RollSize
+	}
+	return 0
+}
+
+// Release is a gateway's word that a poll has closed, and that it has answered
+// every ballot that reached it in time. docs/formats.md says what is signed.
+type Release struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many ballots it turned away because its line was full.
+	TurnedAway uint32 `protobuf:"varint,1,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`
+	// Since when it has been running with the poll's key.
+	ServingSinceMs int64  `protobuf:"varint,2,opt,name=serving_since_ms,json=servingSinceMs,proto3" json:"serving_since_ms,omitempty"`
+	Signature      []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Release) Reset() {
+	*x = Release{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Release) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Release) ProtoMessage() {}
+
+func (x *Release) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Release.ProtoReflect.Descriptor instead.
+func (*Release) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Release) GetTurnedAway() uint32 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *Release) GetServingSinceMs() int64 {
+	if x != nil {
+		return x.ServingSinceMs
+	}
+	return 0
+}
+
+func (x *Release) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Lapse is a replica's word that it listened for a gateway, without a break and
+// in vain, from one time to another.
+type Lapse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered from 1.
+	Replica       uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	FromMs        int64  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	UntilMs       int64  `protobuf:"varint,3,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapse) Reset() {
+	*x = Lapse{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapse) ProtoMessage() {}
+
+func (x *Lapse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapse.ProtoReflect.Descriptor instead.
+func (*Lapse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Lapse) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Lapse) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *Lapse) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Lapse) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// Hold says how a gateway's hold on a poll ended: with its release, with the
+// lapses of a quorum of replicas, or, with neither, not before time ran out.
+type Hold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Release       *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Lapses        []*Lapse               `protobuf:"bytes,2,rep,name=lapses,proto3" json:"lapses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Hold) GetRelease() *Release {
+	if x != nil {
+		return x.Release
+	}
+	return nil
+}
+
+func (x *Hold) GetLapses() []*Lapse {
+	if x != nil {
+		return x.Lapses
+	}
+	return nil
+}
+
+// Sealed ends the taking of ballots. Closed or Final follows in the same entry.
+type Sealed struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// One for each of the job's gateways, in their order.
+	Holds []*Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Voters who came in time may have been shut out.
+	CutShort bool `protobuf:"varint,3,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
+	// The SHA-256 of the counted serials, as GetJobResponse has them.
+	SerialsHash []byte `protobuf:"bytes,4,opt,name=serials_hash,json=serialsHash,proto3" json:"serials_hash,omitempty"`
+	Roll        *Roll  `protobuf:"bytes,5,opt,name=roll,proto3" json:"roll,omitempty"`
+	// How many ballots were counted at or after the close.
+	CountedAfterClose uint32 `protobuf:"varint,6,opt,name=counted_after_close,json=countedAfterClose,proto3" json:"counted_after_close,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Sealed) Reset() {
+	*x = Sealed{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealed) ProtoMessage() {}
+
+func (x *Sealed) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealed.ProtoReflect.Descriptor instead.
+func (*Sealed) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Sealed) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Sealed) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Sealed) GetCutShort() bool {
+	if x != nil {
+		return x.CutShort
+	}
+	return false
+}
+
+func (x *Sealed) GetSerialsHash() []byte {
+	if x != nil {
+		return x.SerialsHash
+	}
+	return nil
+}
+
+func (x *Sealed) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+func (x *Sealed) GetCountedAfterClose() uint32 {
+	if x != nil {
+		return x.CountedAfterClose
+	}
+	return 0
+}
+
+// LeftInLine is a gateway's count of the valid ballots that it had in line at a
+// seal. It is a note beside the job's record, and no part of it.
+type LeftInLine struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// An index into the job's gateways.
+	Gateway       uint32 `protobuf:"varint,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Ballots       uint32 `protobuf:"varint,3,opt,name=ballots,proto3" json:"ballots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeftInLine) Reset() {
+	*x = LeftInLine{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeftInLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeftInLine) ProtoMessage() {}
+
+func (x *LeftInLine) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeftInLine.ProtoReflect.Descriptor instead.
+func (*LeftInLine) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LeftInLine) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LeftInLine) GetGateway() uint32 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *LeftInLine) GetBallots() uint32 {
+	if x != nil {
+		return x.Ballots
+	}
+	return 0
+}
+
 // Closed fixes the one ciphertext that may be decrypted. A job with too few
 // ballots never has one.
 type Closed struct {
@@ -1219,14 +1952,16 @@ type Closed struct {
 	Turnout     *Turnout               `protobuf:"bytes,2,opt,name=turnout,proto3" json:"turnout,omitempty"`
 	TotalDigest []byte                 `protobuf:"bytes,3,opt,name=total_digest,json=totalDigest,proto3" json:"total_digest,omitempty"`
 	// The short half of the total, which with t shares gives the counts.
-	TotalC0       []byte `protobuf:"bytes,4,opt,name=total_c0,json=totalC0,proto3" json:"total_c0,omitempty"`
+	TotalC0 []byte `protobuf:"bytes,4,opt,name=total_c0,json=totalC0,proto3" json:"total_c0,omitempty"`
+	// The groups whose counts are not decrypted, by rising index.
+	Withheld      []uint32 `protobuf:"varint,5,rep,packed,name=withheld,proto3" json:"withheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Closed) Reset() {
 	*x = Closed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1973,7 @@ func (x *Closed) String() string {
 func (*Closed) ProtoMessage() {}
 
 func (x *Closed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1986,7 @@ func (x *Closed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closed.ProtoReflect.Descriptor instead.
 func (*Closed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Closed) GetTimeMs() int64 {
@@ -1282,6 +2017,13 @@ func (x *Closed) GetTotalC0() []byte {
 	return nil
 }
 
+func (x *Closed) GetWithheld() []uint32 {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
 // Anchor names a member's commitment to its key share, proved during the voting.
 // No job needs one, but a share that rests on one is far quicker to prove.
 type Anchor struct {
@@ -1294,7 +2036,7 @@ type Anchor struct {
 
 func (x *Anchor) Reset() {
 	*x = Anchor{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +2048,7 @@ func (x *Anchor) String() string {
 func (*Anchor) ProtoMessage() {}
 
 func (x *Anchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +2061,7 @@ func (x *Anchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Anchor.ProtoReflect.Descriptor instead.
 func (*Anchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Anchor) GetMember() uint32 {
@@ -1350,7 +2092,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +2104,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +2117,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -1432,7 +2174,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +2186,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +2199,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -1520,7 +2262,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +2274,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +2287,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -1575,6 +2317,10 @@ type Event struct {
 	//	*Event_Closed
 	//	*Event_Final
 	//	*Event_Payment
+	//	*Event_Sealed
+	//	*Event_Revoked
+	//	*Event_Enlarged
+	//	*Event_LeftInLine
 	//	*Event_Transferred
 	//	*Event_Operator
 	Kind          isEvent_Kind `protobuf_oneof:"kind"`
@@ -1584,7 +2330,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +2342,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +2355,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -1689,6 +2435,42 @@ func (x *Event) GetPayment() *Payment {
 	return nil
 }
 
+func (x *Event) GetSealed() *Sealed {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Sealed); ok {
+			return x.Sealed
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRevoked() *Revoked {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetEnlarged() *Enlarged {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Enlarged); ok {
+			return x.Enlarged
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetLeftInLine() *LeftInLine {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_LeftInLine); ok {
+			return x.LeftInLine
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetTransferred() *Transferred {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Transferred); ok {
@@ -1739,6 +2521,22 @@ type Event_Payment struct {
 	Payment *Payment `protobuf:"bytes,8,opt,name=payment,proto3,oneof"`
 }
 
+type Event_Sealed struct {
+	Sealed *Sealed `protobuf:"bytes,11,opt,name=sealed,proto3,oneof"`
+}
+
+type Event_Revoked struct {
+	Revoked *Revoked `protobuf:"bytes,12,opt,name=revoked,proto3,oneof"`
+}
+
+type Event_Enlarged struct {
+	Enlarged *Enlarged `protobuf:"bytes,13,opt,name=enlarged,proto3,oneof"`
+}
+
+type Event_LeftInLine struct {
+	LeftInLine *LeftInLine `protobuf:"bytes,14,opt,name=left_in_line,json=leftInLine,proto3,oneof"`
+}
+
 type Event_Transferred struct {
 	// These two belong to no job.
 	Transferred *Transferred `protobuf:"bytes,9,opt,name=transferred,proto3,oneof"`
@@ -1762,6 +2560,14 @@ func (*Event_Final) isEvent_Kind() {}
 
 func (*Event_Payment) isEvent_Kind() {}
 
+func (*Event_Sealed) isEvent_Kind() {}
+
+func (*Event_Revoked) isEvent_Kind() {}
+
+func (*Event_Enlarged) isEvent_Kind() {}
+
+func (*Event_LeftInLine) isEvent_Kind() {}
+
 func (*Event_Transferred) isEvent_Kind() {}
 
 func (*Event_Operator) isEvent_Kind() {}
@@ -1780,7 +2586,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2598,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2611,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -1856,7 +2662,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +2674,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +2687,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -1965,7 +2771,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2783,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2796,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -2019,7 +2825,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2837,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2850,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -2076,7 +2882,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2894,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2907,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -2143,7 +2949,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2961,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2974,7 @@ func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registry_Entry.ProtoReflect.Descriptor instead.
 func (*Registry_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *Registry_Entry) GetOperator() []byte {
@@ -2193,17 +2999,21 @@ func (x *Registry_Entry) GetAway() bool {
 }
 
 type Certificate_Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint32                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Weight        uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
-	BallotDigest  []byte                 `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Serial       uint32                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Weight       uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	BallotDigest []byte                 `protobuf:"bytes,3,opt,name=ballot_digest,json=ballotDigest,proto3" json:"ballot_digest,omitempty"`
+	// It lets the ledger take this ballot out of the sum, if its serial has voted.
+	CiphertextDigest []byte `protobuf:"bytes,4,opt,name=ciphertext_digest,json=ciphertextDigest,proto3" json:"ciphertext_digest,omitempty"`
+	// An index into the job's groups; zero if it has none.
+	Group         uint32 `protobuf:"varint,5,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +3025,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +3038,7 @@ func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Entry.ProtoReflect.Descriptor instead.
 func (*Certificate_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *Certificate_Entry) GetSerial() uint32 {
@@ -2252,6 +3062,20 @@ func (x *Certificate_Entry) GetBallotDigest() []byte {
 	return nil
 }
 
+func (x *Certificate_Entry) GetCiphertextDigest() []byte {
+	if x != nil {
+		return x.CiphertextDigest
+	}
+	return nil
+}
+
+func (x *Certificate_Entry) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 type Certificate_Signature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -2262,7 +3086,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +3098,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +3111,7 @@ func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Certificate_Signature.ProtoReflect.Descriptor instead.
 func (*Certificate_Signature) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{12, 1}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{14, 1}
 }
 
 func (x *Certificate_Signature) GetMember() uint32 {
@@ -2314,7 +3138,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +3150,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +3163,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{18, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -2369,7 +3193,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +3205,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +3218,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{23, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -2422,7 +3246,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xaa\x05\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\x84\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -2441,7 +3265,16 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06shares\x18\r \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\x121\n" +
 	"\aturnout\x18\x0e \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
 	"\x0ebatches_signed\x18\x0f \x03(\rR\rbatchesSigned\x120\n" +
-	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\"\x95\x03\n" +
+	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\x12.\n" +
+	"\x06sealed\x18\x11 \x01(\v2\x16.quorumglass.v1.SealedR\x06sealed\x12(\n" +
+	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"4\n" +
+	"\x04Roll\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
+	"\arevoked\x18\x02 \x01(\rR\arevoked\"G\n" +
+	"\aGateway\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xee\x05\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -2458,19 +3291,33 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10keygen_window_ms\x18\n" +
 	" \x01(\x03R\x0ekeygenWindowMs\x12*\n" +
 	"\x11decrypt_window_ms\x18\v \x01(\x03R\x0fdecryptWindowMs\x12\x10\n" +
-	"\x03fee\x18\f \x01(\x04R\x03fee\"y\n" +
+	"\x03fee\x18\f \x01(\x04R\x03fee\x12\x1b\n" +
+	"\troll_size\x18\r \x01(\rR\brollSize\x12\x1d\n" +
+	"\n" +
+	"min_weight\x18\x0e \x01(\x04R\tminWeight\x12\x19\n" +
+	"\bopens_ms\x18\x0f \x01(\x03R\aopensMs\x12\x16\n" +
+	"\x06groups\x18\x10 \x03(\tR\x06groups\x12#\n" +
+	"\rgroup_minimum\x18\x11 \x01(\rR\fgroupMinimum\x123\n" +
+	"\bgateways\x18\x12 \x03(\v2\x17.quorumglass.v1.GatewayR\bgateways\x12 \n" +
+	"\vdescription\x18\x13 \x01(\tR\vdescription\x12\x1c\n" +
+	"\torganiser\x18\x14 \x01(\tR\torganiser\x12\x18\n" +
+	"\acontact\x18\x15 \x01(\tR\acontact\x12\x18\n" +
+	"\ashuffle\x18\x16 \x01(\bR\ashuffle\x12\x1a\n" +
+	"\bunlisted\x18\x17 \x01(\bR\bunlisted\"\x9b\x01\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
 	"\x03min\x18\x03 \x01(\rR\x03min\x12\x10\n" +
 	"\x03max\x18\x04 \x01(\rR\x03max\x12\x1b\n" +
-	"\tmax_score\x18\x05 \x01(\rR\bmaxScore\"\xac\x01\n" +
+	"\tmax_score\x18\x05 \x01(\rR\bmaxScore\x12 \n" +
+	"\vdescription\x18\x06 \x01(\tR\vdescription\"\xe1\x01\n" +
 	"\tRequested\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\fR\trequester\x12+\n" +
 	"\x04spec\x18\x03 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12#\n" +
-	"\rregistry_hash\x18\x05 \x01(\fR\fregistryHash\"\x93\x01\n" +
+	"\rregistry_hash\x18\x05 \x01(\fR\fregistryHash\x123\n" +
+	"\bgateways\x18\x06 \x03(\v2\x17.quorumglass.v1.GatewayR\bgateways\"\x93\x01\n" +
 	"\bRegistry\x128\n" +
 	"\aentries\x18\x01 \x03(\v2\x1e.quorumglass.v1.Registry.EntryR\aentries\x1aM\n" +
 	"\x05Entry\x12\x1a\n" +
@@ -2502,34 +3349,73 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x02 \x01(\fR\tkeyDigest\x123\n" +
-	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"U\n" +
+	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"m\n" +
 	"\aTurnout\x12\x18\n" +
 	"\aballots\x18\x01 \x01(\rR\aballots\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x18\n" +
-	"\abatches\x18\x03 \x01(\rR\abatches\"\xd1\x02\n" +
+	"\abatches\x18\x03 \x01(\rR\abatches\x12\x16\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xb6\x03\n" +
 	"\vCertificate\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.quorumglass.v1.Certificate.EntryR\aentries\x12\x1d\n" +
 	"\n" +
 	"sum_digest\x18\x02 \x01(\fR\tsumDigest\x12E\n" +
 	"\n" +
 	"signatures\x18\x03 \x03(\v2%.quorumglass.v1.Certificate.SignatureR\n" +
-	"signatures\x1a\\\n" +
+	"signatures\x12\x1f\n" +
+	"\vpieces_root\x18\x04 \x01(\fR\n" +
+	"piecesRoot\x1a\x9f\x01\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\rR\x06serial\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12#\n" +
-	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\x1aA\n" +
+	"\rballot_digest\x18\x03 \x01(\fR\fballotDigest\x12+\n" +
+	"\x11ciphertext_digest\x18\x04 \x01(\fR\x10ciphertextDigest\x12\x14\n" +
+	"\x05group\x18\x05 \x01(\rR\x05group\x1aA\n" +
 	"\tSignature\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"w\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xb4\x01\n" +
 	"\x05Batch\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12=\n" +
-	"\vcertificate\x18\x03 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\"\x92\x01\n" +
+	"\vcertificate\x18\x03 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x18\n" +
+	"\askipped\x18\x04 \x03(\rR\askipped\x12!\n" +
+	"\ftotal_weight\x18\x05 \x01(\x04R\vtotalWeight\"<\n" +
+	"\aRevoked\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\"@\n" +
+	"\bEnlarged\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
+	"\troll_size\x18\x02 \x01(\rR\brollSize\"r\n" +
+	"\aRelease\x12\x1f\n" +
+	"\vturned_away\x18\x01 \x01(\rR\n" +
+	"turnedAway\x12(\n" +
+	"\x10serving_since_ms\x18\x02 \x01(\x03R\x0eservingSinceMs\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"s\n" +
+	"\x05Lapse\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
+	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"h\n" +
+	"\x04Hold\x121\n" +
+	"\arelease\x18\x01 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12-\n" +
+	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\"\xe7\x01\n" +
+	"\x06Sealed\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12*\n" +
+	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1b\n" +
+	"\tcut_short\x18\x03 \x01(\bR\bcutShort\x12!\n" +
+	"\fserials_hash\x18\x04 \x01(\fR\vserialsHash\x12(\n" +
+	"\x04roll\x18\x05 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
+	"\x13counted_after_close\x18\x06 \x01(\rR\x11countedAfterClose\"Y\n" +
+	"\n" +
+	"LeftInLine\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +
+	"\agateway\x18\x02 \x01(\rR\agateway\x12\x18\n" +
+	"\aballots\x18\x03 \x01(\rR\aballots\"\xae\x01\n" +
 	"\x06Closed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\aturnout\x18\x02 \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12!\n" +
 	"\ftotal_digest\x18\x03 \x01(\fR\vtotalDigest\x12\x19\n" +
-	"\btotal_c0\x18\x04 \x01(\fR\atotalC0\"4\n" +
+	"\btotal_c0\x18\x04 \x01(\fR\atotalC0\x12\x1a\n" +
+	"\bwithheld\x18\x05 \x03(\rR\bwithheld\"4\n" +
 	"\x06Anchor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8e\x01\n" +
@@ -2554,7 +3440,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xf8\x03\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xd7\x05\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -2563,7 +3449,12 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05batch\x18\x05 \x01(\v2\x15.quorumglass.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x06closed\x18\x06 \x01(\v2\x16.quorumglass.v1.ClosedH\x00R\x06closed\x12-\n" +
 	"\x05final\x18\a \x01(\v2\x15.quorumglass.v1.FinalH\x00R\x05final\x123\n" +
-	"\apayment\x18\b \x01(\v2\x17.quorumglass.v1.PaymentH\x00R\apayment\x12?\n" +
+	"\apayment\x18\b \x01(\v2\x17.quorumglass.v1.PaymentH\x00R\apayment\x120\n" +
+	"\x06sealed\x18\v \x01(\v2\x16.quorumglass.v1.SealedH\x00R\x06sealed\x123\n" +
+	"\arevoked\x18\f \x01(\v2\x17.quorumglass.v1.RevokedH\x00R\arevoked\x126\n" +
+	"\benlarged\x18\r \x01(\v2\x18.quorumglass.v1.EnlargedH\x00R\benlarged\x12>\n" +
+	"\fleft_in_line\x18\x0e \x01(\v2\x1a.quorumglass.v1.LeftInLineH\x00R\n" +
+	"leftInLine\x12?\n" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
 	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperatorB\x06\n" +
@@ -2636,85 +3527,106 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
 	(*Job)(nil),                   // 2: quorumglass.v1.Job
-	(*JobSpec)(nil),               // 3: quorumglass.v1.JobSpec
-	(*Question)(nil),              // 4: quorumglass.v1.Question
-	(*Requested)(nil),             // 5: quorumglass.v1.Requested
-	(*Registry)(nil),              // 6: quorumglass.v1.Registry
-	(*Drawn)(nil),                 // 7: quorumglass.v1.Drawn
-	(*Beacon)(nil),                // 8: quorumglass.v1.Beacon
-	(*Member)(nil),                // 9: quorumglass.v1.Member
-	(*EpochKey)(nil),              // 10: quorumglass.v1.EpochKey
-	(*Dealing)(nil),               // 11: quorumglass.v1.Dealing
-	(*Keyed)(nil),                 // 12: quorumglass.v1.Keyed
-	(*Turnout)(nil),               // 13: quorumglass.v1.Turnout
-	(*Certificate)(nil),           // 14: quorumglass.v1.Certificate
-	(*Batch)(nil),                 // 15: quorumglass.v1.Batch
-	(*Closed)(nil),                // 16: quorumglass.v1.Closed
-	(*Anchor)(nil),                // 17: quorumglass.v1.Anchor
-	(*Share)(nil),                 // 18: quorumglass.v1.Share
-	(*Final)(nil),                 // 19: quorumglass.v1.Final
-	(*Payment)(nil),               // 20: quorumglass.v1.Payment
-	(*Event)(nil),                 // 21: quorumglass.v1.Event
-	(*Transferred)(nil),           // 22: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 23: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 24: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 25: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 26: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 27: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 28: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 29: quorumglass.v1.Certificate.Signature
-	(*Payment_Payout)(nil),        // 30: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 31: quorumglass.v1.LogProof.Leaf
+	(*Roll)(nil),                  // 3: quorumglass.v1.Roll
+	(*Gateway)(nil),               // 4: quorumglass.v1.Gateway
+	(*JobSpec)(nil),               // 5: quorumglass.v1.JobSpec
+	(*Question)(nil),              // 6: quorumglass.v1.Question
+	(*Requested)(nil),             // 7: quorumglass.v1.Requested
+	(*Registry)(nil),              // 8: quorumglass.v1.Registry
+	(*Drawn)(nil),                 // 9: quorumglass.v1.Drawn
+	(*Beacon)(nil),                // 10: quorumglass.v1.Beacon
+	(*Member)(nil),                // 11: quorumglass.v1.Member
+	(*EpochKey)(nil),              // 12: quorumglass.v1.EpochKey
+	(*Dealing)(nil),               // 13: quorumglass.v1.Dealing
+	(*Keyed)(nil),                 // 14: quorumglass.v1.Keyed
+	(*Turnout)(nil),               // 15: quorumglass.v1.Turnout
+	(*Certificate)(nil),           // 16: quorumglass.v1.Certificate
+	(*Batch)(nil),                 // 17: quorumglass.v1.Batch
+	(*Revoked)(nil),               // 18: quorumglass.v1.Revoked
+	(*Enlarged)(nil),              // 19: quorumglass.v1.Enlarged
+	(*Release)(nil),               // 20: quorumglass.v1.Release
+	(*Lapse)(nil),                 // 21: quorumglass.v1.Lapse
+	(*Hold)(nil),                  // 22: quorumglass.v1.Hold
+	(*Sealed)(nil),                // 23: quorumglass.v1.Sealed
+	(*LeftInLine)(nil),            // 24: quorumglass.v1.LeftInLine
+	(*Closed)(nil),                // 25: quorumglass.v1.Closed
+	(*Anchor)(nil),                // 26: quorumglass.v1.Anchor
+	(*Share)(nil),                 // 27: quorumglass.v1.Share
+	(*Final)(nil),                 // 28: quorumglass.v1.Final
+	(*Payment)(nil),               // 29: quorumglass.v1.Payment
+	(*Event)(nil),                 // 30: quorumglass.v1.Event
+	(*Transferred)(nil),           // 31: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 32: quorumglass.v1.Operator
+	(*LogHead)(nil),               // 33: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 34: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 35: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 36: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 37: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 38: quorumglass.v1.Certificate.Signature
+	(*Payment_Payout)(nil),        // 39: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 40: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
-	5,  // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
-	7,  // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
-	12, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
-	16, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	19, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	20, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
-	11, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	18, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
-	13, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	17, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
-	4,  // 11: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	3,  // 12: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	27, // 13: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	8,  // 14: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	9,  // 15: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	10, // 16: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	11, // 17: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	28, // 18: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	29, // 19: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	14, // 20: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	13, // 21: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	1,  // 22: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	18, // 23: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	13, // 24: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	30, // 25: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	5,  // 26: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	7,  // 27: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	12, // 28: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	15, // 29: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	16, // 30: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	19, // 31: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	20, // 32: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	22, // 33: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	23, // 34: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	10, // 35: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	31, // 36: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	25, // 37: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	7,  // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
+	9,  // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
+	14, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
+	25, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
+	28, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	29, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	13, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
+	27, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	15, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
+	26, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	23, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
+	3,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
+	6,  // 13: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	4,  // 14: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	5,  // 15: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	4,  // 16: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	36, // 17: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	10, // 18: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	11, // 19: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	12, // 20: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	13, // 21: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	37, // 22: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	38, // 23: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	16, // 24: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	20, // 25: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	21, // 26: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	22, // 27: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	3,  // 28: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
+	15, // 29: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	1,  // 30: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	27, // 31: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	15, // 32: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	39, // 33: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	7,  // 34: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	9,  // 35: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	14, // 36: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	17, // 37: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	25, // 38: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	28, // 39: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	29, // 40: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	23, // 41: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	18, // 42: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	19, // 43: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	24, // 44: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	31, // 45: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	32, // 46: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	12, // 47: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	40, // 48: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	34, // 49: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -2722,7 +3634,7 @@ func file_quorumglass_v1_records_proto_init() {
 	if File_quorumglass_v1_records_proto != nil {
 		return
 	}
-	file_quorumglass_v1_records_proto_msgTypes[19].OneofWrappers = []any{
+	file_quorumglass_v1_records_proto_msgTypes[28].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -2730,6 +3642,10 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Closed)(nil),
 		(*Event_Final)(nil),
 		(*Event_Payment)(nil),
+		(*Event_Sealed)(nil),
+		(*Event_Revoked)(nil),
+		(*Event_Enlarged)(nil),
+		(*Event_LeftInLine)(nil),
 		(*Event_Transferred)(nil),
 		(*Event_Operator)(nil),
 	}
@@ -2739,7 +3655,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,10 @@ const (
 	Reason_REASON_ALREADY_VOTED Reason = 20
 	// The ballot would take the job past its cap on total weight.
 	Reason_REASON_OVER_WEIGHT Reason = 21
+	// The ballot was in line at the close, but could not be counted by the seal.
+	Reason_REASON_NOT_COUNTED Reason = 22
+	// The registrar has withdrawn this pass.
+	Reason_REASON_REVOKED Reason = 23
 )
 
 // Enum value maps for Reason.
@@ -83,6 +87,8 @@ var (
 		19: "REASON_INELIGIBLE",
 		20: "REASON_ALREADY_VOTED",
 		21: "REASON_OVER_WEIGHT",
+		22: "REASON_NOT_COUNTED",
+		23: "REASON_REVOKED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -107,6 +113,8 @@ var (
 		"REASON_INELIGIBLE":         19,
 		"REASON_ALREADY_VOTED":      20,
 		"REASON_OVER_WEIGHT":        21,
+		"REASON_NOT_COUNTED":        22,
+		"REASON_REVOKED":            23,
 	}
 )
 
@@ -207,7 +215,7 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
-	"\aserials\x18\x03 \x03(\rR\aserials*\x8e\x04\n" +
+	"\aserials\x18\x03 \x03(\rR\aserials*\xba\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -231,7 +239,9 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\x16REASON_BAD_CERTIFICATE\x10\x12\x12\x15\n" +
 	"\x11REASON_INELIGIBLE\x10\x13\x12\x18\n" +
 	"\x14REASON_ALREADY_VOTED\x10\x14\x12\x16\n" +
-	"\x12REASON_OVER_WEIGHT\x10\x15B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x12REASON_OVER_WEIGHT\x10\x15\x12\x16\n" +
+	"\x12REASON_NOT_COUNTED\x10\x16\x12\x12\n" +
+	"\x0eREASON_REVOKED\x10\x17B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_refusal_proto_rawDescOnce sync.Once

@@ -106,6 +106,9 @@ type Write struct {
 	//	*Write_Publish
 	//	*Write_Heartbeat
 	//	*Write_SetAnchor
+	//	*Write_Revoke
+	//	*Write_Enlarge
+	//	*Write_CountLine
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -268,6 +271,33 @@ func (x *Write) GetSetAnchor() *SetAnchor {
 	return nil
 }
 
+func (x *Write) GetRevoke() *Revoke {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetEnlarge() *Enlarge {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Enlarge); ok {
+			return x.Enlarge
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetCountLine() *CountLine {
+	if x != nil {
+		if x, ok := x.Action.(*Write_CountLine); ok {
+			return x.CountLine
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -316,6 +346,18 @@ type Write_SetAnchor struct {
 	SetAnchor *SetAnchor `protobuf:"bytes,14,opt,name=set_anchor,json=setAnchor,proto3,oneof"`
 }
 
+type Write_Revoke struct {
+	Revoke *Revoke `protobuf:"bytes,15,opt,name=revoke,proto3,oneof"`
+}
+
+type Write_Enlarge struct {
+	Enlarge *Enlarge `protobuf:"bytes,16,opt,name=enlarge,proto3,oneof"`
+}
+
+type Write_CountLine struct {
+	CountLine *CountLine `protobuf:"bytes,17,opt,name=count_line,json=countLine,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -337,6 +379,12 @@ func (*Write_Publish) isWrite_Action() {}
 func (*Write_Heartbeat) isWrite_Action() {}
 
 func (*Write_SetAnchor) isWrite_Action() {}
+
+func (*Write_Revoke) isWrite_Action() {}
+
+func (*Write_Enlarge) isWrite_Action() {}
+
+func (*Write_CountLine) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -578,6 +626,168 @@ func (x *Cancel) GetJob() uint64 {
 	return 0
 }
 
+// Revoke is signed by a job's registrar, before the close. It is refused whole
+// if one of the serials has voted.
+type Revoke struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Serials       []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revoke) Reset() {
+	*x = Revoke{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revoke) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revoke) ProtoMessage() {}
+
+func (x *Revoke) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
+func (*Revoke) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Revoke) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Revoke) GetSerials() []uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+// Enlarge is signed by a job's registrar, before the close. It raises the size
+// of the roll, as far as the job's max_voters.
+type Enlarge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	RollSize      uint32                 `protobuf:"varint,2,opt,name=roll_size,json=rollSize,proto3" json:"roll_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Enlarge) Reset() {
+	*x = Enlarge{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Enlarge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Enlarge) ProtoMessage() {}
+
+func (x *Enlarge) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Enlarge.ProtoReflect.Descriptor instead.
+func (*Enlarge) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Enlarge) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Enlarge) GetRollSize() uint32 {
+	if x != nil {
+		return x.RollSize
+	}
+	return 0
+}
+
+// CountLine is signed by a gateway whose hold a seal cut off. It says, once, how
+// many valid ballots that left in its line.
+type CountLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Ballots       uint32                 `protobuf:"varint,2,opt,name=ballots,proto3" json:"ballots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountLine) Reset() {
+	*x = CountLine{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountLine) ProtoMessage() {}
+
+func (x *CountLine) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountLine.ProtoReflect.Descriptor instead.
+func (*CountLine) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CountLine) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *CountLine) GetBallots() uint32 {
+	if x != nil {
+		return x.Ballots
+	}
+	return 0
+}
+
 // Deal has the dealing attached.
 type Deal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,7 +799,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +811,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +824,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Deal) GetJob() uint64 {
@@ -642,7 +852,7 @@ type SetAnchor struct {
 
 func (x *SetAnchor) Reset() {
 	*x = SetAnchor{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +864,7 @@ func (x *SetAnchor) String() string {
 func (*SetAnchor) ProtoMessage() {}
 
 func (x *SetAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +877,7 @@ func (x *SetAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAnchor.ProtoReflect.Descriptor instead.
 func (*SetAnchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetAnchor) GetJob() uint64 {
@@ -698,7 +908,7 @@ type GiveShare struct {
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +920,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +933,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -766,7 +976,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +988,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +1001,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -818,7 +1028,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1040,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1053,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
 }
 
 // Outcome is what an accepted write did.
@@ -862,7 +1072,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1084,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1097,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -926,7 +1136,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xac\x05\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcf\x06\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -945,7 +1155,11 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\apublish\x18\f \x01(\v2\x17.quorumglass.v1.PublishH\x00R\apublish\x129\n" +
 	"\theartbeat\x18\r \x01(\v2\x19.quorumglass.v1.HeartbeatH\x00R\theartbeat\x12:\n" +
 	"\n" +
-	"set_anchor\x18\x0e \x01(\v2\x19.quorumglass.v1.SetAnchorH\x00R\tsetAnchorB\b\n" +
+	"set_anchor\x18\x0e \x01(\v2\x19.quorumglass.v1.SetAnchorH\x00R\tsetAnchor\x120\n" +
+	"\x06revoke\x18\x0f \x01(\v2\x16.quorumglass.v1.RevokeH\x00R\x06revoke\x123\n" +
+	"\aenlarge\x18\x10 \x01(\v2\x17.quorumglass.v1.EnlargeH\x00R\aenlarge\x12:\n" +
+	"\n" +
+	"count_line\x18\x11 \x01(\v2\x19.quorumglass.v1.CountLineH\x00R\tcountLineB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -958,7 +1172,16 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"\a\n" +
 	"\x05Leave\"\x1a\n" +
 	"\x06Cancel\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\",\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
+	"\x06Revoke\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\"8\n" +
+	"\aEnlarge\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
+	"\troll_size\x18\x02 \x01(\rR\brollSize\"7\n" +
+	"\tCountLine\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aballots\x18\x02 \x01(\rR\aballots\",\n" +
 	"\x04Deal\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"1\n" +
@@ -994,7 +1217,7 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
 	(*Write)(nil),       // 1: quorumglass.v1.Write
@@ -1003,36 +1226,42 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*Rotate)(nil),      // 4: quorumglass.v1.Rotate
 	(*Leave)(nil),       // 5: quorumglass.v1.Leave
 	(*Cancel)(nil),      // 6: quorumglass.v1.Cancel
-	(*Deal)(nil),        // 7: quorumglass.v1.Deal
-	(*SetAnchor)(nil),   // 8: quorumglass.v1.SetAnchor
-	(*GiveShare)(nil),   // 9: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 10: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 11: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 12: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 13: quorumglass.v1.JobSpec
-	(*EpochKey)(nil),    // 14: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 15: quorumglass.v1.Final
+	(*Revoke)(nil),      // 7: quorumglass.v1.Revoke
+	(*Enlarge)(nil),     // 8: quorumglass.v1.Enlarge
+	(*CountLine)(nil),   // 9: quorumglass.v1.CountLine
+	(*Deal)(nil),        // 10: quorumglass.v1.Deal
+	(*SetAnchor)(nil),   // 11: quorumglass.v1.SetAnchor
+	(*GiveShare)(nil),   // 12: quorumglass.v1.GiveShare
+	(*Publish)(nil),     // 13: quorumglass.v1.Publish
+	(*Heartbeat)(nil),   // 14: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),     // 15: quorumglass.v1.Outcome
+	(*JobSpec)(nil),     // 16: quorumglass.v1.JobSpec
+	(*EpochKey)(nil),    // 17: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 18: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	13, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	16, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
 	6,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
-	7,  // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	9,  // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	10, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	11, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
-	8,  // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
-	14, // 11: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	14, // 12: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	15, // 13: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
+	12, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	13, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	14, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	11, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
+	7,  // 11: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
+	8,  // 12: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
+	9,  // 13: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
+	17, // 14: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	17, // 15: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	18, // 16: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1053,6 +1282,9 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Publish)(nil),
 		(*Write_Heartbeat)(nil),
 		(*Write_SetAnchor)(nil),
+		(*Write_Revoke)(nil),
+		(*Write_Enlarge)(nil),
+		(*Write_CountLine)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1060,7 +1292,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,7 +107,12 @@ func (s *site) found() {
 	for _, m := range s.ledgers {
 		args = append(args, "--replica", m.host+":7400")
 	}
-	s.run(args...)
+	for _, m := range s.gateways {
+		must(0, os.Mkdir(m.path("keys"), 0o700))
+		key := s.run("key", "new", m.path("keys/identity.key"))
+		args = append(args, "--gateway", key+","+m.url()+","+m.host+":7402")
+	}
+	s.run(append(args, "--allow-private")...)
 	for i, m := range s.ledgers {
 		must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
 		must(0, os.Rename(filepath.Join(s.dir, fmt.Sprintf("founding/replica-%d/data", i+1)), m.path("data")))

@@ -19,7 +19,7 @@ import (
 
 func foundCommand() *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
-	var replicas, funds, relays []string
+	var replicas, gateways, funds, relays []string
 	var retention, awayAfter time.Duration
 	cmd := &cobra.Command{
 		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
@@ -38,6 +38,9 @@ that would look just like the loss of everything.`,
 			if g.Accounts, err = parseFunds(funds); err != nil {
 				return err
 			}
+			if g.Gateways, err = parseGateways(gateways); err != nil {
+				return err
+			}
 			if g.Drand, err = drand.Describe(cmd.Context(), http.DefaultClient, relays); err != nil {
 				return err
 			}
@@ -54,7 +57,10 @@ that would look just like the loss of everything.`,
 	flags := cmd.Flags()
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
 	flags.StringVar(&g.Profile, "profile", g.Profile, "standard, or toy, which is insecure")
-	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1, 3 or 5")
+	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
+	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree; a majority by default")
+	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its URL for voters, and its host:port for members")
+	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses")
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
 	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
 	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
@@ -77,6 +83,22 @@ func checkReplicas(addresses []string) error {
 		}
 	}
 	return nil
+}
+
+func parseGateways(texts []string) ([]genesis.Gateway, error) {
+	var gateways []genesis.Gateway
+	for _, text := range texts {
+		parts := strings.Split(text, ",")
+		if len(parts) != 3 {
+			return nil, usagef("--gateway %s: want KEY,URL,ADDRESS", text)
+		}
+		key, err := keyfile.ParsePublic(parts[0])
+		if err != nil {
+			return nil, fmt.Errorf("--gateway: %w", err)
+		}
+		gateways = append(gateways, genesis.Gateway{Key: genesis.Hex(key), URL: strings.TrimSuffix(parts[1], "/"), Address: parts[2]})
+	}
+	return gateways, nil
 }
 
 func parseFunds(funds []string) ([]genesis.Account, error) {

@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -11,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/sys/heappace"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/procpace"
 	"github.com/quorumglass/quorumglass/internal/sys/timerslack"
 )
@@ -88,18 +92,31 @@ identity.key in its keys folder, and then serves on the committees it is drawn f
 
 func gatewayCommand() *cobra.Command {
 	var config gateway.Config
+	var keys, members string
 	cmd := &cobra.Command{
 		Use:   "gateway",
 		Short: "Run a gateway, which serves the API and the web pages to the public",
-		Long:  "Run a gateway. It keeps nothing and holds no key, so run as many as you like.",
+		Long: `Run a gateway. It keeps nothing but its identity key. It takes the ballots of the
+polls that name that key, which is all of them if the network names it.`,
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.StringVar(&keys, "keys", "keys", "the `folder` that holds identity.key")
+	flags.StringVar(&members, "listen-members", ":7402", "the `address` that members dial")
 	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "requests a second allowed to each client address but loopback; 0 for no limit")
 	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
-	return serveNode(cmd, ":8080", func(ctx context.Context, n node) error {
+	return serveNode(cmd, ":8080", func(ctx context.Context, n node) (err error) {
+		config.Identity, err = keyfile.Read(filepath.Join(keys, "identity.key"))
+		if err != nil {
+			return fmt.Errorf("%w; make one with `quorumglass key new`, and name its folder with --keys", err)
+		}
+		config.Members, err = net.Listen("tcp", members)
+		if err != nil {
+			return fmt.Errorf("%w; choose another address with --listen-members", err)
+		}
+		defer config.Members.Close()
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		return gateway.Run(ctx, config)

@@ -43,7 +43,7 @@ type Config struct {
 	// FoundFlags are further flags for the found command.
 	FoundFlags []string
 
-	// Address places a node. By default nodes get free ports on loopback.
+	// Address places a node, and is asked twice for a gateway. By default nodes get free ports on loopback.
 	Address func(*Node) (string, error)
 	// Flags returns further flags for a node, each time it starts.
 	Flags func(*Node) []string
@@ -131,7 +131,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	args := []string{"found", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"),
+	args := []string{"found", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"), "--allow-private",
 		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
 	if config.Retention != 0 {
 		args = append(args, "--retention", config.Retention.String())
@@ -143,6 +143,8 @@ func (n *Network) found(config Config) ([]*Node, error) {
 		switch node.Kind {
 		case Ledger:
 			args = append(args, "--replica", node.Address)
+		case Gateway:
+			args = append(args, fmt.Sprintf("--gateway=%x,http://%s,%s", []byte(node.Identity), node.Address, node.MemberAddress))
 		case Operator:
 			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake))
 		}
@@ -175,6 +177,14 @@ func place(config Config) ([]*Node, error) {
 		node.locate(config.Dir)
 		var err error
 		if node.Address, err = address(node); err != nil {
+			return nil, err
+		}
+	}
+	// These come last, so that the gateways' public ports follow one another.
+	for _, node := range nodes[:config.Gateways] {
+		var err error
+		node.MemberAddress, err = address(node)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -35,7 +35,9 @@ type Node struct {
 	Index   int    `json:"index"`
 	Name    string `json:"name"`
 	Address string `json:"address"`
-	// Gateways have no identity, and only operators have stake.
+	// MemberAddress is where members dial a gateway.
+	MemberAddress string `json:"member_address,omitempty"`
+	// Only operators have stake.
 	Identity genesis.Hex `json:"identity,omitempty"`
 	Stake    uint64      `json:"stake,omitempty"`
 
@@ -60,7 +62,7 @@ func (n *Node) locate(dir string) {
 }
 
 func (n *Node) makeIdentity() error {
-	if n.Kind != Operator {
+	if n.Kind == Ledger {
 		return nil
 	}
 	if err := os.MkdirAll(n.KeysDir, 0o700); err != nil {
@@ -74,9 +76,11 @@ func (n *Node) makeIdentity() error {
 }
 
 func (n *Node) args() []string {
-	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--listen", n.Address}
-	if n.Kind != Gateway {
-		args = append(args, "--keys", n.KeysDir, "--data", n.DataDir, "--advertise", n.Address)
+	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--listen", n.Address, "--keys", n.KeysDir}
+	if n.Kind == Gateway {
+		args = append(args, "--listen-members", n.MemberAddress)
+	} else {
+		args = append(args, "--data", n.DataDir, "--advertise", n.Address)
 	}
 	if n.Kind == Operator {
 		args = append(args, "--stake", strconv.FormatUint(n.Stake, 10))

@@ -20,7 +20,7 @@ import (
 func TestBallotNamesItself(t *testing.T) {
 	e, pass := toyElection(), testPass(42, 3)
 	data := e.cast(pass, testVote)
-	if got, want := must(e.Verify(data)).Entry, (Entry{Serial: 42, Weight: 3, Digest: Digest(data)}); got != want {
+	if got, want := must(e.Verify(data)).Entry, (Entry{Serial: 42, Weight: 3, Digest: Digest(data), CiphertextDigest: must(e.Verify(data)).Ciphertext.Digest()}); got != want {
 		t.Errorf("entry %v, want %v", got, want)
 	}
 	if must(Peek(data)) != pass.Credential {

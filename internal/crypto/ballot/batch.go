@@ -17,14 +17,17 @@ const (
 	batchDigestLabel    = "quorumglass/v1/batch"
 	batchSignatureLabel = "quorumglass/v1/batch-signature\n"
 
-	entrySize = 4 + 4 + len(bfv.Digest{})
+	entrySize = 4 + 4 + 8 + 2*len(bfv.Digest{})
 )
 
 // An Entry stands for one ballot in a batch.
 type Entry struct {
 	Serial uint32
+	Group  uint32
 	Weight uint32
 	Digest bfv.Digest
+	// CiphertextDigest lets the ledger take this ballot out of the batch's sum.
+	CiphertextDigest bfv.Digest
 }
 
 // A Batch is the statement that members sign: these ballots are valid for
@@ -34,6 +37,8 @@ type Batch struct {
 	KeyDigest bfv.Digest
 	Entries   []Entry // in any order; another order is another batch
 	SumDigest bfv.Digest
+	// PiecesRoot commits to what each member stores. NewBatch leaves it to the caller.
+	PiecesRoot bfv.Digest
 }
 
 // NewBatch returns the batch of verified ballots, in their order, and their weighted sum.
@@ -88,14 +93,17 @@ func (b Batch) ID() bfv.Digest {
 	entries := make([]byte, 0, len(b.Entries)*entrySize)
 	for _, entry := range b.Entries {
 		entries = binary.LittleEndian.AppendUint32(entries, entry.Serial)
-		entries = binary.LittleEndian.AppendUint32(entries, entry.Weight)
+		entries = binary.LittleEndian.AppendUint32(entries, entry.Group)
+		entries = binary.LittleEndian.AppendUint64(entries, uint64(entry.Weight))
 		entries = append(entries, entry.Digest[:]...)
+		entries = append(entries, entry.CiphertextDigest[:]...)
 	}
 	state := transcript.New(batchDigestLabel)
 	state.Absorb(b.JobDigest[:])
 	state.Absorb(b.KeyDigest[:])
 	state.Absorb(entries)
 	state.Absorb(b.SumDigest[:])
+	state.Absorb(b.PiecesRoot[:])
 	return state.Digest()
 }
 

@@ -85,7 +85,7 @@ func TestVerifyEachBlamesOnlyOffenders(t *testing.T) {
 	want := []error{ErrMalformed, nil, ErrIneligible, nil, ErrBadSignature, ErrIneligible, ErrBadProof, nil}
 	for i, verdict := range e.VerifyEach(ballots) {
 		wantError(t, "in company", verdict.Err, want[i])
-		if want[i] == nil && verdict.Ballot.Entry != (Entry{Serial: uint32(i), Weight: 1, Digest: Digest(ballots[i])}) {
+		if want[i] == nil && verdict.Ballot.Entry != (Entry{Serial: uint32(i), Weight: 1, Digest: Digest(ballots[i]), CiphertextDigest: verdict.Ballot.Ciphertext.Digest()}) {
 			t.Errorf("ballot %d became %+v", i, verdict.Ballot.Entry)
 		}
 	}

@@ -85,6 +85,7 @@ func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
 		ciphertext, err := p.verifyVote(c.Parts)
 		if c.verdict.Err = err; err == nil {
 			entry := Entry{Serial: c.Credential.Serial, Weight: c.Credential.Weight, Digest: c.digest}
+			entry.CiphertextDigest = bfv.CiphertextDigest(c.Ciphertext)
 			c.verdict.Ballot = &Ballot{Entry: entry, Ciphertext: ciphertext}
 		}
 	}

@@ -44,6 +44,11 @@ func (c *Ciphertext) AddWeighted(other *Ciphertext, weight uint32) {
 	field.ScaleAddVec(c.elements, other.elements, field.Element(weight))
 }
 
+// SubWeighted takes weight times other from c.
+func (c *Ciphertext) SubWeighted(other *Ciphertext, weight uint32) {
+	field.ScaleAddVec(c.elements, other.elements, field.Neg(field.Element(weight)))
+}
+
 // Bytes encodes c1‖c0.
 func (c *Ciphertext) Bytes() []byte { return field.AppendPacked(nil, c.elements) }
 

@@ -8,6 +8,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net"
@@ -31,7 +32,9 @@ const DefaultRate = 200
 // Config is a gateway's settings.
 type Config struct {
 	Genesis  *genesis.Genesis
-	Listener net.Listener
+	Identity ed25519.PrivateKey
+	// Listener serves the public, and Members the operators.
+	Listener, Members net.Listener
 	// Ledgers, if set, are the replicas' addresses in the genesis file's order.
 	Ledgers []string
 	Proxy   *url.URL

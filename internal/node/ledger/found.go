@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -36,6 +37,7 @@ func Found(dir string, g *genesis.Genesis, addresses []string) error {
 		identities[i] = newKey()
 		g.Replicas[i] = genesis.Replica{Key: genesis.Hex(keyfile.Public(identities[i])), Address: address}
 	}
+	g.Signers = cmp.Or(g.Signers, genesis.Majority(len(addresses)))
 	if err := g.Check(); err != nil {
 		return fmt.Errorf("invalid genesis: %w", err)
 	}

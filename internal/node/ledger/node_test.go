@@ -27,8 +27,8 @@ func TestFoundingAndKeys(t *testing.T) {
 	t.Parallel()
 	dir, otherDir := t.TempDir(), t.TempDir()
 	found := func(dir string, addresses ...string) error { return Found(dir, genesis.New("test", "toy"), addresses) }
-	if err := found(dir, "a:1", "b:1"); err == nil {
-		t.Error("a network of two replicas was founded")
+	if err := found(dir, "a:1", "b:1", "c:1", "d:1", "e:1", "f:1", "g:1", "h:1"); err == nil {
+		t.Error("a network of eight replicas was founded")
 	}
 	if err := errors.Join(found(dir, "a:1"), found(otherDir, "a:1")); err != nil {
 		t.Fatal(err)

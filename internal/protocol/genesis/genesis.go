@@ -17,7 +17,13 @@ import (
 )
 
 // Version is the genesis format that this build reads and writes.
-const Version = 1
+const Version = 2
+
+// Limits on a network's nodes.
+const (
+	MaxReplicas = 7
+	MaxGateways = 64
+)
 
 // Defaults for a new network.
 const (
@@ -25,6 +31,7 @@ const (
 	DefaultMinStake   = 1
 	DefaultDrawWindow = 2 * time.Minute
 	DefaultAwayAfter  = 30 * time.Second
+	DefaultMinWindow  = 10 * time.Second
 	DefaultRetention  = 30 * 24 * time.Hour
 )
 
@@ -35,6 +42,13 @@ type Genesis struct {
 	// Profile is "standard", or "toy" for insecure tests.
 	Profile  string    `json:"profile"`
 	Replicas []Replica `json:"replicas"`
+	// Signers is Q, the number of replicas whose word makes something final. It
+	// is a majority or more.
+	Signers int `json:"signers"`
+	// Gateways take the ballots of every poll.
+	Gateways []Gateway `json:"gateways"`
+	// AllowPrivate lets members dial gateways at loopback and private addresses.
+	AllowPrivate bool `json:"allow_private"`
 	// LogKey verifies checkpoints. It is in the form of package sumdb/note, and
 	// its name is the log's origin.
 	LogKey string `json:"log_key"`
@@ -48,6 +62,8 @@ type Genesis struct {
 	MinStake     uint64 `json:"min_stake"`
 	DrawWindowMs int64  `json:"draw_window_ms"`
 	AwayAfterMs  int64  `json:"away_after_ms"`
+	// MinWindowMs is the least key or decryption window that a request may have.
+	MinWindowMs int64 `json:"min_window_ms"`
 	// RetentionMs is how long after a job is final its ballots, dealings and
 	// proofs are kept. It is here because ledger and operators must agree on it.
 	RetentionMs int64 `json:"retention_ms"`
@@ -56,6 +72,13 @@ type Genesis struct {
 // Replica is a ledger replica's identity, and the address at which it began.
 type Replica struct {
 	Key     Hex    `json:"key"`
+	Address string `json:"address"`
+}
+
+// Gateway is a gateway's identity, its URL for voters, and its address for members.
+type Gateway struct {
+	Key     Hex    `json:"key"`
+	URL     string `json:"url"`
 	Address string `json:"address"`
 }
 
@@ -94,6 +117,7 @@ func New(name, profile string) *Genesis {
 		MinStake:     DefaultMinStake,
 		DrawWindowMs: DefaultDrawWindow.Milliseconds(),
 		AwayAfterMs:  DefaultAwayAfter.Milliseconds(),
+		MinWindowMs:  DefaultMinWindow.Milliseconds(),
 		RetentionMs:  DefaultRetention.Milliseconds(),
 	}
 }
@@ -141,6 +165,13 @@ func (g *Genesis) ID() [32]byte { return sha256.Sum256(g.Marshal()) }
 // Retention returns RetentionMs as a duration.
 func (g *Genesis) Retention() time.Duration { return time.Duration(g.RetentionMs) * time.Millisecond }
 
+// Majority returns the least number of signers for n replicas.
+func Majority(n int) int { return n/2 + 1 }
+
+// Attesters returns k: so many replicas that one of them is honest. Where Q is a
+// bare majority that is still two, so that no replica is believed alone.
+func (g *Genesis) Attesters() int { return max(2*g.Signers-len(g.Replicas), min(g.Signers, 2)) }
+
 // Check reports the first thing that would keep a network from running.
 func (g *Genesis) Check() error {
 	switch n := len(g.Replicas); {
@@ -148,8 +179,10 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("its version is %d, and this build reads version %d", g.Version, Version)
 	case g.Profile != "standard" && g.Profile != "toy":
 		return fmt.Errorf("the profile is %q, not standard or toy", g.Profile)
-	case n != 1 && n != 3 && n != 5:
-		return fmt.Errorf("it has %d replicas, not 1, 3 or 5", n)
+	case n < 1 || n > MaxReplicas:
+		return fmt.Errorf("it has %d replicas, not 1 to %d", n, MaxReplicas)
+	case g.Signers < Majority(n) || g.Signers > n:
+		return fmt.Errorf("%d replicas need %d to %d signers, not %d", n, Majority(n), n, g.Signers)
 	case g.LogKey == "" || len(g.BeaconKey) == 0:
 		return errors.New("it lacks the log key or the beacon key")
 	case g.MinStake == 0 || g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
@@ -162,6 +195,9 @@ func (g *Genesis) Check() error {
 		if !replicas.add(replica.Key) || replica.Address == "" {
 			return fmt.Errorf("replica %d needs an address and a key of its own", i+1)
 		}
+	}
+	if err := CheckGateways(g.Gateways); err != nil {
+		return err
 	}
 	accounts := keySet{}
 	var supply uint64

@@ -13,6 +13,8 @@ func example() *Genesis {
 	g.DrawWindowMs = 30_000 // a default may change
 	g.LogKey, g.BeaconKey = "example+00000000+AAAA", key(9)
 	g.Replicas = []Replica{{key(1), "a:1"}, {key(2), "b:1"}, {key(3), "c:1"}}
+	g.Signers = 2
+	g.Gateways = []Gateway{{key(6), "https://g", "g:1"}}
 	g.Accounts = []Account{{key(4), 10}, {key(5), 20}}
 	return g
 }
@@ -23,7 +25,7 @@ func TestIDIsPinned(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const want = "1744db69d0ed4940bbeaa2fbeb7fe51f8f570416611e2cfe6780f3353188b7bd"
+	const want = "a0e48d9bc59eabecfe98b218a11027adc2fd1b7d699d647d4354b428e7b20784"
 	if got := fmt.Sprintf("%x", g.ID()); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
@@ -33,7 +35,11 @@ func TestRefused(t *testing.T) {
 	for name, spoil := range map[string]func(*Genesis){
 		"newer version":    func(g *Genesis) { g.Version++ },
 		"unknown profile":  func(g *Genesis) { g.Profile = "fast" },
-		"two replicas":     func(g *Genesis) { g.Replicas = g.Replicas[:2] },
+		"no replicas":      func(g *Genesis) { g.Replicas = nil },
+		"a minority signs": func(g *Genesis) { g.Signers = 1 },
+		"too many signers": func(g *Genesis) { g.Signers = 4 },
+		"script for a URL": func(g *Genesis) { g.Gateways[0].URL = "javascript:alert(1)" },
+		"no member port":   func(g *Genesis) { g.Gateways[0].Address = "g" },
 		"repeated replica": func(g *Genesis) { g.Replicas[1].Key = g.Replicas[0].Key },
 		"repeated account": func(g *Genesis) { g.Accounts[1].Key = g.Accounts[0].Key },
 		"overflowing sum":  func(g *Genesis) { g.Accounts[1].Balance = math.MaxInt64 },

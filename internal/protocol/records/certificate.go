@@ -11,10 +11,15 @@ import (
 
 // Certificate puts a batch and its signatures in the form that the ledger takes.
 func Certificate(batch ballot.Batch, signatures []ballot.Signature) *api.Certificate {
-	certificate := &api.Certificate{SumDigest: batch.SumDigest[:]}
+	certificate := &api.Certificate{SumDigest: batch.SumDigest[:], PiecesRoot: batch.PiecesRoot[:]}
 	for _, entry := range batch.Entries {
-		certificate.Entries = append(certificate.Entries,
-			&api.Certificate_Entry{Serial: entry.Serial, Weight: uint64(entry.Weight), BallotDigest: entry.Digest[:]})
+		certificate.Entries = append(certificate.Entries, &api.Certificate_Entry{
+			Serial:           entry.Serial,
+			Group:            entry.Group,
+			Weight:           uint64(entry.Weight),
+			BallotDigest:     entry.Digest[:],
+			CiphertextDigest: entry.CiphertextDigest[:],
+		})
 	}
 	for _, s := range signatures {
 		certificate.Signatures = append(certificate.Signatures,
@@ -30,22 +35,29 @@ func Batch(job *api.Job, certificate *api.Certificate) (ballot.Batch, error) {
 	switch {
 	case len(jobDigest) != sha256.Size || len(keyDigest) != sha256.Size:
 		return ballot.Batch{}, api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key", job.GetId())
-	case len(certificate.GetSumDigest()) != sha256.Size:
-		return ballot.Batch{}, badCertificate("it lacks the digest of its sum")
+	case len(certificate.GetSumDigest()) != sha256.Size || len(certificate.PiecesRoot) != sha256.Size:
+		return ballot.Batch{}, badCertificate("it lacks the digest of its sum or the root of its pieces")
 	case len(certificate.Entries) > ballot.MaxBatch:
 		return ballot.Batch{}, badCertificate("it has %d ballots; the limit is %d", len(certificate.Entries), ballot.MaxBatch)
 	}
 	batch := ballot.Batch{
-		JobDigest: bfv.Digest(jobDigest),
-		KeyDigest: bfv.Digest(keyDigest),
-		SumDigest: bfv.Digest(certificate.SumDigest),
-		Entries:   make([]ballot.Entry, len(certificate.Entries)),
+		JobDigest:  bfv.Digest(jobDigest),
+		KeyDigest:  bfv.Digest(keyDigest),
+		SumDigest:  bfv.Digest(certificate.SumDigest),
+		PiecesRoot: bfv.Digest(certificate.PiecesRoot),
+		Entries:    make([]ballot.Entry, len(certificate.Entries)),
 	}
 	for i, entry := range certificate.Entries {
-		if len(entry.GetBallotDigest()) != sha256.Size || entry.Weight > math.MaxUint32 {
+		if len(entry.GetBallotDigest()) != sha256.Size || len(entry.CiphertextDigest) != sha256.Size || entry.Weight > math.MaxUint32 {
 			return ballot.Batch{}, badCertificate("serial %d has no digest or an impossible weight", entry.GetSerial())
 		}
-		batch.Entries[i] = ballot.Entry{Serial: entry.Serial, Weight: uint32(entry.Weight), Digest: bfv.Digest(entry.BallotDigest)}
+		batch.Entries[i] = ballot.Entry{
+			Serial:           entry.Serial,
+			Group:            entry.Group,
+			Weight:           uint32(entry.Weight),
+			Digest:           bfv.Digest(entry.BallotDigest),
+			CiphertextDigest: bfv.Digest(entry.CiphertextDigest),
+		}
 	}
 	return batch, Refusal(batch.Check())
 }

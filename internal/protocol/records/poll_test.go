@@ -80,7 +80,8 @@ func TestParams(t *testing.T) {
 
 // This goes by reflection so that it fails when a field is added and not absorbed.
 func TestRequestDigestCoversEveryField(t *testing.T) {
-	requested := &api.Requested{Spec: newSpec()}
+	requested := &api.Requested{Spec: newSpec(), Gateways: []*api.Gateway{{}}}
+	requested.Spec.Groups, requested.Spec.Gateways = []string{"north"}, []*api.Gateway{{}}
 	seen := map[[32]byte]string{network.RequestDigest(1, requested): "nothing"}
 	expectNew := func(change string, digest [32]byte) {
 		if earlier, ok := seen[digest]; ok {
@@ -90,7 +91,8 @@ func TestRequestDigestCoversEveryField(t *testing.T) {
 	}
 	expectNew("the number", network.RequestDigest(2, requested))
 	expectNew("the network", records.Network{}.RequestDigest(1, requested))
-	for _, m := range []protoreflect.Message{requested.ProtoReflect(), requested.Spec.ProtoReflect(), requested.Spec.Questions[1].ProtoReflect()} {
+	for _, m := range []protoreflect.Message{requested.ProtoReflect(), requested.Spec.ProtoReflect(), requested.Spec.Questions[1].ProtoReflect(),
+		requested.Gateways[0].ProtoReflect(), requested.Spec.Gateways[0].ProtoReflect()} {
 		for i := range m.Descriptor().Fields().Len() {
 			if field := m.Descriptor().Fields().Get(i); field.Name() != "digest" && field.Message() == nil {
 				change(m, field)
@@ -110,6 +112,7 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 		protoreflect.BytesKind:  []byte("changed"),
 		protoreflect.Uint32Kind: uint32(77),
 		protoreflect.Uint64Kind: uint64(77),
+		protoreflect.BoolKind:   true,
 		protoreflect.Int64Kind:  int64(77),
 	}[field.Kind()]))
 }
@@ -117,7 +120,7 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 // A change to this answer would part every past job from its digest.
 func TestKnownRequestDigest(t *testing.T) {
 	got := fmt.Sprintf("%x", network.RequestDigest(1, &api.Requested{TimeMs: 2, Spec: newSpec()}))
-	if want := "6fd4601a5dc6956cdaaecd88fc15b85b2a926e940afc1799ac7abf1bf196899d"; got != want {
+	if want := "254494613e496c3a475ca275ee61760828707847052355972add55972c442a31"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

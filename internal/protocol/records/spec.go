@@ -17,9 +17,12 @@ import (
 
 // The limits of a request. Texts are measured in bytes of UTF-8.
 const (
-	MaxTitle    = 256
-	MaxQuestion = 1024
-	MaxOption   = 256
+	MaxTitle       = 256
+	MaxQuestion    = 1024
+	MaxOption      = 256
+	MaxDescription = 4096
+	// MaxOwnGateways is how many gateways a request may add to the network's.
+	MaxOwnGateways = 4
 	// MaxText bounds all of a poll's texts together, since they travel with its record.
 	MaxText = 32 << 10
 	// MaxVoters bounds the ledger's map of who has voted to 128 KiB.
@@ -32,7 +35,7 @@ const (
 	MaxDuration = 90 * 24 * time.Hour
 )
 
-const requestLabel = "quorumglass/v1/request"
+const requestLabel = "quorumglass/v2/request"
 
 // Contests returns a job's questions in the form that package ballot takes.
 // They are valid if [Params] accepts the spec.
@@ -64,6 +67,9 @@ func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 	if err := checkTexts(spec); err != nil {
 		return nil, err
 	}
+	if err := checkGateways(spec.Gateways); err != nil {
+		return nil, err
+	}
 	params, err := bfv.NewParams(bfv.Spec{
 		Profile:   profile,
 		Members:   int(spec.Committee),
@@ -81,6 +87,14 @@ func checkLimits(spec *api.JobSpec) error {
 		return invalid("the registrar is not an Ed25519 public key")
 	case spec.MaxVoters < 1 || spec.MaxVoters > MaxVoters:
 		return invalid("a poll has 1 to %d voters, not %d", MaxVoters, spec.MaxVoters)
+	case spec.RollSize > spec.MaxVoters:
+		return invalid("the roll has %d voters, and there are serials for %d", spec.RollSize, spec.MaxVoters)
+	case spec.MinWeight > spec.MaxWeight:
+		return invalid("the least weight, %d, is more than the %d that the poll can hold", spec.MinWeight, spec.MaxWeight)
+	case spec.OpensMs < 0 || (spec.OpensMs != 0 && spec.OpensMs >= spec.ClosesMs):
+		return invalid("a poll must open before it closes")
+	case len(spec.Gateways) > MaxOwnGateways:
+		return invalid("a poll may have %d gateways of its own, not %d", MaxOwnGateways, len(spec.Gateways))
 	case !fits(spec.KeygenWindowMs) || !fits(spec.DecryptWindowMs):
 		return invalid("the key and decryption windows must each last from %v to %v", MinWindow, MaxWindow)
 	}
@@ -91,12 +105,24 @@ func checkTexts(spec *api.JobSpec) error {
 	if err := checkText(spec.Title, MaxTitle); err != nil {
 		return invalid("the title %v", err)
 	}
-	total := len(spec.Title)
+	total := len(spec.Title) + len(spec.Description)
+	if err := checkLines(spec.Description); err != nil {
+		return invalid("the description %v", err)
+	}
+	for _, name := range append([]string{spec.Organiser, spec.Contact}, spec.Groups...) {
+		if err := checkText(name, MaxOption); err != nil {
+			return invalid("the organiser, the contact and each group's name: one %v", err)
+		}
+		total += len(name)
+	}
 	for i, q := range spec.Questions {
 		if err := checkText(q.Text, MaxQuestion); err != nil {
 			return invalid("question %d %v", i+1, err)
 		}
-		total += len(q.Text)
+		if err := checkLines(q.Description); err != nil {
+			return invalid("the description of question %d %v", i+1, err)
+		}
+		total += len(q.Text) + len(q.Description)
 		for j, option := range q.Options {
 			if err := checkText(option, MaxOption); err != nil {
 				return invalid("option %d of question %d %v", j+1, i+1, err)
@@ -108,6 +134,10 @@ func checkTexts(spec *api.JobSpec) error {
 		return invalid("the poll's texts have %d bytes in all; the limit is %d", total, MaxText)
 	}
 	return nil
+}
+
+func checkLines(text string) error {
+	return checkText(strings.ReplaceAll(text, "\n", " "), MaxDescription)
 }
 
 // checkText keeps out control characters, with which a poll could take over the
@@ -137,11 +167,13 @@ func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
 	absorb(id, uint64(requested.GetTimeMs()))
 	state.Absorb(requested.GetRequester())
 	state.Absorb(requested.GetRegistryHash())
+	absorbGateways(&state, requested.GetGateways())
 
 	state.AbsorbString(spec.GetTitle())
 	absorb(uint64(len(spec.GetQuestions())))
 	for _, q := range spec.GetQuestions() {
 		state.AbsorbString(q.GetText())
+		state.AbsorbString(q.GetDescription())
 		absorb(uint64(len(q.GetOptions())))
 		for _, option := range q.GetOptions() {
 			state.AbsorbString(option)
@@ -153,5 +185,33 @@ func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
 	absorb(uint64(spec.GetMaxVoters()), spec.GetMaxWeight(), uint64(spec.GetMinBallots()))
 	absorb(uint64(spec.GetClosesMs()), uint64(spec.GetKeygenWindowMs()), uint64(spec.GetDecryptWindowMs()))
 	absorb(spec.GetFee())
+
+	absorb(uint64(spec.GetRollSize()), spec.GetMinWeight(), uint64(spec.GetOpensMs()))
+	absorb(uint64(len(spec.GetGroups())))
+	for _, group := range spec.GetGroups() {
+		state.AbsorbString(group)
+	}
+	absorb(uint64(spec.GetGroupMinimum()))
+	absorbGateways(&state, spec.GetGateways())
+	state.AbsorbString(spec.GetDescription())
+	state.AbsorbString(spec.GetOrganiser())
+	state.AbsorbString(spec.GetContact())
+	absorb(bit(spec.GetShuffle()), bit(spec.GetUnlisted()))
 	return state.Digest()
+}
+
+func absorbGateways(state *transcript.Chain, gateways []*api.Gateway) {
+	state.AbsorbUint(uint64(len(gateways)))
+	for _, gateway := range gateways {
+		state.Absorb(gateway.GetKey())
+		state.AbsorbString(gateway.GetUrl())
+		state.AbsorbString(gateway.GetAddress())
+	}
+}
+
+func bit(b bool) uint64 {
+	if b {
+		return 1
+	}
+	return 0
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -44,6 +45,7 @@ func (s *State) request(requester []byte, spec *api.JobSpec, params *bfv.Params)
 	s.changed.markRegistry(registry.encoded)
 	registryHash := registry.encoded.Hash // a copy, or the record would keep the registry in memory
 	requested := &api.Requested{TimeMs: s.step.now, Requester: requester, Spec: spec, RegistryHash: registryHash[:]}
+	requested.Gateways = records.Gateways(s.genesis.Gateways, spec)
 	digest := s.network.RequestDigest(s.jobCount, requested)
 	requested.Digest = digest[:]
 
@@ -54,6 +56,7 @@ func (s *State) request(requester []byte, spec *api.JobSpec, params *bfv.Params)
 		DeadlineMs: s.step.now + min(s.genesis.DrawWindowMs, spec.ClosesMs-s.step.now),
 		Requested:  requested,
 		Turnout:    new(api.Turnout),
+		Roll:       &api.Roll{Size: cmp.Or(spec.RollSize, spec.MaxVoters)},
 	}}
 	s.admit(j)
 	s.changed.markJob(j, parts{})

@@ -1,7 +1,9 @@
 package rules_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -87,7 +90,7 @@ func (s *scenario) command() *rulespb.Command {
 	case "cancel":
 		return s.cancel(by, id)
 	case "draw":
-		return draw(s.numbers("job", 1)...)
+		return s.orderlyDraw(s.numbers("job", 1)...)
 	case "deal":
 		command := s.deal(member, id, version)
 		command.GetWrite().KeyPart = s.spoil(command.GetWrite().KeyPart)
@@ -116,6 +119,29 @@ func (s *scenario) command() *rulespb.Command {
 	return nil
 }
 
+// orderlyDraw looks for beacons that seat the first operators by name, in order.
+// Otherwise every change to the genesis or the request would change every scenario.
+func (s *scenario) orderlyDraw(ids ...uint64) *rulespb.Command {
+	command := draw(ids...)
+	for _, entry := range command.GetDraw().Entries {
+		requested := s.disk.job(entry.Job).GetRequested()
+		if requested == nil {
+			continue
+		}
+		registry, err := records.ParseRegistry(requested.RegistryHash, []byte(s.disk.rows[row{"registry", string(requested.RegistryHash)}]))
+		s.require(err == nil, "%s: %v", s.directive.Pos, err)
+		var best [][]byte
+		for try := range 5000 {
+			beacon := &api.Beacon{Signature: hashOf("beacon", try)}
+			committee, _ := registry.Draw(requested, beacon)
+			if best == nil || slices.CompareFunc(committee, best, bytes.Compare) < 0 {
+				best, entry.Beacon = committee, beacon
+			}
+		}
+	}
+	return command
+}
+
 func (s *scenario) spoil(data []byte) []byte {
 	if s.directive.HasArg("truncated") {
 		return data[1:]
@@ -138,7 +164,7 @@ func (s *scenario) reach(stage string) string {
 	for s.state.Job(id).GetStage().Name() != stage {
 		switch j := s.state.Job(id); j.GetStage() {
 		case api.Stage_STAGE_DRAWING:
-			s.must(draw(id))
+			s.must(s.orderlyDraw(id))
 		case api.Stage_STAGE_KEYGEN:
 			s.must(s.deal(s.member(id, uint64(len(j.Dealings)+1)), id, 1))
 		case api.Stage_STAGE_VOTING:

@@ -167,10 +167,11 @@ func (c *commands) batch(id uint64, spec *api.JobSpec, serials, weights, signers
 	if err != nil {
 		panic(err)
 	}
-	certificate := new(api.Certificate)
+	certificate := &api.Certificate{PiecesRoot: hashOf("pieces")}
 	sum := make([]field.Element, c.profile.Degree()+options)
 	for i, serial := range serials {
 		entry := &api.Certificate_Entry{Serial: uint32(serial), Weight: 1, BallotDigest: hashOf("ballot", id, serial)}
+		entry.CiphertextDigest = hashOf("ciphertext", id, serial)
 		if i < len(weights) {
 			entry.Weight = weights[i]
 		}

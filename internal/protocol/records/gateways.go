@@ -1,0 +1,51 @@
+package records
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// maxGrace bounds how long after its close a poll may go on taking batches.
+const maxGrace = 5 * time.Minute
+
+// SealsBy returns the ledger time, in milliseconds, at which a poll is sealed
+// whatever its gateways say: its close, and then half of its decryption window,
+// or five minutes if that is less.
+func SealsBy(spec *api.JobSpec) int64 {
+	return spec.GetClosesMs() + min(spec.GetDecryptWindowMs()/2, maxGrace.Milliseconds())
+}
+
+// Gateways returns the gateways of a poll that is requested now: the network's,
+// and then those of its own that are not among them.
+func Gateways(network []genesis.Gateway, spec *api.JobSpec) []*api.Gateway {
+	var gateways []*api.Gateway
+	for _, g := range network {
+		gateways = append(gateways, &api.Gateway{Key: g.Key, Url: g.URL, Address: g.Address})
+	}
+	for _, own := range spec.GetGateways() {
+		if GatewayIndex(gateways, own.GetKey()) < 0 {
+			gateways = append(gateways, own)
+		}
+	}
+	return gateways
+}
+
+// GatewayIndex returns the place of a key among gateways, or -1.
+func GatewayIndex(gateways []*api.Gateway, key []byte) int {
+	return slices.IndexFunc(gateways, func(g *api.Gateway) bool { return bytes.Equal(g.GetKey(), key) })
+}
+
+func checkGateways(gateways []*api.Gateway) error {
+	var plain []genesis.Gateway
+	for _, g := range gateways {
+		plain = append(plain, genesis.Gateway{Key: g.GetKey(), URL: g.GetUrl(), Address: g.GetAddress()})
+	}
+	if err := genesis.CheckGateways(plain); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
