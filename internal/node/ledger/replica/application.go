@@ -55,8 +55,9 @@ type Entry struct {
 	// Outage, if not zero, says that the ledger took no writes for this long
 	// before Time. Gaps shorter than a second are not reported.
 	Outage time.Duration
-	// Command is what was proposed. It is empty in the entries, four a second
-	// on an idle ledger, that only move time on. It must not be modified.
+	// Command is what was proposed, and must not be modified. It is empty in a
+	// tick, which only moves time on. An idle ledger has four ticks a second, and
+	// one follows every command within 10 ms.
 	Command []byte
 }
 

@@ -128,7 +128,7 @@ func (r *Replica) networkConfig() peer.Config {
 		NewClient:    r.cfg.NewClient,
 		Logger:       r.cfg.Logger,
 		Save:         r.store.SaveAddresses,
-		Receive:      func(m core.Message) { r.loop.report(func(n *core.Node) { n.Receive(m) }) },
+		Receive:      r.receive,
 		Connected:    func(peer int, boot uint64) { r.loop.report(func(n *core.Node) { n.Connected(peer, boot) }) },
 		Disconnected: func(peer int) { r.loop.report(func(n *core.Node) { n.Disconnected(peer) }) },
 	}

@@ -32,6 +32,8 @@ type Replica struct {
 	blobs   *blob.Store
 	network *peer.Network
 	loop    *loop
+	// listeners are those of notes, by topic.
+	listeners map[string]func(from int, data []byte)
 
 	ctx  context.Context // ends when the replica stops, with the reason
 	stop context.CancelCauseFunc

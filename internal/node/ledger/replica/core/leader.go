@@ -17,6 +17,10 @@ const (
 	minOutage  = time.Second
 )
 
+// tickSpacing is the longest that a tick follows behind a command. The application
+// signs its state at ticks, so this trades a proof's delay against signing.
+const tickSpacing = 10 * time.Millisecond
+
 // maxQueuedBytes bounds what a stalled leader holds. It drops the rest, which
 // their proposers send again.
 const maxQueuedBytes = 2 * maxPendingBytes
@@ -31,6 +35,7 @@ type leadership struct {
 	begun     bool // it has stamped an entry
 	lastStamp int64
 	nextTick  time.Duration
+	lastTick  time.Duration
 	// The probe is the oldest uncommitted entry that the leader is timing.
 	probeIndex uint64
 	probeAt    time.Duration
@@ -94,8 +99,17 @@ func (n *Node) untilDeadline() (time.Duration, bool) {
 	return n.deadline.Sub(time.Unix(0, n.clock.at(n.now))), true
 }
 
-// appendQueued stamps the queue and gives it to raft. If the queue is empty and
-// time needs moving on, it appends a tick.
+// tickIsDue reports whether a tick must follow what is queued.
+func (n *Node) tickIsDue() bool {
+	l := n.leading
+	if len(l.queue) > 0 {
+		l.nextTick = min(l.nextTick, l.lastTick+tickSpacing)
+	}
+	wait, pending := n.untilDeadline()
+	return n.now.Mono >= l.nextTick || (pending && wait <= 0)
+}
+
+// appendQueued stamps the queue, with a tick at its end if one is due, and gives it to raft.
 func (n *Node) appendQueued() {
 	l := n.leading
 	if l == nil || !n.clock.agreed || n.diskStuck() {
@@ -105,16 +119,15 @@ func (n *Node) appendQueued() {
 	if probing && n.now.Mono-l.probeAt > stallAfter {
 		return
 	}
+	if n.tickIsDue() {
+		l.queue = append(l.queue, record{kind: kindTick})
+		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery
+	}
 	if len(l.queue) == 0 {
-		wait, pending := n.untilDeadline()
-		if due := pending && wait <= 0; !due && n.now.Mono < l.nextTick {
-			return
-		}
-		l.enqueue(record{kind: kindTick})
+		return
 	}
 
 	l.lastStamp = max(l.lastStamp, n.handed.Time, n.clock.at(n.now))
-	l.nextTick = n.now.Mono + tickEvery
 	entries := make([]*raftpb.Entry, len(l.queue))
 	for i, r := range l.queue {
 		r.stamp = l.lastStamp

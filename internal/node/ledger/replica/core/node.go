@@ -132,6 +132,9 @@ func (n *Node) Sleep() time.Duration {
 	case n.election.nextHeartbeat > n.now.Mono:
 		sleep = min(n.election.nextHeartbeat-n.now.Mono, maxStep)
 	}
+	if n.leading != nil && n.leading.nextTick > n.now.Mono {
+		sleep = min(n.leading.nextTick-n.now.Mono, sleep)
+	}
 	if wait, ok := n.untilDeadline(); ok && wait > 0 {
 		return min(wait, sleep)
 	}

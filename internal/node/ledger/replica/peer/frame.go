@@ -102,7 +102,7 @@ func newOutbox(ctx context.Context) *outbox {
 }
 
 func payloadSize(m core.Message) int {
-	size := len(m.Control.GetProposal().GetCommand())
+	size := len(m.Control.GetProposal().GetCommand()) + len(m.Control.GetNote().GetData())
 	for _, e := range m.Raft.GetEntries() {
 		size += len(e.Data)
 	}

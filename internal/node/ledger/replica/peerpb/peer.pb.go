@@ -37,6 +37,7 @@ type Control struct {
 	//	*Control_Proposal
 	//	*Control_Ping
 	//	*Control_Pong
+	//	*Control_Note
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -151,6 +152,15 @@ func (x *Control) GetPong() *Pong {
 	return nil
 }
 
+func (x *Control) GetNote() *Note {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Note); ok {
+			return x.Note
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -187,6 +197,10 @@ type Control_Pong struct {
 	Pong *Pong `protobuf:"bytes,8,opt,name=pong,proto3,oneof"`
 }
 
+type Control_Note struct {
+	Note *Note `protobuf:"bytes,15,opt,name=note,proto3,oneof"`
+}
+
 func (*Control_StatusRequest) isControl_Kind() {}
 
 func (*Control_MarkerRequest) isControl_Kind() {}
@@ -203,6 +217,61 @@ func (*Control_Ping) isControl_Kind() {}
 
 func (*Control_Pong) isControl_Kind() {}
 
+func (*Control_Note) isControl_Kind() {}
+
+// A Note is from a layer above consensus, to the one that listens for its topic.
+type Note struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Topic         string                 `protobuf:"bytes,1,opt,name=topic,proto3" json:"topic,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Note) GetTopic() string {
+	if x != nil {
+		return x.Topic
+	}
+	return ""
+}
+
+func (x *Note) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // A Position identifies a log entry, and with it all the entries before it.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -214,7 +283,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +295,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[1]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +308,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -266,7 +335,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -278,7 +347,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -291,7 +360,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StatusRequest) GetId() uint64 {
@@ -312,7 +381,7 @@ type MarkerRequest struct {
 
 func (x *MarkerRequest) Reset() {
 	*x = MarkerRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +393,7 @@ func (x *MarkerRequest) String() string {
 func (*MarkerRequest) ProtoMessage() {}
 
 func (x *MarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +406,7 @@ func (x *MarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkerRequest.ProtoReflect.Descriptor instead.
 func (*MarkerRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *MarkerRequest) GetId() uint64 {
@@ -362,7 +431,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +443,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +456,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Status) GetId() uint64 {
@@ -442,7 +511,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +523,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +536,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRequest) GetId() uint64 {
@@ -497,7 +566,7 @@ type LogChunk struct {
 
 func (x *LogChunk) Reset() {
 	*x = LogChunk{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +578,7 @@ func (x *LogChunk) String() string {
 func (*LogChunk) ProtoMessage() {}
 
 func (x *LogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +591,7 @@ func (x *LogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogChunk.ProtoReflect.Descriptor instead.
 func (*LogChunk) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogChunk) GetId() uint64 {
@@ -570,7 +639,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +651,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +664,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -626,7 +695,7 @@ type Proposal struct {
 
 func (x *Proposal) Reset() {
 	*x = Proposal{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +707,7 @@ func (x *Proposal) String() string {
 func (*Proposal) ProtoMessage() {}
 
 func (x *Proposal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +720,7 @@ func (x *Proposal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proposal.ProtoReflect.Descriptor instead.
 func (*Proposal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Proposal) GetTerm() uint64 {
@@ -699,7 +768,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +780,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +793,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ping) GetBoot() uint64 {
@@ -751,7 +820,7 @@ type Pong struct {
 
 func (x *Pong) Reset() {
 	*x = Pong{}
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +832,7 @@ func (x *Pong) String() string {
 func (*Pong) ProtoMessage() {}
 
 func (x *Pong) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_quorumglass_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +845,7 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pong.ProtoReflect.Descriptor instead.
 func (*Pong) Descriptor() ([]byte, []int) {
-	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Pong) GetPing() *Ping {
@@ -797,7 +866,7 @@ var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1equorumglass/peer/v1/peer.proto\x12\x13quorumglass.peer.v1\"\x83\x04\n" +
+	"\x1equorumglass/peer/v1/peer.proto\x12\x13quorumglass.peer.v1\"\xb4\x04\n" +
 	"\aControl\x12K\n" +
 	"\x0estatus_request\x18\x01 \x01(\v2\".quorumglass.peer.v1.StatusRequestH\x00R\rstatusRequest\x12K\n" +
 	"\x0emarker_request\x18\x02 \x01(\v2\".quorumglass.peer.v1.MarkerRequestH\x00R\rmarkerRequest\x125\n" +
@@ -807,8 +876,12 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\tlog_chunk\x18\x05 \x01(\v2\x1d.quorumglass.peer.v1.LogChunkH\x00R\blogChunk\x12;\n" +
 	"\bproposal\x18\x06 \x01(\v2\x1d.quorumglass.peer.v1.ProposalH\x00R\bproposal\x12/\n" +
 	"\x04ping\x18\a \x01(\v2\x19.quorumglass.peer.v1.PingH\x00R\x04ping\x12/\n" +
-	"\x04pong\x18\b \x01(\v2\x19.quorumglass.peer.v1.PongH\x00R\x04pongB\x06\n" +
-	"\x04kind\"4\n" +
+	"\x04pong\x18\b \x01(\v2\x19.quorumglass.peer.v1.PongH\x00R\x04pong\x12/\n" +
+	"\x04note\x18\x0f \x01(\v2\x19.quorumglass.peer.v1.NoteH\x00R\x04noteB\x06\n" +
+	"\x04kind\"0\n" +
+	"\x04Note\x12\x14\n" +
+	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\x1f\n" +
@@ -861,39 +934,41 @@ func file_quorumglass_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorumglass_peer_v1_peer_proto_rawDescData
 }
 
-var file_quorumglass_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_quorumglass_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_quorumglass_peer_v1_peer_proto_goTypes = []any{
 	(*Control)(nil),       // 0: quorumglass.peer.v1.Control
-	(*Position)(nil),      // 1: quorumglass.peer.v1.Position
-	(*StatusRequest)(nil), // 2: quorumglass.peer.v1.StatusRequest
-	(*MarkerRequest)(nil), // 3: quorumglass.peer.v1.MarkerRequest
-	(*Status)(nil),        // 4: quorumglass.peer.v1.Status
-	(*LogRequest)(nil),    // 5: quorumglass.peer.v1.LogRequest
-	(*LogChunk)(nil),      // 6: quorumglass.peer.v1.LogChunk
-	(*Entry)(nil),         // 7: quorumglass.peer.v1.Entry
-	(*Proposal)(nil),      // 8: quorumglass.peer.v1.Proposal
-	(*Ping)(nil),          // 9: quorumglass.peer.v1.Ping
-	(*Pong)(nil),          // 10: quorumglass.peer.v1.Pong
+	(*Note)(nil),          // 1: quorumglass.peer.v1.Note
+	(*Position)(nil),      // 2: quorumglass.peer.v1.Position
+	(*StatusRequest)(nil), // 3: quorumglass.peer.v1.StatusRequest
+	(*MarkerRequest)(nil), // 4: quorumglass.peer.v1.MarkerRequest
+	(*Status)(nil),        // 5: quorumglass.peer.v1.Status
+	(*LogRequest)(nil),    // 6: quorumglass.peer.v1.LogRequest
+	(*LogChunk)(nil),      // 7: quorumglass.peer.v1.LogChunk
+	(*Entry)(nil),         // 8: quorumglass.peer.v1.Entry
+	(*Proposal)(nil),      // 9: quorumglass.peer.v1.Proposal
+	(*Ping)(nil),          // 10: quorumglass.peer.v1.Ping
+	(*Pong)(nil),          // 11: quorumglass.peer.v1.Pong
 }
 var file_quorumglass_peer_v1_peer_proto_depIdxs = []int32{
-	2,  // 0: quorumglass.peer.v1.Control.status_request:type_name -> quorumglass.peer.v1.StatusRequest
-	3,  // 1: quorumglass.peer.v1.Control.marker_request:type_name -> quorumglass.peer.v1.MarkerRequest
-	4,  // 2: quorumglass.peer.v1.Control.status:type_name -> quorumglass.peer.v1.Status
-	5,  // 3: quorumglass.peer.v1.Control.log_request:type_name -> quorumglass.peer.v1.LogRequest
-	6,  // 4: quorumglass.peer.v1.Control.log_chunk:type_name -> quorumglass.peer.v1.LogChunk
-	8,  // 5: quorumglass.peer.v1.Control.proposal:type_name -> quorumglass.peer.v1.Proposal
-	9,  // 6: quorumglass.peer.v1.Control.ping:type_name -> quorumglass.peer.v1.Ping
-	10, // 7: quorumglass.peer.v1.Control.pong:type_name -> quorumglass.peer.v1.Pong
-	1,  // 8: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
-	1,  // 9: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
-	1,  // 10: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
-	7,  // 11: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
-	9,  // 12: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: quorumglass.peer.v1.Control.status_request:type_name -> quorumglass.peer.v1.StatusRequest
+	4,  // 1: quorumglass.peer.v1.Control.marker_request:type_name -> quorumglass.peer.v1.MarkerRequest
+	5,  // 2: quorumglass.peer.v1.Control.status:type_name -> quorumglass.peer.v1.Status
+	6,  // 3: quorumglass.peer.v1.Control.log_request:type_name -> quorumglass.peer.v1.LogRequest
+	7,  // 4: quorumglass.peer.v1.Control.log_chunk:type_name -> quorumglass.peer.v1.LogChunk
+	9,  // 5: quorumglass.peer.v1.Control.proposal:type_name -> quorumglass.peer.v1.Proposal
+	10, // 6: quorumglass.peer.v1.Control.ping:type_name -> quorumglass.peer.v1.Ping
+	11, // 7: quorumglass.peer.v1.Control.pong:type_name -> quorumglass.peer.v1.Pong
+	1,  // 8: quorumglass.peer.v1.Control.note:type_name -> quorumglass.peer.v1.Note
+	2,  // 9: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
+	2,  // 10: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
+	2,  // 11: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
+	8,  // 12: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
+	10, // 13: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_peer_v1_peer_proto_init() }
@@ -910,6 +985,7 @@ func file_quorumglass_peer_v1_peer_proto_init() {
 		(*Control_Proposal)(nil),
 		(*Control_Ping)(nil),
 		(*Control_Pong)(nil),
+		(*Control_Note)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -917,7 +993,7 @@ func file_quorumglass_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_peer_v1_peer_proto_rawDesc), len(file_quorumglass_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

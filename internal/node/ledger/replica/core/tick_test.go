@@ -1,0 +1,35 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+func TestATickFollowsEveryCommandSoonAndTicksAreSpaced(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		from := len(w.judge.entries)
+		for range 200 {
+			w.leader().propose()
+			w.run(w.upTo(tickSpacing))
+		}
+		w.run(time.Second)
+
+		var lastTick, waitingSince time.Time
+		for _, e := range w.judge.entries[from:] {
+			switch {
+			case len(e.Command) > 0 && waitingSince.IsZero():
+				waitingSince = e.Time
+			case len(e.Command) > 0:
+			case e.Time.Sub(lastTick) < tickSpacing*9/10:
+				violated("two ticks are %v apart", e.Time.Sub(lastTick))
+			case !waitingSince.IsZero() && e.Time.Sub(waitingSince) > tickSpacing*11/10:
+				violated("a command waited %v for its tick", e.Time.Sub(waitingSince))
+			default:
+				lastTick, waitingSince = e.Time, time.Time{}
+			}
+		}
+		if !waitingSince.IsZero() {
+			violated("the last command has no tick")
+		}
+	})
+}
