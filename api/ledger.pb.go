@@ -1624,9 +1624,12 @@ func (x *GetBlobsResponse) GetBlobs() [][]byte {
 }
 
 type GetSlicesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Members       []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Members []uint32               `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// Give one member's slices as they were dealt, and not their sum. Nothing
+	// proves a sum, so whoever means to open it must ask for this.
+	Dealt         bool `protobuf:"varint,3,opt,name=dealt,proto3" json:"dealt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,9 +1678,18 @@ func (x *GetSlicesRequest) GetMembers() []uint32 {
 	return nil
 }
 
+func (x *GetSlicesRequest) GetDealt() bool {
+	if x != nil {
+		return x.Dealt
+	}
+	return false
+}
+
 type GetSlicesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slices        [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Slices [][]byte               `protobuf:"bytes,1,rep,name=slices,proto3" json:"slices,omitempty"`
+	// One for each of the key's dealings, in their order.
+	Dealt         []*DealtSlice `protobuf:"bytes,2,rep,name=dealt,proto3" json:"dealt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1731,67 @@ func (x *GetSlicesResponse) GetSlices() [][]byte {
 	return nil
 }
 
+func (x *GetSlicesResponse) GetDealt() []*DealtSlice {
+	if x != nil {
+		return x.Dealt
+	}
+	return nil
+}
+
+// DealtSlice is one member's slice of one dealing.
+type DealtSlice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slice []byte                 `protobuf:"bytes,1,opt,name=slice,proto3" json:"slice,omitempty"`
+	// The SHA-256s of all the dealing's slices, end to end.
+	Hashes        []byte `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DealtSlice) Reset() {
+	*x = DealtSlice{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DealtSlice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DealtSlice) ProtoMessage() {}
+
+func (x *DealtSlice) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
+func (*DealtSlice) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *DealtSlice) GetSlice() []byte {
+	if x != nil {
+		return x.Slice
+	}
+	return nil
+}
+
+func (x *DealtSlice) GetHashes() []byte {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 type GetCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, also prove that the log of this size is a prefix of today's.
@@ -1729,7 +1802,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1814,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1827,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -1775,7 +1848,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1860,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1873,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -1827,7 +1900,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1912,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1925,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -1878,7 +1951,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1963,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1976,7 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
@@ -1923,7 +1996,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2008,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,12 +2156,18 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x0fGetBlobsRequest\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\fR\x06hashes\"(\n" +
 	"\x10GetBlobsResponse\x12\x14\n" +
-	"\x05blobs\x18\x01 \x03(\fR\x05blobs\">\n" +
+	"\x05blobs\x18\x01 \x03(\fR\x05blobs\"T\n" +
 	"\x10GetSlicesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\rR\amembers\"+\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\x12\x14\n" +
+	"\x05dealt\x18\x03 \x01(\bR\x05dealt\"]\n" +
 	"\x11GetSlicesResponse\x12\x16\n" +
-	"\x06slices\x18\x01 \x03(\fR\x06slices\"5\n" +
+	"\x06slices\x18\x01 \x03(\fR\x06slices\x120\n" +
+	"\x05dealt\x18\x02 \x03(\v2\x1a.quorumglass.v1.DealtSliceR\x05dealt\":\n" +
+	"\n" +
+	"DealtSlice\x12\x14\n" +
+	"\x05slice\x18\x01 \x01(\fR\x05slice\x12\x16\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"5\n" +
 	"\x14GetCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"since_size\x18\x01 \x01(\x04R\tsinceSize\"Y\n" +
@@ -2135,7 +2214,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
@@ -2165,79 +2244,81 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*GetBlobsResponse)(nil),         // 25: quorumglass.v1.GetBlobsResponse
 	(*GetSlicesRequest)(nil),         // 26: quorumglass.v1.GetSlicesRequest
 	(*GetSlicesResponse)(nil),        // 27: quorumglass.v1.GetSlicesResponse
-	(*GetCheckpointRequest)(nil),     // 28: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 29: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),         // 30: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),        // 31: quorumglass.v1.GetLeavesResponse
-	(*WatchJobsResponse_Update)(nil), // 32: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),              // 33: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                  // 34: quorumglass.v1.Outcome
-	(*Certificate)(nil),              // 35: quorumglass.v1.Certificate
-	(*LogProof)(nil),                 // 36: quorumglass.v1.LogProof
-	(*LogHead)(nil),                  // 37: quorumglass.v1.LogHead
-	(*Operator)(nil),                 // 38: quorumglass.v1.Operator
-	(Stage)(0),                       // 39: quorumglass.v1.Stage
-	(*Job)(nil),                      // 40: quorumglass.v1.Job
-	(*Batch)(nil),                    // 41: quorumglass.v1.Batch
-	(*Receipt)(nil),                  // 42: quorumglass.v1.Receipt
+	(*DealtSlice)(nil),               // 28: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),     // 29: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),    // 30: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),         // 31: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),        // 32: quorumglass.v1.GetLeavesResponse
+	(*WatchJobsResponse_Update)(nil), // 33: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),              // 34: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                  // 35: quorumglass.v1.Outcome
+	(*Certificate)(nil),              // 36: quorumglass.v1.Certificate
+	(*LogProof)(nil),                 // 37: quorumglass.v1.LogProof
+	(*LogHead)(nil),                  // 38: quorumglass.v1.LogHead
+	(*Operator)(nil),                 // 39: quorumglass.v1.Operator
+	(Stage)(0),                       // 40: quorumglass.v1.Stage
+	(*Job)(nil),                      // 41: quorumglass.v1.Job
+	(*Batch)(nil),                    // 42: quorumglass.v1.Batch
+	(*Receipt)(nil),                  // 43: quorumglass.v1.Receipt
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	33, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	34, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	35, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
-	36, // 3: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	37, // 4: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	38, // 5: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	38, // 6: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	39, // 7: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	40, // 8: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	36, // 9: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	40, // 10: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	32, // 11: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	37, // 12: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	39, // 13: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	41, // 14: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	36, // 15: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	42, // 16: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	36, // 17: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	40, // 18: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	0,  // 19: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 20: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	4,  // 21: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	6,  // 22: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	8,  // 23: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	10, // 24: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	12, // 25: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	14, // 26: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	16, // 27: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	18, // 28: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	20, // 29: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	22, // 30: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	24, // 31: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	26, // 32: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	28, // 33: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	30, // 34: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 35: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	3,  // 36: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	5,  // 37: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	7,  // 38: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	9,  // 39: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	11, // 40: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	13, // 41: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	15, // 42: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	17, // 43: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	19, // 44: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	21, // 45: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	23, // 46: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	25, // 47: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	27, // 48: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	29, // 49: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	31, // 50: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	34, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	35, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	36, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
+	37, // 3: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
+	38, // 4: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	39, // 5: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	39, // 6: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	40, // 7: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	41, // 8: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	37, // 9: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	41, // 10: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	33, // 11: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	38, // 12: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	40, // 13: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	42, // 14: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	37, // 15: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	43, // 16: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	28, // 17: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	37, // 18: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	41, // 19: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	0,  // 20: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 21: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	4,  // 22: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	6,  // 23: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	8,  // 24: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	10, // 25: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	12, // 26: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	14, // 27: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	16, // 28: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	18, // 29: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	20, // 30: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	22, // 31: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	24, // 32: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	26, // 33: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	29, // 34: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	31, // 35: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 36: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	3,  // 37: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	5,  // 38: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	7,  // 39: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	9,  // 40: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	11, // 41: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	13, // 42: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	15, // 43: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	17, // 44: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	19, // 45: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	21, // 46: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	23, // 47: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	25, // 48: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	27, // 49: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	30, // 50: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	32, // 51: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	36, // [36:52] is the sub-list for method output_type
+	20, // [20:36] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -2253,7 +2334,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

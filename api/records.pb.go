@@ -1157,10 +1157,13 @@ func (x *EpochKey) GetHash() []byte {
 }
 
 type Dealing struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Member uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
+	Hash   []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	TimeMs int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The SHA-256 of the SHA-256s of its slices, in committee order. With it a
+	// member can prove its own slice without the rest of the dealing.
+	SlicesHash    []byte `protobuf:"bytes,4,opt,name=slices_hash,json=slicesHash,proto3" json:"slices_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1217,13 @@ func (x *Dealing) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *Dealing) GetSlicesHash() []byte {
+	if x != nil {
+		return x.SlicesHash
+	}
+	return nil
 }
 
 type Keyed struct {
@@ -3340,11 +3350,13 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\bEpochKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"N\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"o\n" +
 	"\aDealing\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\"t\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1f\n" +
+	"\vslices_hash\x18\x04 \x01(\fR\n" +
+	"slicesHash\"t\n" +
 	"\x05Keyed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +

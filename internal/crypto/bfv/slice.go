@@ -56,7 +56,12 @@ func (p *Params) SumSlice(dealings [][]byte, member int) ([]byte, error) {
 		}
 		terms[i] = parts.Slices[member-1]
 	}
-	return sumPacked(p.Profile, "a slice", p.sliceLen(), terms)
+	return p.AddSlices(terms)
+}
+
+// AddSlices adds up one member's slices of the dealings.
+func (p *Params) AddSlices(dealt [][]byte) ([]byte, error) {
+	return sumPacked(p.Profile, "a slice", p.sliceLen(), dealt)
 }
 
 // A keyShare is a member's Shamir share of a job's secret key and smudging noise.

@@ -120,6 +120,8 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 		return nil, api.Refuse(api.Reason_REASON_GONE, "the dealings of job %d have outlived their retention", record.Id)
 	case len(request.Members) > committee:
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "job %d has only %d members", record.Id, committee)
+	case request.Dealt:
+		return n.dealtSlices(ctx, record, request.Members)
 	}
 	slices, err := n.verifier.Slices(ctx, record)
 	if err != nil {
@@ -133,6 +135,17 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 		response.Slices = append(response.Slices, slices[member-1])
 	}
 	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
+}
+
+func (n *node) dealtSlices(ctx context.Context, record *api.Job, members []uint32) (*api.GetSlicesResponse, error) {
+	if len(members) != 1 || members[0] < 1 || members[0] > uint32(len(record.Drawn.Committee)) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "dealt slices are given for one member of job %d at a time", record.Id)
+	}
+	dealt, err := n.verifier.DealtSlices(ctx, record, int(members[0]))
+	if err != nil {
+		return nil, named(err)
+	}
+	return &api.GetSlicesResponse{Dealt: dealt}, admission.Reserve(ctx, len(dealt)*len(dealt[0].Slice))
 }
 
 // trimCaches keeps the caches to the jobs that are open, or that somebody is reading.

@@ -96,7 +96,7 @@ func (n *node) verifyAndCommit(ctx context.Context, record *api.Job, c claim, w 
 	if err := <-stored; err != nil {
 		return nil, err
 	}
-	w.KeyPart = proof.KeyPart
+	w.KeyPart, w.SlicesHash = proof.KeyPart, proof.SlicesHash
 	return n.commit(ctx, w)
 }
 

@@ -21,7 +21,8 @@ func (s *State) planDeal(w *rulespb.Write, deal *api.Deal) (plan, error) {
 	p := done(deal.Job)
 	if !repeated {
 		p.commit = func() error {
-			return s.addDealing(j, &api.Dealing{Member: member, Hash: deal.Hash, TimeMs: s.step.now}, w.KeyPart)
+			dealing := &api.Dealing{Member: member, Hash: deal.Hash, TimeMs: s.step.now, SlicesHash: w.SlicesHash}
+			return s.addDealing(j, dealing, w.KeyPart)
 		}
 	}
 	return p, nil

@@ -91,13 +91,9 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 		if err != nil {
 			return nil, 0, err
 		}
-		class := workpool.Urgent
-		if job.Stage.Final() {
-			class = workpool.Bulk
-		}
 		// The dealings are read in the pool too, which bounds how many are in memory.
 		sum := new(summed)
-		err = v.pool.Do(ctx, class, func() (err error) {
+		err = v.pool.Do(ctx, readingClass(job), func() (err error) {
 			sum.slices, err = v.sumDealings(ctx, job, jobContext.Params())
 			return err
 		})
@@ -108,7 +104,23 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 	})
 }
 
+// readingClass keeps those who read old jobs from delaying open ones.
+func readingClass(job *api.Job) workpool.Class {
+	if job.Stage.Final() {
+		return workpool.Bulk
+	}
+	return workpool.Urgent
+}
+
 func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
+	dealings, err := v.readDealings(ctx, job)
+	if err != nil {
+		return nil, err
+	}
+	return params.SumSlices(dealings)
+}
+
+func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, error) {
 	dealings := make([][]byte, len(job.Keyed.Dealings))
 	reads, ctx := errgroup.WithContext(ctx)
 	for i, dealing := range job.Keyed.Dealings {
@@ -117,10 +129,7 @@ func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Pa
 			return err
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	return params.SumSlices(dealings)
+	return dealings, reads.Wait()
 }
 
 func (v *Verifier) shareVerifiers(ctx context.Context, job *api.Job, jobContext *bfv.Job, slices [][]byte) ([]*bfv.ShareVerifier, error) {

@@ -6,6 +6,7 @@ package verify
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -22,6 +23,10 @@ const (
 	keyBudget     = 96 << 20
 	sliceBudget   = 256 << 20
 	anchorBudget  = 128 << 20
+
+	// Whole dealings are wanted only for a moment, while members fetch their slices.
+	dealingBudget = 128 << 20
+	dealingLife   = 3 * time.Second
 
 	// partSize is about what a cache's entry, or a share verifier, takes beside its bulk.
 	partSize    = 512
@@ -40,6 +45,7 @@ type Verifier struct {
 
 	contexts *cache.Cache[uint64, *bfv.Job]
 	keys     *cache.Cache[[32]byte, *bfv.OperatorKey]
+	dealings *cache.Cache[uint64, []dealt]
 	slices   *cache.Cache[uint64, *summed]
 	anchors  *cache.Cache[seat, *bfv.ShareVerifier]
 }
@@ -57,6 +63,7 @@ func New(network records.Network, pool *workpool.Pool, blob BlobReader) *Verifie
 		blob:     blob,
 		contexts: cache.New[uint64, *bfv.Job](contextBudget),
 		keys:     cache.New[[32]byte, *bfv.OperatorKey](keyBudget),
+		dealings: cache.New[uint64, []dealt](dealingBudget),
 		slices:   cache.New[uint64, *summed](sliceBudget),
 		anchors:  cache.New[seat, *bfv.ShareVerifier](anchorBudget),
 	}
@@ -66,6 +73,7 @@ func New(network records.Network, pool *workpool.Pool, blob BlobReader) *Verifie
 func (v *Verifier) DropIdle() {
 	v.contexts.DropIdle(idleLife)
 	v.keys.DropIdle(idleLife)
+	v.dealings.DropIdle(dealingLife)
 	v.slices.DropIdle(idleLife)
 	v.anchors.DropIdle(idleLife)
 }
@@ -85,7 +93,7 @@ func (v *Verifier) DropEnded(open []*api.Job, linger time.Duration) {
 
 // CachedBytes is roughly the memory that the caches hold.
 func (v *Verifier) CachedBytes() int {
-	return v.contexts.Bytes() + v.keys.Bytes() + v.slices.Bytes() + v.anchors.Bytes()
+	return v.contexts.Bytes() + v.keys.Bytes() + v.dealings.Bytes() + v.slices.Bytes() + v.anchors.Bytes()
 }
 
 // EpochKey checks that data is the lattice key with the given digest.
@@ -128,8 +136,8 @@ type Proof struct {
 	Class workpool.Class
 	// Check takes milliseconds of one processor, and waits for nothing.
 	Check func() error
-	// KeyPart is a dealing's part of the job key.
-	KeyPart []byte
+	// KeyPart and SlicesHash are what the ledger's state takes from a dealing.
+	KeyPart, SlicesHash []byte
 }
 
 // Dealing gathers what it takes to check a member's dealing.
@@ -147,7 +155,8 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	}
 	keys, err := v.committeeKeys(ctx, job)
 	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
-	return Proof{Class: workpool.Bulk, Check: check, KeyPart: parts.KeyPart}, err
+	slicesHash := sha256.Sum256(records.SliceHashes(parts.Slices))
+	return Proof{Class: workpool.Bulk, Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
 }
 
 // Anchor gathers what it takes to check a member's anchor.

@@ -161,7 +161,9 @@ type Write struct {
 	Signer []byte     `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
 	Write  *api.Write `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
 	// For a dealing: its part of the job key.
-	KeyPart       []byte `protobuf:"bytes,4,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	KeyPart []byte `protobuf:"bytes,4,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	// For a dealing: as in quorumglass.v1.Dealing.
+	SlicesHash    []byte `protobuf:"bytes,5,opt,name=slices_hash,json=slicesHash,proto3" json:"slices_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *Write) GetWrite() *api.Write {
 func (x *Write) GetKeyPart() []byte {
 	if x != nil {
 		return x.KeyPart
+	}
+	return nil
+}
+
+func (x *Write) GetSlicesHash() []byte {
+	if x != nil {
+		return x.SlicesHash
 	}
 	return nil
 }
@@ -650,12 +659,14 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x12<\n" +
 	"\bpresence\x18\x04 \x01(\v2\x1e.quorumglass.rules.v1.PresenceH\x00R\bpresence\x12\x18\n" +
 	"\aedition\x18\x05 \x01(\rR\aeditionB\x06\n" +
-	"\x04kind\"w\n" +
+	"\x04kind\"\x98\x01\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06signer\x18\x02 \x01(\fR\x06signer\x12+\n" +
 	"\x05write\x18\x03 \x01(\v2\x15.quorumglass.v1.WriteR\x05write\x12\x19\n" +
-	"\bkey_part\x18\x04 \x01(\fR\akeyPart\"j\n" +
+	"\bkey_part\x18\x04 \x01(\fR\akeyPart\x12\x1f\n" +
+	"\vslices_hash\x18\x05 \x01(\fR\n" +
+	"slicesHash\"j\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
