@@ -21,79 +21,21 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type CastRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Ballot []byte                 `protobuf:"bytes,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// Set while another gateway has the same ballot and has yet to answer. A gateway
-	// that is slow itself then leaves the ballot to that one for a while.
-	Hedged bool `protobuf:"varint,2,opt,name=hedged,proto3" json:"hedged,omitempty"`
-	// Set if that gateway still answers probes. The ballot is then left to it for longer.
-	OtherAlive    bool `protobuf:"varint,3,opt,name=other_alive,json=otherAlive,proto3" json:"other_alive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CastRequest) Reset() {
-	*x = CastRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CastRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CastRequest) ProtoMessage() {}
-
-func (x *CastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CastRequest.ProtoReflect.Descriptor instead.
-func (*CastRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *CastRequest) GetBallot() []byte {
-	if x != nil {
-		return x.Ballot
-	}
-	return nil
-}
-
-func (x *CastRequest) GetHedged() bool {
-	if x != nil {
-		return x.Hedged
-	}
-	return false
-}
-
-func (x *CastRequest) GetOtherAlive() bool {
-	if x != nil {
-		return x.OtherAlive
-	}
-	return false
-}
-
+// CastResponse is the body of the answer to POST /cast, which docs/casting.md
+// describes. It ends with a receipt or a refusal.
 type CastResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Sent ahead of the rest, with status 202.
+	InLine        bool `protobuf:"varint,3,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CastResponse) Reset() {
 	*x = CastResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +47,7 @@ func (x *CastResponse) String() string {
 func (*CastResponse) ProtoMessage() {}
 
 func (x *CastResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[1]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +60,7 @@ func (x *CastResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CastResponse.ProtoReflect.Descriptor instead.
 func (*CastResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{1}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *CastResponse) GetReceipt() *Receipt {
@@ -126,6 +68,20 @@ func (x *CastResponse) GetReceipt() *Receipt {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *CastResponse) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *CastResponse) GetInLine() bool {
+	if x != nil {
+		return x.InLine
+	}
+	return false
 }
 
 type GetBallotsRequest struct {
@@ -138,7 +94,7 @@ type GetBallotsRequest struct {
 
 func (x *GetBallotsRequest) Reset() {
 	*x = GetBallotsRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +106,7 @@ func (x *GetBallotsRequest) String() string {
 func (*GetBallotsRequest) ProtoMessage() {}
 
 func (x *GetBallotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[2]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +119,7 @@ func (x *GetBallotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBallotsRequest.ProtoReflect.Descriptor instead.
 func (*GetBallotsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetBallotsRequest) GetJob() uint64 {
@@ -190,7 +146,7 @@ type GetBallotsResponse struct {
 
 func (x *GetBallotsResponse) Reset() {
 	*x = GetBallotsResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +158,7 @@ func (x *GetBallotsResponse) String() string {
 func (*GetBallotsResponse) ProtoMessage() {}
 
 func (x *GetBallotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +171,7 @@ func (x *GetBallotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBallotsResponse.ProtoReflect.Descriptor instead.
 func (*GetBallotsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetBallotsResponse) GetBallots() [][]byte {
@@ -233,7 +189,7 @@ type GetGenesisRequest struct {
 
 func (x *GetGenesisRequest) Reset() {
 	*x = GetGenesisRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +201,7 @@ func (x *GetGenesisRequest) String() string {
 func (*GetGenesisRequest) ProtoMessage() {}
 
 func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +214,7 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{3}
 }
 
 type GetGenesisResponse struct {
@@ -270,7 +226,7 @@ type GetGenesisResponse struct {
 
 func (x *GetGenesisResponse) Reset() {
 	*x = GetGenesisResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +238,7 @@ func (x *GetGenesisResponse) String() string {
 func (*GetGenesisResponse) ProtoMessage() {}
 
 func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +251,7 @@ func (x *GetGenesisResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenesisResponse.ProtoReflect.Descriptor instead.
 func (*GetGenesisResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetGenesisResponse) GetGenesis() string {
@@ -317,7 +273,7 @@ type CertifyRequest struct {
 
 func (x *CertifyRequest) Reset() {
 	*x = CertifyRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +285,7 @@ func (x *CertifyRequest) String() string {
 func (*CertifyRequest) ProtoMessage() {}
 
 func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +298,7 @@ func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
 func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CertifyRequest) GetJob() uint64 {
@@ -368,7 +324,7 @@ type CertifyResponse struct {
 
 func (x *CertifyResponse) Reset() {
 	*x = CertifyResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +336,7 @@ func (x *CertifyResponse) String() string {
 func (*CertifyResponse) ProtoMessage() {}
 
 func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +349,7 @@ func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
 func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CertifyResponse) GetSignature() []byte {
@@ -413,7 +369,7 @@ type GetPieceRequest struct {
 
 func (x *GetPieceRequest) Reset() {
 	*x = GetPieceRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +381,7 @@ func (x *GetPieceRequest) String() string {
 func (*GetPieceRequest) ProtoMessage() {}
 
 func (x *GetPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +394,7 @@ func (x *GetPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPieceRequest.ProtoReflect.Descriptor instead.
 func (*GetPieceRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetPieceRequest) GetJob() uint64 {
@@ -464,7 +420,7 @@ type GetPieceResponse struct {
 
 func (x *GetPieceResponse) Reset() {
 	*x = GetPieceResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +432,7 @@ func (x *GetPieceResponse) String() string {
 func (*GetPieceResponse) ProtoMessage() {}
 
 func (x *GetPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +445,7 @@ func (x *GetPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPieceResponse.ProtoReflect.Descriptor instead.
 func (*GetPieceResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetPieceResponse) GetPiece() []byte {
@@ -503,14 +459,11 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\"^\n" +
-	"\vCastRequest\x12\x16\n" +
-	"\x06ballot\x18\x01 \x01(\fR\x06ballot\x12\x16\n" +
-	"\x06hedged\x18\x02 \x01(\bR\x06hedged\x12\x1f\n" +
-	"\vother_alive\x18\x03 \x01(\bR\n" +
-	"otherAlive\"A\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\"\x8d\x01\n" +
 	"\fCastResponse\x121\n" +
-	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\";\n" +
+	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
+	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
+	"\ain_line\x18\x03 \x01(\bR\x06inLine\";\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\".\n" +
@@ -528,9 +481,8 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12!\n" +
 	"\fbatch_digest\x18\x02 \x01(\fR\vbatchDigest\"(\n" +
 	"\x10GetPieceResponse\x12\x14\n" +
-	"\x05piece\x18\x01 \x01(\fR\x05piece2\xfd\x01\n" +
-	"\x0eGatewayService\x12A\n" +
-	"\x04Cast\x12\x1b.quorumglass.v1.CastRequest\x1a\x1c.quorumglass.v1.CastResponse\x12S\n" +
+	"\x05piece\x18\x01 \x01(\fR\x05piece2\xba\x01\n" +
+	"\x0eGatewayService\x12S\n" +
 	"\n" +
 	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\x12S\n" +
 	"\n" +
@@ -551,37 +503,36 @@ func file_quorumglass_v1_ballots_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ballots_proto_rawDescData
 }
 
-var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quorumglass_v1_ballots_proto_goTypes = []any{
-	(*CastRequest)(nil),        // 0: quorumglass.v1.CastRequest
-	(*CastResponse)(nil),       // 1: quorumglass.v1.CastResponse
-	(*GetBallotsRequest)(nil),  // 2: quorumglass.v1.GetBallotsRequest
-	(*GetBallotsResponse)(nil), // 3: quorumglass.v1.GetBallotsResponse
-	(*GetGenesisRequest)(nil),  // 4: quorumglass.v1.GetGenesisRequest
-	(*GetGenesisResponse)(nil), // 5: quorumglass.v1.GetGenesisResponse
-	(*CertifyRequest)(nil),     // 6: quorumglass.v1.CertifyRequest
-	(*CertifyResponse)(nil),    // 7: quorumglass.v1.CertifyResponse
-	(*GetPieceRequest)(nil),    // 8: quorumglass.v1.GetPieceRequest
-	(*GetPieceResponse)(nil),   // 9: quorumglass.v1.GetPieceResponse
-	(*Receipt)(nil),            // 10: quorumglass.v1.Receipt
+	(*CastResponse)(nil),       // 0: quorumglass.v1.CastResponse
+	(*GetBallotsRequest)(nil),  // 1: quorumglass.v1.GetBallotsRequest
+	(*GetBallotsResponse)(nil), // 2: quorumglass.v1.GetBallotsResponse
+	(*GetGenesisRequest)(nil),  // 3: quorumglass.v1.GetGenesisRequest
+	(*GetGenesisResponse)(nil), // 4: quorumglass.v1.GetGenesisResponse
+	(*CertifyRequest)(nil),     // 5: quorumglass.v1.CertifyRequest
+	(*CertifyResponse)(nil),    // 6: quorumglass.v1.CertifyResponse
+	(*GetPieceRequest)(nil),    // 7: quorumglass.v1.GetPieceRequest
+	(*GetPieceResponse)(nil),   // 8: quorumglass.v1.GetPieceResponse
+	(*Receipt)(nil),            // 9: quorumglass.v1.Receipt
+	(*Refusal)(nil),            // 10: quorumglass.v1.Refusal
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
-	10, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
-	0,  // 1: quorumglass.v1.GatewayService.Cast:input_type -> quorumglass.v1.CastRequest
-	2,  // 2: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
-	4,  // 3: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
-	6,  // 4: quorumglass.v1.MemberService.Certify:input_type -> quorumglass.v1.CertifyRequest
-	8,  // 5: quorumglass.v1.MemberService.GetPiece:input_type -> quorumglass.v1.GetPieceRequest
-	1,  // 6: quorumglass.v1.GatewayService.Cast:output_type -> quorumglass.v1.CastResponse
-	3,  // 7: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
-	5,  // 8: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
-	7,  // 9: quorumglass.v1.MemberService.Certify:output_type -> quorumglass.v1.CertifyResponse
-	9,  // 10: quorumglass.v1.MemberService.GetPiece:output_type -> quorumglass.v1.GetPieceResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	9,  // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
+	10, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
+	1,  // 2: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
+	3,  // 3: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
+	5,  // 4: quorumglass.v1.MemberService.Certify:input_type -> quorumglass.v1.CertifyRequest
+	7,  // 5: quorumglass.v1.MemberService.GetPiece:input_type -> quorumglass.v1.GetPieceRequest
+	2,  // 6: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
+	4,  // 7: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
+	6,  // 8: quorumglass.v1.MemberService.Certify:output_type -> quorumglass.v1.CertifyResponse
+	8,  // 9: quorumglass.v1.MemberService.GetPiece:output_type -> quorumglass.v1.GetPieceResponse
+	6,  // [6:10] is the sub-list for method output_type
+	2,  // [2:6] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ballots_proto_init() }
@@ -590,13 +541,14 @@ func file_quorumglass_v1_ballots_proto_init() {
 		return
 	}
 	file_quorumglass_v1_records_proto_init()
+	file_quorumglass_v1_refusal_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ballots_proto_rawDesc), len(file_quorumglass_v1_ballots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quorumglass/quorumglass/api"
 )
 
@@ -129,7 +127,7 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 			in.askNext(ctx)
 		case a := <-in.answers:
 			if ctx.Err() != nil && a.err != nil {
-				return in.interrupted(ctx) // the error may be of our own making
+				return answer[T]{err: interrupted(ctx, in.lastErr)} // the error may be of our own making
 			}
 			believed, pause := in.weigh(a)
 			if believed {
@@ -142,7 +140,7 @@ func (in *inquiry[T]) run(ctx context.Context) answer[T] {
 		case <-witnessDue:
 			overdue = true
 		case <-ctx.Done():
-			return in.interrupted(ctx)
+			return answer[T]{err: interrupted(ctx, in.lastErr)}
 		}
 	}
 	return in.withoutWitness()
@@ -178,10 +176,8 @@ func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
 	if a.err != nil {
 		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
 	}
-	// An error that the gateway did not name itself is a failure to reach it.
-	_, unnamed := errors.AsType[*connect.Error](a.err)
 	reason := api.ReasonOf(a.err)
-	in.unreachable[a.from] = unnamed && reason != api.Reason_REASON_TOO_LARGE
+	in.unreachable[a.from] = unreached(a.err)
 
 	switch {
 	case errors.Is(a.err, ErrFalseAnswer):
@@ -244,14 +240,4 @@ func (in *inquiry[T]) withoutWitness() answer[T] {
 	// One gateway's final no must not outweigh another's "try again".
 	retryable := slices.IndexFunc(in.unwitnessed, func(a answer[T]) bool { return api.ReasonOf(a.err).Retryable() })
 	return in.unwitnessed[max(retryable, 0)]
-}
-
-// interrupted is the answer when ctx ends: Unavailable, whatever was last heard,
-// because the request may or may not have taken effect.
-func (in *inquiry[T]) interrupted(ctx context.Context) answer[T] {
-	refusal := api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway gave an answer")
-	if in.lastErr != nil {
-		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", in.lastErr)
-	}
-	return answer[T]{err: fmt.Errorf("%w: %w", refusal, ctx.Err())}
 }

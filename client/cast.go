@@ -4,57 +4,62 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
-)
-
-const (
-	// serialsPerGateway is how many of a poll's serials share a home gateway.
-	serialsPerGateway = 4096
-	// castPatience allows for the time that a gateway spends gathering a batch.
-	// Two gateways that hold the same ballot spoil each other's batches.
-	castPatience = 2 * time.Second
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Cast sends a ballot, and returns its verified receipt once the ledger has
-// added it to the poll's sum. Casting the same bytes again, even after the
-// close, returns the same receipt; so after an Unavailable error, do just that.
+// added it to the poll's sum. A ballot that is in line at the close is still
+// counted, so the receipt may come after the close; [WithCastTrace] tells when it
+// is in line. Casting the same bytes again, at any time, returns a receipt for the
+// same ballot; so after an Unavailable error, do just that.
 func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
-	// What is not even a credential goes out like the rest, for gateways to refuse.
-	credential, _ := ballot.Peek(data)
-	digest := ballot.Digest(data)
-	ours := func(receipt *api.Receipt) bool { return bytes.Equal(receipt.GetBallotDigest(), digest[:]) }
-
-	var holders holders
-	receipt, err := ask(ctx, c, question[*api.Receipt]{
-		first:    credential.Job + uint64(credential.Serial/serialsPerGateway),
-		patience: castPatience,
-		put: func(ctx context.Context, g *gateway) (*api.Receipt, error) {
-			response, err := holders.cast(ctx, g, data)
-			if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
-				return c.earlierReceipt(ctx, g, credential)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return response.GetReceipt(), c.checkReceiptOf(response.GetReceipt(), credential.Job, credential.Serial)
-		},
-	})
+	credential, err := ballot.Peek(data)
+	if err != nil {
+		return nil, records.Refusal(err)
+	}
+	urls, err := c.gatewaysOf(ctx, credential.Job)
 	if err != nil {
 		return nil, err
 	}
-	if !ours(receipt) {
+	receipt, err := c.newCasting(ctx, data, credential, urls).run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	digest := ballot.Digest(data)
+	if !bytes.Equal(receipt.GetBallotDigest(), digest[:]) {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
 			"another ballot with serial %d was counted in poll %d", credential.Serial, credential.Job)
 	}
 	return receipt, nil
 }
 
+// A CastTrace follows a ballot on its way. Its functions are optional, and are
+// called on the goroutine that called [Client.Cast], with a gateway's URL.
+type CastTrace struct {
+	// Sent is called for each attempt.
+	Sent func(gateway string)
+	// InLine is called whenever a gateway says that the ballot is in line. That
+	// is its word only, and the ballot is not yet counted.
+	InLine func(gateway string)
+}
+
+type castTraceKey struct{}
+
+// WithCastTrace returns a context with which [Client.Cast] reports to trace.
+func WithCastTrace(ctx context.Context, trace CastTrace) context.Context {
+	return context.WithValue(ctx, castTraceKey{}, trace)
+}
+
 // earlierReceipt makes a gateway prove its claim that a credential was used.
-func (c *Client) earlierReceipt(ctx context.Context, g *gateway, credential ballot.Credential) (*api.Receipt, error) {
+func (c *Client) earlierReceipt(ctx context.Context, url string, credential ballot.Credential) (*api.Receipt, error) {
+	g, err := newGateway(url, c.http)
+	if err != nil {
+		return nil, err
+	}
 	receipt, err := c.receiptFrom(ctx, g, credential.Job, credential.Serial)
 	if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
 		return nil, falseAnswer(fmt.Errorf("it says that serial %d has voted, and cannot show it", credential.Serial))

@@ -52,10 +52,12 @@ func FetchGenesis(ctx context.Context, gatewayURL string) (*Genesis, error) {
 // Config says which network to trust and how to reach it.
 type Config struct {
 	Genesis *Genesis
-	// Gateways are base URLs, such as "https://vote.example.org". Clients that
-	// list them in the same order send a poll's ballots to the same one, which
-	// makes for larger batches.
+	// Gateways are base URLs, such as "https://vote.example.org". Ballots do not
+	// go to these, but to the gateways that their poll's record names.
 	Gateways []string
+	// CastViaGateways sends ballots to Gateways instead. It is for a client that
+	// cannot reach the poll's gateways at their public URLs.
+	CastViaGateways bool
 	// HTTPClient is optional. It must have no Timeout, which would cut streams.
 	HTTPClient *http.Client
 }
@@ -68,6 +70,11 @@ type Client struct {
 	gateways []*gateway
 	// streams carries watches. What they say is only ever a reason to look.
 	streams *ledgerclient.Client
+
+	castViaGateways bool
+	// routes holds the URLs of polls' gateways, which never change.
+	routes routes
+	link   *linkMeter
 }
 
 // New returns a client. It makes no connection yet.
@@ -79,14 +86,15 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{genesis: config.Genesis, network: network, http: config.HTTPClient}
+	c := &Client{genesis: config.Genesis, network: network, http: config.HTTPClient, castViaGateways: config.CastViaGateways}
 	if c.http == nil {
 		c.http = newHTTPClient()
 	}
+	c.link = &linkMeter{client: c.http}
 	var urls []string
 	listed := map[string]bool{}
 	for _, address := range config.Gateways {
-		g, err := newGateway(address, c.http)
+		g, err := newGateway(address, c.link)
 		if err != nil {
 			return nil, err
 		}

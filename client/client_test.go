@@ -45,7 +45,7 @@ type world struct {
 }
 
 func (w *world) via(gateways ...string) *client.Client {
-	return must(client.New(client.Config{Genesis: w.Genesis, Gateways: gateways}))
+	return must(client.New(client.Config{Genesis: w.Genesis, Gateways: gateways, CastViaGateways: true}))
 }
 
 func (w *world) spec(open time.Duration) *api.JobSpec {
@@ -137,7 +137,8 @@ func TestClient(t *testing.T) {
 
 		"distant observer": w.testDistantObserverIsReadyByTheClose,
 		"recheck":          w.testTheFirstShareAlonePutsOffTheRecheck,
-		"marks on a copy":  w.testACopySaysWhetherTheFirstGatewayIsAlive,
+		"hung gateways":    w.testThreeGatewaysOfFourHang,
+		"poll's gateways":  w.testABallotGoesToItsPollsGateways,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -211,12 +212,13 @@ func (w *world) testCast(t *testing.T) {
 		}
 	}
 	for _, lie := range []lie{
-		refuses("Cast", api.Reason_REASON_TOO_LATE),
-		refuses("Cast", api.Reason_REASON_ALREADY_VOTED),
-		refuses("Cast", api.Reason_REASON_OVERLOADED),
-		invents("Cast", &api.CastResponse{Receipt: othersReceipt}),
-		stalls("Cast"),
-		losesReply("Cast"),
+		refuses("cast", api.Reason_REASON_TOO_LATE),
+		refuses("cast", api.Reason_REASON_ALREADY_VOTED),
+		refuses("cast", api.Reason_REASON_OVERLOADED),
+		invents("cast", &api.CastResponse{Receipt: othersReceipt}),
+		stalls("cast"),
+		swallowsInLine,
+		losesReply("cast"),
 	} {
 		w.despite(t, lie, casts)
 	}
@@ -225,12 +227,12 @@ func (w *world) testCast(t *testing.T) {
 	}
 
 	castsFresh := func(c *client.Client) error { return second(c.Cast(ctx, fresh())) }
-	w.caught(t, invents("Cast", ofNextBallot()), castsFresh)
-	w.caught(t, invents("Cast", &api.CastResponse{}), castsFresh)
-	w.caught(t, refuses("Cast", api.Reason_REASON_ALREADY_VOTED), castsFresh)
+	w.caught(t, invents("cast", ofNextBallot()), castsFresh)
+	w.caught(t, invents("cast", &api.CastResponse{}), castsFresh)
+	w.caught(t, refuses("cast", api.Reason_REASON_ALREADY_VOTED), castsFresh)
 
 	// A second ballot is refused even by a gateway that shows the first's receipt.
-	liar, _ := w.liar(t, invents("Cast", &api.CastResponse{Receipt: othersReceipt}))
+	liar, _ := w.liar(t, invents("cast", &api.CastResponse{Receipt: othersReceipt}))
 	for _, c := range []*client.Client{w.client, w.via(liar)} {
 		if _, err := c.Cast(ctx, w.ballot(poll, 1)); api.ReasonOf(err) != api.Reason_REASON_ALREADY_VOTED {
 			t.Errorf("a second ballot got %v", err)
@@ -238,6 +240,37 @@ func (w *world) testCast(t *testing.T) {
 	}
 	if _, err := w.client.Cast(ctx, []byte("junk")); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
 		t.Errorf("junk got %v", err)
+	}
+}
+
+// The client once had at most three attempts under way, and so never reached a fourth gateway.
+func (w *world) testThreeGatewaysOfFourHang(t *testing.T) {
+	poll := w.open(t.Context(), time.Hour)
+	for place := range 4 {
+		var gateways, tried, inLine []string
+		for range 3 {
+			hung, _ := w.liar(t, stalls("cast"))
+			gateways = append(gateways, hung)
+		}
+		ctx := client.WithCastTrace(t.Context(), client.CastTrace{
+			Sent:   func(gateway string) { tried = append(tried, gateway) },
+			InLine: func(gateway string) { inLine = append(inLine, gateway) },
+		})
+		must(w.via(slices.Insert(gateways, place, w.honest)...).Cast(ctx, w.ballot(poll, uint32(place))))
+		// A hung attempt is not made again until every gateway has had one.
+		if slices.Index(tried, w.honest) > 3 || len(inLine) == 0 || inLine[0] != w.honest {
+			t.Errorf("it tried %v, and was in line at %v", tried, inLine)
+		}
+	}
+}
+
+func (w *world) testABallotGoesToItsPollsGateways(t *testing.T) {
+	data := w.ballot(w.open(t.Context(), time.Hour), 0)
+	linked, asked := w.liar(t, stalls("cast"))
+	c := must(client.New(client.Config{Genesis: w.Genesis, Gateways: []string{linked}}))
+	must(c.Cast(t.Context(), data))
+	if asked.Load() > 0 {
+		t.Error("the ballot went to a gateway that is not the poll's")
 	}
 }
 

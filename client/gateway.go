@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -26,7 +28,7 @@ type gateway struct {
 	number int
 }
 
-func newGateway(address string, httpClient *http.Client) (*gateway, error) {
+func newGateway(address string, httpClient connect.HTTPClient) (*gateway, error) {
 	address = strings.TrimRight(address, "/")
 	if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not a gateway's URL, such as https://vote.example.org", address)
@@ -44,7 +46,7 @@ func newGateway(address string, httpClient *http.Client) (*gateway, error) {
 func takePulses(gateways []*gateway, httpClient *http.Client) {
 	var pulse *hedge.Pool
 	config := hedge.Config{Probe: func(ctx context.Context) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, hedge.BaseURL+apiconnect.GatewayServiceCastProcedure, nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, hedge.BaseURL+rpc.CastPath, nil)
 		if err != nil {
 			return err
 		}
@@ -74,9 +76,6 @@ func (g *gateway) vanished() <-chan struct{} {
 }
 
 func (g *gateway) gone() bool { return g.pulse.Down(g.number) == nil }
-
-// alive is more than not gone: a gateway that has never answered is not probed.
-func (g *gateway) alive() bool { return g.heardAt.Load() != nil && !g.gone() }
 
 func (g *gateway) silent() bool {
 	heard := g.heardAt.Load()

@@ -47,6 +47,9 @@ func (c *Client) jobFrom(ctx context.Context, g *gateway, request *api.GetJobReq
 	if err == nil && min(response.GetJob().GetStage(), api.Stage_STAGE_DECRYPTING) > job.Record.GetStage() {
 		err = fmt.Errorf("%w: it does not prove the stage that it claims", evidence.ErrWrongJob)
 	}
+	if err == nil {
+		c.routes.note(job.Record)
+	}
 	return provenJob{job, response}, falseAnswer(err)
 }
 

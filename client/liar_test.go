@@ -89,6 +89,15 @@ func stalls(call string) lie {
 	return lie{call, func(_ http.ResponseWriter, r *http.Request, _ http.Handler) { <-r.Context().Done() }}
 }
 
+// swallowsInLine tells a voter that the ballot is in line, and no more.
+var swallowsInLine = lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+	rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
+		inLine()
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	})
+}}
+
 // losesReply passes a call on, and then breaks the connection.
 func losesReply(call string) lie {
 	return lie{call, func(_ http.ResponseWriter, r *http.Request, honest http.Handler) {

@@ -1,14 +1,11 @@
 package client_test
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"path"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -171,65 +168,4 @@ func (w *world) testObserverKeepsItsStreamsApart(t *testing.T) {
 		observer.Close()
 		time.Sleep(time.Minute) // for the last probes to end
 	})
-}
-
-// A gateway was once late with one probe in an outage. The copies that took it for dead
-// went ahead seconds later, when it had long been back, and spoiled its batches.
-func (w *world) testACopySaysWhetherTheFirstGatewayIsAlive(t *testing.T) {
-	poll := w.open(t.Context(), time.Hour)
-	counted, stuck := w.ballot(poll, 0), w.ballot(poll, 1)
-	original := &api.CastRequest{Ballot: stuck}
-	ofDead := &api.CastRequest{Ballot: stuck, Hedged: true}
-	ofLive := &api.CastRequest{Ballot: stuck, Hedged: true, OtherAlive: true}
-	for _, test := range []struct {
-		name       string
-		silence    time.Duration // for how long probes go unanswered
-		sent, held []*api.CastRequest
-	}{
-		{"alive", 0, []*api.CastRequest{original, ofLive}, []*api.CastRequest{original, ofLive}},
-		{"dead", time.Hour, []*api.CastRequest{original, ofDead}, []*api.CastRequest{original, ofDead}},
-		{"late", 1500 * time.Millisecond, []*api.CastRequest{original, ofDead, ofLive}, []*api.CastRequest{original, ofLive}},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var mu sync.Mutex
-			var sent, held []*api.CastRequest
-			var outage atomic.Pointer[time.Time]
-			c := w.simulated(func(call string, r *http.Request) {
-				began := outage.Load()
-				if began == nil {
-					return
-				}
-				if r.Method == http.MethodOptions {
-					select {
-					case <-time.After(test.silence - time.Since(*began)):
-					case <-r.Context().Done():
-					}
-					return
-				}
-				request := new(api.CastRequest)
-				must(0, proto.Unmarshal(must(io.ReadAll(r.Body)), request))
-				mu.Lock()
-				sent, held = append(sent, request), append(held, request)
-				mu.Unlock()
-				<-r.Context().Done()
-				mu.Lock()
-				held = slices.DeleteFunc(held, func(other *api.CastRequest) bool { return other == request })
-				mu.Unlock()
-			}, "http://one", "http://two")
-			must(c.Cast(t.Context(), counted))
-			outage.Store(new(time.Now()))
-			ctx, cancel := context.WithCancel(t.Context())
-			go c.Cast(ctx, stuck)
-			time.Sleep(5 * time.Second)
-
-			mu.Lock()
-			same := func(a, b *api.CastRequest) bool { return proto.Equal(a, b) }
-			if !slices.EqualFunc(sent, test.sent, same) || !slices.EqualFunc(held, test.held, same) {
-				t.Errorf("with the first gateway %s, %d requests went out and %d are held, or with the wrong marks", test.name, len(sent), len(held))
-			}
-			mu.Unlock()
-			cancel()
-			time.Sleep(time.Minute) // for the last probes to end
-		})
-	}
 }

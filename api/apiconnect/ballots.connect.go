@@ -35,8 +35,6 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// GatewayServiceCastProcedure is the fully-qualified name of the GatewayService's Cast RPC.
-	GatewayServiceCastProcedure = "/quorumglass.v1.GatewayService/Cast"
 	// GatewayServiceGetBallotsProcedure is the fully-qualified name of the GatewayService's GetBallots
 	// RPC.
 	GatewayServiceGetBallotsProcedure = "/quorumglass.v1.GatewayService/GetBallots"
@@ -51,9 +49,6 @@ const (
 
 // GatewayServiceClient is a client for the quorumglass.v1.GatewayService service.
 type GatewayServiceClient interface {
-	// Cast returns once the ledger has added the ballot to its job's sum. Sending
-	// the same ballot again, even after the close, returns the same receipt.
-	Cast(context.Context, *api.CastRequest) (*api.CastResponse, error)
 	// GetBallots gathers one batch's ballots from the members that keep them.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
@@ -72,12 +67,6 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 	baseURL = strings.TrimRight(baseURL, "/")
 	gatewayServiceMethods := api.File_quorumglass_v1_ballots_proto.Services().ByName("GatewayService").Methods()
 	return &gatewayServiceClient{
-		cast: connect.NewClient[api.CastRequest, api.CastResponse](
-			httpClient,
-			baseURL+GatewayServiceCastProcedure,
-			connect.WithSchema(gatewayServiceMethods.ByName("Cast")),
-			connect.WithClientOptions(opts...),
-		),
 		getBallots: connect.NewClient[api.GetBallotsRequest, api.GetBallotsResponse](
 			httpClient,
 			baseURL+GatewayServiceGetBallotsProcedure,
@@ -95,18 +84,8 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // gatewayServiceClient implements GatewayServiceClient.
 type gatewayServiceClient struct {
-	cast       *connect.Client[api.CastRequest, api.CastResponse]
 	getBallots *connect.Client[api.GetBallotsRequest, api.GetBallotsResponse]
 	getGenesis *connect.Client[api.GetGenesisRequest, api.GetGenesisResponse]
-}
-
-// Cast calls quorumglass.v1.GatewayService.Cast.
-func (c *gatewayServiceClient) Cast(ctx context.Context, req *api.CastRequest) (*api.CastResponse, error) {
-	response, err := c.cast.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
 }
 
 // GetBallots calls quorumglass.v1.GatewayService.GetBallots.
@@ -129,9 +108,6 @@ func (c *gatewayServiceClient) GetGenesis(ctx context.Context, req *api.GetGenes
 
 // GatewayServiceHandler is an implementation of the quorumglass.v1.GatewayService service.
 type GatewayServiceHandler interface {
-	// Cast returns once the ledger has added the ballot to its job's sum. Sending
-	// the same ballot again, even after the close, returns the same receipt.
-	Cast(context.Context, *api.CastRequest) (*api.CastResponse, error)
 	// GetBallots gathers one batch's ballots from the members that keep them.
 	GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error)
 	// GetGenesis returns the network's genesis file. A client that has no copy of
@@ -146,12 +122,6 @@ type GatewayServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	gatewayServiceMethods := api.File_quorumglass_v1_ballots_proto.Services().ByName("GatewayService").Methods()
-	gatewayServiceCastHandler := connect.NewUnaryHandlerSimple(
-		GatewayServiceCastProcedure,
-		svc.Cast,
-		connect.WithSchema(gatewayServiceMethods.ByName("Cast")),
-		connect.WithHandlerOptions(opts...),
-	)
 	gatewayServiceGetBallotsHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetBallotsProcedure,
 		svc.GetBallots,
@@ -166,8 +136,6 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 	)
 	return "/quorumglass.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case GatewayServiceCastProcedure:
-			gatewayServiceCastHandler.ServeHTTP(w, r)
 		case GatewayServiceGetBallotsProcedure:
 			gatewayServiceGetBallotsHandler.ServeHTTP(w, r)
 		case GatewayServiceGetGenesisProcedure:
@@ -180,10 +148,6 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 
 // UnimplementedGatewayServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedGatewayServiceHandler struct{}
-
-func (UnimplementedGatewayServiceHandler) Cast(context.Context, *api.CastRequest) (*api.CastResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.GatewayService.Cast is not implemented"))
-}
 
 func (UnimplementedGatewayServiceHandler) GetBallots(context.Context, *api.GetBallotsRequest) (*api.GetBallotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.GatewayService.GetBallots is not implemented"))

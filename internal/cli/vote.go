@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -144,7 +145,13 @@ func (b *booth) cast(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	receipt, err := b.client.Cast(ctx, data)
+	var told sync.Once
+	trace := client.CastTrace{InLine: func(string) {
+		told.Do(func() {
+			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close.")
+		})
+	}}
+	receipt, err := b.client.Cast(client.WithCastTrace(ctx, trace), data)
 	if err != nil {
 		return hintIfUnanswered(err, "the ballot may have been counted; run the same command again to find out")
 	}

@@ -32,7 +32,7 @@ func TestModuleInNode(t *testing.T) {
 	n.awaitResult(t, closed)
 	liar := newWire(t, n.gateway)
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
-	liar.set("Cast", func(func() []byte) []byte { return []byte("{}") })
+	liar.set("cast", func(func() []byte) []byte { return nil })
 	setup, err := json.Marshal(map[string]any{
 		"gateway":    n.gateway,
 		"liar":       liar.url,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -100,14 +101,15 @@ func (w *world) lyingGateway(t *testing.T) {
 	page.await("form", "A sauna")
 
 	// A receipt that is not in the log is no reason to give up the ballot.
-	line.set("Cast", func(func() []byte) []byte {
-		return fmt.Appendf(nil, `{"receipt": {"job": %d, "serial": %d}}`, pass.Job, pass.Serial)
+	line.set("cast", func(func() []byte) []byte {
+		answer, _ := proto.Marshal(&api.CastResponse{Receipt: &api.Receipt{Job: pass.Job, Serial: pass.Serial}})
+		return answer
 	})
 	page.answer()
 	fingerprint := page.encrypt()
 	page.click("#cast")
 	page.awaitRefusal("false answer")
-	line.set("Cast", nil)
+	line.set("cast", nil)
 	page.click("button.primary")
 	page.wantReceipt("counted", fingerprint)
 }

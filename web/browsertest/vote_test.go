@@ -117,9 +117,7 @@ func (w *world) voteOnAPhone(t *testing.T) {
 }
 
 func wantSecretKept(t *testing.T, line *wire, pass client.Pass, stored string) {
-	var cast struct{ Ballot []byte }
-	must(t, json.Unmarshal([]byte(line.sent("Cast")[0]), &cast))
-	everything := slices.Concat(line.everythingSent(), cast.Ballot, []byte(stored))
+	everything := slices.Concat(line.everythingSent(), []byte(stored))
 	seed := pass.Seed[:]
 	for _, secret := range []string{pass.Text()[30:60], string(seed), hex.EncodeToString(seed), base64.RawStdEncoding.EncodeToString(seed)} {
 		if bytes.Contains(everything, []byte(secret)) {
@@ -148,13 +146,12 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page := w.browser.booth(t, line, pass)
 	page.answer()
 	fingerprint := page.encrypt()
-	line.set("Cast", loseRequest)
+	line.set("cast", loseRequest)
 	page.click("#cast")
 	page.awaitScreen("retrying")
 	page.inspect("retrying")
-	var cast struct{ Ballot string }
-	must(t, json.Unmarshal([]byte(line.sent("Cast")[0]), &cast))
-	if stored, want := evaluate[[]string](page, "Object.values(localStorage)"), fmt.Sprintf(`{"ballot":%q}`, cast.Ballot); !slices.Equal(stored, []string{want}) {
+	ballot := base64.StdEncoding.EncodeToString([]byte(line.sent("cast")[0]))
+	if stored, want := evaluate[[]string](page, "Object.values(localStorage)"), fmt.Sprintf(`{"ballot":%q}`, ballot); !slices.Equal(stored, []string{want}) {
 		t.Error("the device keeps something other than just the ballot")
 	}
 
@@ -162,7 +159,7 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page.do(chromedp.Reload())
 	page.await("main[data-screen=retrying]", "You cast it earlier")
 	page.do(chromedp.Navigate("about:blank"))
-	line.set("Cast", loseReply)
+	line.set("cast", loseReply)
 	page = w.browser.open(t, phone, fmt.Sprintf("%s/vote#%d/2", line.url, pass.Job))
 	page.awaitScreen("retrying")
 	if !eventually(func() bool {
@@ -171,9 +168,9 @@ func (w *world) loseTheConnection(t *testing.T) {
 	}) {
 		t.Fatal("the ballot was not sent again")
 	}
-	line.set("Cast", nil)
+	line.set("cast", nil)
 	page.wantReceipt("counted", fingerprint)
-	if sent := line.sent("Cast"); len(sent) < 4 || len(slices.Compact(sent)) != 1 {
+	if sent := line.sent("cast"); len(sent) < 4 || len(slices.Compact(sent)) != 1 {
 		t.Errorf("the %d attempts were not all of the same ballot", len(sent))
 	}
 }
@@ -200,13 +197,13 @@ func (w *world) twoTabs(t *testing.T) {
 	second.answer()
 	fingerprint := first.encrypt()
 	second.encrypt()
-	line.set("Cast", loseRequest)
+	line.set("cast", loseRequest)
 	first.click("#cast")
 	second.await("main[data-screen=retrying]", "You cast it earlier")
-	line.set("Cast", nil)
+	line.set("cast", nil)
 	first.wantReceipt("counted", fingerprint)
 	second.wantReceipt("counted", fingerprint)
-	if len(slices.Compact(line.sent("Cast"))) != 1 {
+	if len(slices.Compact(line.sent("cast"))) != 1 {
 		t.Error("the two tabs sent different ballots")
 	}
 }

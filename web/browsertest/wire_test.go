@@ -31,7 +31,7 @@ type wire struct {
 }
 
 type request struct {
-	method string // the last part of the path, such as "Cast"
+	method string // the last part of the path, such as "cast"
 	whole  []byte
 	body   []byte
 }

@@ -2,14 +2,14 @@
 
 import { Refusal } from "./refusal.js";
 
-// A gateway keeps a ballot waiting for up to 15 s, and the upload may be slow.
+// A ballot may wait in line, and its upload may be slow.
 const attemptTimeoutMs = 45_000;
 const firstPauseMs = 250;
 const longestPauseMs = 8_000;
 
-const gatewayMethods = new Set(["Cast", "GetBallots", "GetGenesis"]);
+const gatewayMethods = new Set(["GetBallots", "GetGenesis"]);
 
-/** Calls one method of one gateway, once. */
+/** Calls one method of one gateway, once. "cast" takes and gives bytes, in base 64. */
 export async function call(gateway, method, request = {}, signal = undefined) {
   const service = gatewayMethods.has(method) ? "GatewayService" : "LedgerService";
   const attempt = new AbortController();
@@ -17,16 +17,17 @@ export async function call(gateway, method, request = {}, signal = undefined) {
   const timer = setTimeout(abort, attemptTimeoutMs);
   signal?.addEventListener("abort", abort);
   try {
-    const response = await fetch(`${gateway}/quorumglass.v1.${service}/${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(request),
-      credentials: "omit",
-      signal: attempt.signal,
-    });
-    const body = await response.json();
-    if (!response.ok) throw refusalIn(body);
-    return body;
+    const options = { method: "POST", credentials: "omit", signal: attempt.signal };
+    const response = await (method === "cast"
+      ? fetch(`${gateway}/cast`, { ...options, body: Uint8Array.from(atob(request), (c) => c.charCodeAt(0)) })
+      : fetch(`${gateway}/quorumglass.v1.${service}/${method}`, {
+          ...options,
+          headers: { "Content-Type": "application/json" },
+          body: JSON.stringify(request),
+        }));
+    if (!response.ok) throw refusalIn(await response.json());
+    if (method !== "cast") return await response.json();
+    return btoa(String.fromCharCode(...new Uint8Array(await response.arrayBuffer())));
   } catch (error) {
     // Whatever has no name, such as a proxy's error page, may pass.
     throw error instanceof Refusal ? error : new Refusal("Unavailable", `no answer from ${gateway}: ${error.message}`);

@@ -67,7 +67,7 @@ class Network {
     const { poll, serial, fingerprint } = await this.#engine.call("readBallot", ballot);
     const send = async (call) => {
       try {
-        return await this.#checkReceiptOf(poll, serial, await call("Cast", { ballot }));
+        return await this.#checkReceiptOf(poll, serial, await this.#engine.call("readCastAnswer", await call("cast", ballot)));
       } catch (error) {
         if (error.reason !== "AlreadyVoted") throw error;
         return this.#earlierReceipt(call, poll, serial);

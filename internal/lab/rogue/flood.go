@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 )
 
@@ -71,7 +72,7 @@ func sieges(scene *lab.Scene) []siege {
 		{submit, ledger.Identity, 900, 140 << 10, 139 << 10},
 		{submit, ledger.Identity, 200, 4 << 20, 0},
 		{url: gateway + apiconnect.LedgerServiceSubmitProcedure, requests: 900, declared: 1 << 10},
-		{url: gateway + apiconnect.GatewayServiceCastProcedure, requests: 900, declared: 50 << 10},
+		{url: gateway + rpc.CastPath, requests: 900, declared: 50 << 10},
 	}
 	for _, member := range scene.Network.Operators[rogues:] {
 		all = append(all, siege{"https://" + member.Address + apiconnect.MemberServiceCertifyProcedure, member.Identity, 40, 4 << 20, 0})

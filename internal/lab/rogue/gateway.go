@@ -99,7 +99,10 @@ func (g *gateway) review(j *check.Judgement) {
 // honest gateways, that is its only one.
 func (g *gateway) client(l *liar, place uint64, honest ...string) (*client.Client, error) {
 	urls := slices.Insert(honest, int(place%uint64(len(honest)+1)), l.URL)
-	return client.New(client.Config{Genesis: g.scene.Network.Genesis, Gateways: urls, HTTPClient: &http.Client{Transport: new(http.Transport)}})
+	return client.New(client.Config{
+		Genesis: g.scene.Network.Genesis, Gateways: urls, CastViaGateways: true,
+		HTTPClient: &http.Client{Transport: new(http.Transport)},
+	})
 }
 
 func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {

@@ -31,12 +31,21 @@ func (g *gateway) ballotLies() []namedLie {
 			<-ctx.Done()
 			return ctx.Err()
 		})},
+		{"swallows the ballot, and says that it is in line", func(ctx context.Context, request any, _ func() (any, error)) (bool, error) {
+			cast, ok := request.(*casting)
+			if !ok {
+				return false, nil
+			}
+			cast.inLine()
+			<-ctx.Done()
+			return true, ctx.Err()
+		}},
 		{"swallows the ballot, and forges a receipt", g.forgeReceipt},
 		{"says that the voter has already voted", refuse(api.Reason_REASON_ALREADY_VOTED)},
 		{"says that the poll has closed", refuse(api.Reason_REASON_TOO_LATE)},
 		{"says that the ballot is bad", refuse(api.Reason_REASON_BAD_PROOF)},
 		{"has the ballot counted, and says that it came too late", func(_ context.Context, request any, truth func() (any, error)) (bool, error) {
-			if _, ok := request.(*api.CastRequest); !ok {
+			if _, ok := request.(*casting); !ok {
 				return false, nil
 			}
 			truth()
@@ -47,16 +56,16 @@ func (g *gateway) ballotLies() []namedLie {
 
 // forgeReceipt gives a voter the log's proof of somebody else's ballot.
 func (g *gateway) forgeReceipt(_ context.Context, request any, _ func() (any, error)) (bool, error) {
-	cast, ok := request.(*api.CastRequest)
+	cast, ok := request.(*casting)
 	if !ok {
 		return false, nil
 	}
-	credential, _ := ballot.Peek(cast.GetBallot()) // the lab made it
-	digest := ballot.Digest(cast.GetBallot())
+	credential, _ := ballot.Peek(cast.ballot) // the lab made it
+	digest := ballot.Digest(cast.ballot)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	receipt := &api.Receipt{Job: credential.Job, Serial: credential.Serial, BallotDigest: digest[:], Proof: g.receipt.GetProof()}
-	return true, forgedReceipt{&api.CastResponse{Receipt: receipt}}
+	cast.receipt = &api.Receipt{Job: credential.Job, Serial: credential.Serial, BallotDigest: digest[:], Proof: g.receipt.GetProof()}
+	return true, nil
 }
 
 // rewriting is the lie that changes a job's events in its log proof.

@@ -2,7 +2,7 @@ package rogue
 
 import (
 	"context"
-	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -19,10 +19,12 @@ import (
 // gateway's response, and change that. It reports whether it lied.
 type lie func(ctx context.Context, request any, truth func() (any, error)) (lied bool, err error)
 
-// A forgedReceipt is returned by a lie that makes up its response to a ballot.
-type forgedReceipt struct{ *api.CastResponse }
-
-func (forgedReceipt) Error() string { return "a forged receipt" }
+// A casting is the request that a lie is given for a ballot. The lie may set its receipt.
+type casting struct {
+	ballot  []byte
+	inLine  func()
+	receipt *api.Receipt
+}
 
 // A liar is a gateway that tells one lie, and is otherwise a window on an honest one.
 type liar struct {
@@ -48,6 +50,7 @@ func newLiar(honestURL string, tell lie) *liar {
 	mux := http.NewServeMux()
 	mux.Handle(apiconnect.NewLedgerServiceHandler(ledgerWindow{apiconnect.NewLedgerServiceClient(http.DefaultClient, honestURL, rpc.ClientOptions())}, options...))
 	mux.Handle(apiconnect.NewGatewayServiceHandler(apiconnect.NewGatewayServiceClient(http.DefaultClient, honestURL, rpc.ClientOptions()), options...))
+	mux.Handle(rpc.CastPath, l.takeBallots(honestURL, tell))
 	l.Server = httptest.NewServer(mux)
 	return l
 }
@@ -64,14 +67,35 @@ func (l *liar) intercept(tell lie) connect.UnaryInterceptorFunc {
 			if lied {
 				l.told.Add(1)
 			}
-			if forged, ok := errors.AsType[forgedReceipt](err); ok {
-				return connect.NewResponse(forged.CastResponse), nil
-			}
 			if err == nil && response == nil {
 				return next(ctx, request)
 			}
 			return response, err
 		}
+	}
+}
+
+func (l *liar) takeBallots(honestURL string, tell lie) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
+			data, err := io.ReadAll(r.Body)
+			if err != nil {
+				return nil, err
+			}
+			c := &casting{ballot: data, inLine: inLine}
+			truth := func() (_ any, err error) {
+				c.receipt, err = rpc.Cast(r.Context(), http.DefaultClient, honestURL, data, rpc.IsCopy(r), inLine)
+				return c.receipt, err
+			}
+			lied, err := tell(r.Context(), c, truth)
+			if lied {
+				l.told.Add(1)
+			}
+			if err == nil && c.receipt == nil {
+				_, err = truth()
+			}
+			return c.receipt, err
+		})
 	}
 }
 
@@ -92,8 +116,8 @@ func altering[R any](change func(response R) (lied bool)) lie {
 // swallowing is the lie that keeps a ballot from the network, and answers as told.
 func swallowing(answer func(ctx context.Context, ballot []byte) error) lie {
 	return func(ctx context.Context, request any, _ func() (any, error)) (bool, error) {
-		if cast, ok := request.(*api.CastRequest); ok {
-			return true, answer(ctx, cast.GetBallot())
+		if cast, ok := request.(*casting); ok {
+			return true, answer(ctx, cast.ballot)
 		}
 		return false, nil
 	}

@@ -89,15 +89,21 @@ func Error(err error) error {
 	if err == nil {
 		return nil
 	}
-	refusal, ok := errors.AsType[*api.Refusal](err)
-	if !ok {
-		refusal = api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
-	}
+	refusal := refusalOf(err)
 	wire := connect.NewError(code(refusal.Reason), errors.New(refusal.Error()))
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {
 		wire.AddDetail(detail)
 	}
 	return wire
+}
+
+// refusalOf names a handler's error, if it has no name.
+func refusalOf(err error) *api.Refusal {
+	refusal, ok := errors.AsType[*api.Refusal](err)
+	if !ok {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	return refusal
 }
 
 // Refuse sends an error from outside a Connect handler, in the request's protocol.

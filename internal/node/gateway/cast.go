@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// castTimeout is how long a voter is kept waiting before being told to send again.
-	castTimeout = 15 * time.Second
 	// A hedged ballot stands by for at most maxStandby, and looks up every standbyStep.
 	maxStandby  = 10 * time.Second
 	standbyStep = 100 * time.Millisecond
@@ -25,26 +23,8 @@ const (
 	lastResort = time.Second
 )
 
-// Cast implements GatewayService.
-func (g *gateway) Cast(ctx context.Context, request *api.CastRequest) (*api.CastResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, castTimeout)
-	defer cancel()
-	start := time.Now()
-	receipt, err := g.cast(ctx, request)
-	if err != nil {
-		if api.ReasonOf(err) == api.Reason_REASON_UNSPECIFIED {
-			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ballot has no receipt yet; send it again (%v)", err)
-		}
-		g.metrics.casts.WithLabelValues(api.ReasonOf(err).Name()).Inc()
-		return nil, err
-	}
-	g.metrics.casts.WithLabelValues("Receipt").Inc()
-	g.metrics.receiptWait.Observe(time.Since(start).Seconds())
-	return &api.CastResponse{Receipt: receipt}, nil
-}
-
-func (g *gateway) cast(ctx context.Context, request *api.CastRequest) (*api.Receipt, error) {
-	data := request.Ballot
+// cast is the gateway's [caster].
+func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine func()) (*api.Receipt, error) {
 	credential, err := ballot.Peek(data)
 	if err != nil {
 		return nil, records.Refusal(err)
@@ -57,8 +37,14 @@ func (g *gateway) cast(ctx context.Context, request *api.CastRequest) (*api.Rece
 	if err != nil {
 		return nil, err
 	}
-	if request.Hedged {
-		if err := l.standBy(ctx, request.OtherAlive); err != nil {
+	if !l.decided(credential.Serial) {
+		if err := l.poll.CheckCredential(credential); err != nil {
+			return nil, records.Refusal(err)
+		}
+		inLine()
+	}
+	if isCopy {
+		if err := l.standBy(ctx, true); err != nil {
 			return nil, err
 		}
 	}

@@ -74,8 +74,7 @@ func (f *fixture) ballot(serial uint32, choice int) []byte {
 }
 
 func (f *fixture) cast(gateway int, data []byte) (*api.Receipt, error) {
-	response, err := f.gateways[gateway].Cast(f.Context(), &api.CastRequest{Ballot: data})
-	return response.GetReceipt(), err
+	return rpc.Cast(f.Context(), http.DefaultClient, f.network.GatewayURLs()[gateway], data, false, func() {})
 }
 
 func (f *fixture) wantRefusal(what string, gateway int, data []byte, want ...api.Reason) {
@@ -237,7 +236,7 @@ func TestHedgedBallotStandsByThroughAnOutage(t *testing.T) {
 
 	ctx, hangUp := context.WithTimeout(t.Context(), time.Second)
 	defer hangUp()
-	if _, err := f.gateways[0].Cast(ctx, &api.CastRequest{Ballot: hedged, Hedged: true}); err == nil {
+	if _, err := rpc.Cast(ctx, http.DefaultClient, f.network.GatewayURLs()[0], hedged, true, func() {}); err == nil {
 		t.Fatal("a paused committee acknowledged a ballot")
 	}
 	signalAll(syscall.SIGCONT)
@@ -248,7 +247,7 @@ func TestHedgedBallotStandsByThroughAnOutage(t *testing.T) {
 		t.Errorf("the hedged ballot was sent on: its receipt gives %v", err)
 	}
 	// A voter who stays gets an answer all the same.
-	_, err = f.gateways[0].Cast(t.Context(), &api.CastRequest{Ballot: hedged, Hedged: true})
+	_, err = rpc.Cast(t.Context(), http.DefaultClient, f.network.GatewayURLs()[0], hedged, true, func() {})
 	f.must(err)
 }
 

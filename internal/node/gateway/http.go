@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxGatewayRequest leaves room for the largest ballot, in base 64.
-	maxGatewayRequest = 256 << 10
+	// maxGatewayRequest is ample: ballots come another way.
+	maxGatewayRequest = 4 << 10
 	// readTimeout suits a phone on a poor connection.
 	readTimeout = time.Minute
 )
@@ -35,7 +35,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux := http.NewServeMux()
 	path, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
 	mux.Handle(path, crossOrigin(service))
-	mux.Handle(apiconnect.GatewayServiceCastProcedure, crossOrigin(readOnce(service)))
+	mux.Handle(rpc.CastPath, crossOrigin(receiveBallots(g.cast, g.metrics)))
 	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))

@@ -18,7 +18,7 @@ const (
 	laneIdle = 5 * time.Minute
 	// closedLaneLife is how long a lane outlasts its poll's close: time enough for
 	// the last voters to send again. Any later ballot has it loaded anew.
-	closedLaneLife = 2 * castTimeout
+	closedLaneLife = 30 * time.Second
 	sweepEvery     = time.Second
 	loadTimeout    = 10 * time.Second
 )

@@ -22,9 +22,9 @@ func TestALaneGoesSoonAfterItsPollsClose(t *testing.T) {
 			id    uint64
 			held  bool
 		}{
-			{castTimeout, longClosed, true},
+			{closedLaneLife / 2, longClosed, true},
 			{time.Minute, longClosed, false},
-			{time.Minute + castTimeout, closing, true},
+			{time.Minute + closedLaneLife/2, closing, true},
 			{2 * time.Minute, closing, false},
 			{2 * time.Minute, open, true},
 		} {

@@ -58,6 +58,8 @@ func (e *Engine) dispatch(method string, argument []byte) (any, error) {
 		return call(readPass, argument)
 	case "readBallot":
 		return call(readBallot, argument)
+	case "readCastAnswer":
+		return call(readCastAnswer, argument)
 	case "checkPoll":
 		return call(e.checkPoll, argument)
 	case "checkPass":

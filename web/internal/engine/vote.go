@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -132,6 +133,18 @@ type receiptView struct {
 	Batch       uint32 `json:"batch"`
 	CountedMs   int64  `json:"countedMs"`
 	File        string `json:"file"`
+}
+
+// readCastAnswer turns a gateway's binary answer to a ballot into JSON, or into its refusal.
+func readCastAnswer(data []byte) (json.RawMessage, error) {
+	answer := new(api.CastResponse)
+	if err := proto.Unmarshal(data, answer); err != nil {
+		return nil, falseAnswer{err}
+	}
+	if answer.Refusal != nil {
+		return nil, answer.Refusal
+	}
+	return protojson.Marshal(answer)
 }
 
 func (e *Engine) checkReceipt(text json.RawMessage) (receiptView, error) {

@@ -9,8 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -18,28 +17,28 @@ import (
 
 func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var got *api.CastRequest
-		cast := func(_ context.Context, request *api.CastRequest) (*api.CastResponse, error) {
-			got = request
-			return new(api.CastResponse), nil
-		}
-		handler := readOnce(connect.NewUnaryHandlerSimple("/Cast", cast, rpc.HandlerOptions()))
+		var got []byte
+		handler := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func()) (*api.Receipt, error) {
+			got = data
+			return new(api.Receipt), nil
+		}, newMetrics(prometheus.NewRegistry()))
 		post := func(body io.Reader, announced int) (status int) {
-			r, w := httptest.NewRequest(http.MethodPost, "/Cast", body), httptest.NewRecorder()
-			r.Header.Set("Content-Type", "application/proto")
+			r, w := httptest.NewRequest(http.MethodPost, rpc.CastPath, body), httptest.NewRecorder()
 			r.ContentLength = int64(announced)
 			handler.ServeHTTP(w, r)
 			return w.Code
 		}
 		wantThrough := func(what string, size int) {
-			want := &api.CastRequest{Ballot: bytes.Repeat([]byte{7}, size), Hedged: true}
-			data, _ := proto.Marshal(want)
-			if status := post(bytes.NewReader(data), len(data)); status != http.StatusOK || !proto.Equal(got, want) {
-				t.Errorf("%s: status %d, and %d of %d bytes", what, status, len(got.GetBallot()), size)
+			data := bytes.Repeat([]byte{7}, size)
+			if status := post(bytes.NewReader(data), size); status != http.StatusOK || !bytes.Equal(got, data) {
+				t.Errorf("%s: status %d, and %d of %d bytes", what, status, len(got), size)
 			}
 		}
 		wantThrough("a usual ballot", 53_000)
-		wantThrough("a large ballot", maxAnnounced)
+		wantThrough("a large ballot", maxBallot)
+		if status := post(bytes.NewReader(make([]byte, maxBallot+1)), -1); status != http.StatusBadRequest {
+			t.Errorf("a ballot that is too large got status %d", status)
+		}
 
 		stalled, hangUp := io.Pipe()
 		for range maxReading {

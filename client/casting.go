@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/voter"
+)
+
+// A casting is one ballot under way. It carries out what the voter's policy decides.
+type casting struct {
+	client     *Client
+	data       []byte
+	credential ballot.Credential
+	trace      CastTrace
+	policy     *voter.Policy
+	targets    []target
+	news       chan news
+	lastErr    error
+}
+
+// A target is one of the poll's gateways.
+type target struct {
+	url    string
+	hangUp context.CancelFunc // ends the latest attempt
+	err    error
+}
+
+// news is a word from an attempt: that the ballot is in line, or how it ended.
+type news struct {
+	attempt context.Context
+	gateway int
+	inLine  bool
+	receipt *api.Receipt
+	err     error
+}
+
+func (c *Client) newCasting(ctx context.Context, data []byte, credential ballot.Credential, urls []string) *casting {
+	k := &casting{client: c, data: data, credential: credential, news: make(chan news)}
+	k.trace, _ = ctx.Value(castTraceKey{}).(CastTrace)
+	k.policy = voter.New(credential.Job, credential.Serial, len(urls), c.link.estimate(len(data)))
+	for _, url := range urls {
+		k.targets = append(k.targets, target{url: url, hangUp: func() {}})
+	}
+	return k
+}
+
+// run returns a verified receipt for the ballot's serial, which may be another ballot's.
+func (k *casting) run(ctx context.Context) (*api.Receipt, error) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	for ctx.Err() == nil {
+		step := k.policy.Step(time.Now())
+		if step.Done {
+			return nil, k.failure(step.Refusal)
+		}
+		for _, send := range step.Sends {
+			k.send(ctx, send)
+		}
+		select {
+		case n := <-k.news:
+			if n.receipt != nil && n.err == nil {
+				return n.receipt, nil
+			}
+			k.hear(n)
+		case <-time.After(time.Until(step.Wake)):
+		case <-ctx.Done():
+		}
+	}
+	return nil, interrupted(ctx, k.lastErr)
+}
+
+func (k *casting) send(ctx context.Context, send voter.Send) {
+	t := &k.targets[send.Gateway]
+	t.hangUp()
+	ctx, t.hangUp = context.WithCancel(ctx)
+	if k.trace.Sent != nil {
+		k.trace.Sent(t.url)
+	}
+	tell := func(n news) {
+		n.attempt, n.gateway = ctx, send.Gateway
+		select {
+		case k.news <- n:
+		case <-ctx.Done():
+		}
+	}
+	go func() {
+		receipt, err := rpc.Cast(ctx, k.client.http, t.url, k.data, send.Copy, func() { tell(news{inLine: true}) })
+		if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
+			receipt, err = k.client.earlierReceipt(ctx, t.url, k.credential)
+		} else if err == nil {
+			err = k.client.checkReceiptOf(receipt, k.credential.Job, k.credential.Serial)
+		}
+		tell(news{receipt: receipt, err: err})
+	}()
+}
+
+func (k *casting) hear(n news) {
+	t, now := &k.targets[n.gateway], time.Now()
+	if n.attempt.Err() != nil {
+		return // we hung up on it
+	}
+	if n.err != nil {
+		t.err, k.lastErr = n.err, fmt.Errorf("gateway %s: %w", t.url, n.err)
+	}
+	switch {
+	case n.inLine:
+		k.policy.InLine(n.gateway, now)
+		if k.trace.InLine != nil {
+			k.trace.InLine(t.url)
+		}
+	case errors.Is(n.err, ErrFalseAnswer):
+		k.policy.Lied(n.gateway, now)
+	case unreached(n.err):
+		k.policy.Broke(n.gateway, now)
+	default:
+		k.policy.Refused(n.gateway, api.ReasonOf(n.err), now)
+	}
+}
+
+// failure returns the error for the policy's verdict.
+func (k *casting) failure(refusal *voter.Refusal) error {
+	if refusal == nil {
+		return k.lastErr
+	}
+	said := k.targets[refusal.Gateway].err
+	if api.ReasonOf(said) != refusal.Reason {
+		return api.Refuse(refusal.Reason, "the ballot was in line, but its gateway was lost, and the others got it only after the close")
+	}
+	return said
+}
+
+// unreached reports whether an error is a failure to reach a gateway, and not its own word.
+func unreached(err error) bool {
+	_, unnamed := errors.AsType[*connect.Error](err)
+	return unnamed && api.ReasonOf(err) != api.Reason_REASON_TOO_LARGE
+}
+
+// interrupted is the error when ctx ends: Unavailable, whatever was last heard,
+// because the request may or may not have taken effect.
+func interrupted(ctx context.Context, lastErr error) error {
+	refusal := api.Refuse(api.Reason_REASON_UNAVAILABLE, "no gateway gave an answer")
+	if lastErr != nil {
+		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", lastErr)
+	}
+	return fmt.Errorf("%w: %w", refusal, ctx.Err())
+}

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/voter"
+)
+
+const (
+	// leastTimed is the smallest answer that says anything of a link's speed.
+	leastTimed = 8 << 10
+	// uploadFactor is how much slower a phone sends than it receives.
+	uploadFactor = 2
+)
+
+// A linkMeter measures the client's connection by the calls that pass through it.
+// It keeps the best that it has seen, since a slow answer may be the gateway's fault.
+type linkMeter struct {
+	client *http.Client
+
+	mu        sync.Mutex
+	roundTrip time.Duration
+	perKB     time.Duration
+}
+
+func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
+	sent := time.Now()
+	response, err := m.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	m.keepLeast(&m.roundTrip, time.Since(sent))
+	response.Body = &timedBody{ReadCloser: response.Body, meter: m, began: time.Now()}
+	return response, nil
+}
+
+func (m *linkMeter) keepLeast(least *time.Duration, measured time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if *least == 0 || measured < *least {
+		*least = max(measured, 1)
+	}
+}
+
+// estimate returns the link as it is for a ballot of some size.
+func (m *linkMeter) estimate(size int) voter.Link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return voter.Link{RoundTrip: m.roundTrip, Upload: uploadFactor * m.perKB * time.Duration(size/1000)}
+}
+
+type timedBody struct {
+	io.ReadCloser
+	meter *linkMeter
+	began time.Time
+	size  int
+}
+
+func (b *timedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.size += n
+	if err == io.EOF && b.size >= leastTimed {
+		b.meter.keepLeast(&b.meter.perKB, time.Since(b.began)/time.Duration(b.size/1000))
+	}
+	return n, err
+}

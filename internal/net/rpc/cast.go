@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Casting is the one call that does not go through Connect. It has two answers,
+// "in line" and then the receipt, and a browser must be able to make it with no
+// preflight request. docs/casting.md describes what goes over the wire.
+
+// CastPath is where a gateway takes ballots.
+const CastPath = "/cast"
+
+// maxCastAnswer is far more than any receipt.
+const maxCastAnswer = 256 << 10
+
+// Cast sends a ballot to one gateway, once, and calls inLine if the gateway says so.
+// The receipt is unchecked. As with any call, an error that the gateway did not
+// name itself has a [*connect.Error] in its chain, and the reason Unavailable.
+func Cast(ctx context.Context, client connect.HTTPClient, gateway string, ballot []byte, isCopy bool, inLine func()) (*api.Receipt, error) {
+	url := gateway + CastPath
+	if isCopy {
+		url += "?copy"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(ballot))
+	if err != nil {
+		return nil, broken(err)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, broken(err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusAccepted {
+		inLine()
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxCastAnswer))
+	if err != nil {
+		return nil, broken(err)
+	}
+	return parseCastAnswer(response.StatusCode, body)
+}
+
+func broken(err error) error { return Refusal(connect.NewError(connect.CodeUnavailable, err)) }
+
+func parseCastAnswer(status int, body []byte) (*api.Receipt, error) {
+	if status != http.StatusOK && status != http.StatusAccepted {
+		return nil, parseRefusal(status, body)
+	}
+	answer := new(api.CastResponse)
+	err := proto.Unmarshal(body, answer)
+	switch {
+	case err != nil:
+		return nil, broken(err)
+	case answer.GetRefusal().GetReason() != api.Reason_REASON_UNSPECIFIED:
+		return nil, answer.Refusal
+	case answer.Receipt == nil && status == http.StatusAccepted:
+		return nil, broken(errors.New("the answer ended before the receipt"))
+	}
+	return answer.Receipt, nil
+}
+
+// parseRefusal reads an error in Connect's JSON form.
+func parseRefusal(status int, body []byte) error {
+	var wire struct{ Details []struct{ Value string } }
+	if json.Unmarshal(body, &wire) == nil && len(wire.Details) > 0 {
+		refusal := new(api.Refusal)
+		data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(wire.Details[0].Value, "="))
+		if err == nil && proto.Unmarshal(data, refusal) == nil && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
+			return refusal
+		}
+	}
+	return broken(fmt.Errorf("status %d: %.100q", status, body))
+}
+
+// IsCopy reports whether a request's ballot is in line at another gateway.
+func IsCopy(r *http.Request) bool { return r.URL.Query().Has("copy") }
+
+// AnswerCast answers a voter with what cast returns. If the ballot gets a place in
+// line, cast says so at once by calling inLine, from its own goroutine.
+func AnswerCast(w http.ResponseWriter, r *http.Request, cast func(inLine func()) (*api.Receipt, error)) {
+	// Writing fails only if the voter has gone.
+	write := func(answer *api.CastResponse) {
+		data, _ := proto.Marshal(answer)
+		w.Write(data)
+	}
+	w.Header().Set("Content-Type", "application/proto")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	told := false
+	receipt, err := cast(func() {
+		if told {
+			return
+		}
+		told = true
+		w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold the news back
+		w.WriteHeader(http.StatusAccepted)
+		// Some browsers show a script no status until the body has begun. The
+		// rest of the message follows: joined encodings decode as one.
+		write(&api.CastResponse{InLine: true})
+		http.NewResponseController(w).Flush()
+	})
+	switch {
+	case err == nil:
+		write(&api.CastResponse{Receipt: receipt})
+	case told:
+		write(&api.CastResponse{Refusal: refusalOf(err)})
+	default:
+		Refuse(w, r, err)
+	}
+}

@@ -1,0 +1,276 @@
+// Package voter decides to which of a poll's gateways a ballot is sent, and when.
+// It has no I/O, clock or goroutine, so the Go client and a simulation run the same
+// code. docs/casting.md specifies it, and testdata holds the vectors by which
+// another language's version is checked.
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+const (
+	// leastPatience is how long a gateway has to say "in line", on a perfect link.
+	leastPatience = 400 * time.Millisecond
+	// receiptWait is how long a ballot is in line at only one gateway.
+	receiptWait = time.Second
+	// renewAfter is how long "in line" is believed before the gateway is asked to
+	// say it again: one that lost its power closes no connection.
+	renewAfter = 10 * time.Second
+	// widenEvery adds one more gateway, in case those that say "in line" all lie.
+	widenEvery = 30 * time.Second
+	// When all gateways fail, each is tried about once in longestRound.
+	leastPause, longestRound = 50 * time.Millisecond, 2 * time.Second
+	// longestDelay bounds a link's two measures, which a gateway can make worse.
+	longestDelay = 4 * time.Second
+)
+
+// A Link is what has been measured of the voter's connection. Zero means fast.
+type Link struct {
+	RoundTrip time.Duration
+	// Upload is how long one ballot would take to leave, with the link to itself.
+	Upload time.Duration
+}
+
+// A Policy sees one ballot through. It knows nothing of any other ballot's luck.
+// Tell it what each gateway says, and call Step at first, after each such event, and
+// when the last step says. A valid receipt ends the matter, so it is never told of one.
+type Policy struct {
+	link     Link
+	race     hedge.Race
+	attempts []attempt // by gateway
+
+	firstInLine time.Time
+	refusals    []Refusal
+	// hopeAt is when there was last a reason to doubt a refusal, or the first one came.
+	hopeAt time.Time
+}
+
+// An attempt is the latest sending to one gateway.
+type attempt struct {
+	number       int // from 1
+	open, inLine bool
+	isCopy       bool
+	expires      time.Time
+}
+
+// A Step is what the voter must do now.
+type Step struct {
+	Sends []Send
+	// Wake is when to call Step again, if nothing has happened by then.
+	Wake time.Time
+	// Done means that there will be no receipt. Refusal then says why, unless
+	// every gateway has lied.
+	Done    bool
+	Refusal *Refusal
+}
+
+// A Send is an order to send the ballot. It ends any earlier attempt at that
+// gateway: hang up on it, and report nothing more of it.
+type Send struct {
+	Gateway int
+	// Copy means that the ballot is in line at another gateway, which should go first.
+	Copy bool
+}
+
+// A Refusal is a gateway's lasting no.
+type Refusal struct {
+	Gateway int
+	Reason  api.Reason
+}
+
+// New returns the policy for one ballot of a poll that has at least one gateway.
+func New(poll uint64, serial uint32, gateways int, link Link) *Policy {
+	p := &Policy{
+		link:     Link{min(link.RoundTrip, longestDelay), min(link.Upload, longestDelay)},
+		attempts: make([]attempt, gateways),
+		race: hedge.Race{
+			LeastPause:   leastPause,
+			LongestPause: (longestRound / time.Duration(gateways)).Truncate(time.Millisecond),
+		},
+	}
+	p.race.Enter(Order(poll, serial, gateways)...)
+	return p
+}
+
+// InLine notes that a gateway has put the ballot in line.
+func (p *Policy) InLine(gateway int, now time.Time) {
+	a := &p.attempts[gateway]
+	a.open, a.inLine, a.expires = true, true, now.Add(a.lengthen(renewAfter))
+	p.race.Answered(gateway)
+	if p.firstInLine.IsZero() {
+		p.firstInLine = now
+	}
+}
+
+// Broke notes that an attempt ended with no word from the gateway itself.
+func (p *Policy) Broke(gateway int, now time.Time) {
+	p.end(gateway, now)
+	p.race.Failed(gateway, now)
+}
+
+// Refused notes a gateway's own refusal, whether or not it may pass.
+func (p *Policy) Refused(gateway int, reason api.Reason, now time.Time) {
+	if reason.Retryable() || len(p.refusals) == 0 {
+		p.hopeAt = now
+	}
+	if reason.Retryable() {
+		p.Broke(gateway, now)
+		return
+	}
+	p.end(gateway, now)
+	p.race.Drop(gateway)
+	p.refusals = append(p.refusals, Refusal{gateway, reason})
+}
+
+// Lied notes that a gateway's answer failed its check. It is not asked again.
+func (p *Policy) Lied(gateway int, now time.Time) {
+	p.end(gateway, now)
+	p.race.Drop(gateway)
+}
+
+func (p *Policy) end(gateway int, now time.Time) {
+	a := &p.attempts[gateway]
+	if a.inLine {
+		p.hopeAt = now
+	}
+	a.open, a.inLine = false, false
+}
+
+// Step returns what to do at a time.
+func (p *Policy) Step(now time.Time) (step Step) {
+	if refusal, done := p.verdict(now); done {
+		return Step{Done: true, Refusal: refusal}
+	}
+	for gateway, a := range p.attempts {
+		switch {
+		case !a.open || now.Before(a.expires):
+		case a.inLine:
+			p.end(gateway, now)
+			p.race.Patience = p.patience()
+			p.race.Asked(gateway, now)
+			step.Sends = append(step.Sends, p.send(gateway, now))
+		default:
+			p.Broke(gateway, now)
+		}
+	}
+	p.race.Want, step.Wake = p.places(now)
+	for {
+		p.race.Patience = p.patience()
+		gateway, ok := p.race.Next(now)
+		if !ok {
+			break
+		}
+		step.Sends = append(step.Sends, p.send(gateway, now))
+	}
+	step.Wake = hedge.Sooner(now, step.Wake, p.race.Wake(now))
+	for _, a := range p.attempts {
+		if a.open {
+			step.Wake = hedge.Sooner(now, step.Wake, a.expires)
+		}
+	}
+	if len(p.refusals) > 0 {
+		step.Wake = hedge.Sooner(now, step.Wake, p.hopeAt.Add(p.silenceLimit()))
+	}
+	return step
+}
+
+func (p *Policy) send(gateway int, now time.Time) Send {
+	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.inLine && !a.isCopy })
+	a := attempt{number: p.attempts[gateway].number + 1, open: true, isCopy: isCopy}
+	a.expires = now.Add(a.lengthen(p.silenceLimit()))
+	p.attempts[gateway] = a
+	return Send{gateway, isCopy}
+}
+
+// lengthen gives each attempt at a gateway longer than the last, up to six times
+// the first, so that a link that is slower than was measured gets through in the end.
+func (a attempt) lengthen(limit time.Duration) time.Duration {
+	return limit * time.Duration(min(a.number, 6))
+}
+
+// patience is how long the next gateway has to say "in line". Its upload will
+// share the link with those that have not been answered.
+func (p *Policy) patience() time.Duration {
+	patience := leastPatience + 2*p.link.RoundTrip + p.link.Upload
+	for _, a := range p.attempts {
+		if a.open && !a.inLine {
+			patience += p.link.Upload
+		}
+	}
+	return patience
+}
+
+// silenceLimit is how long it takes to conclude that a gateway cannot be reached.
+func (p *Policy) silenceLimit() time.Duration {
+	return 10 * (leastPatience + 2*p.link.RoundTrip + p.link.Upload)
+}
+
+// places returns at how many gateways the ballot should be in line, and when that will rise.
+func (p *Policy) places(now time.Time) (places int, rises time.Time) {
+	if p.firstInLine.IsZero() {
+		return 1, time.Time{}
+	}
+	second := p.firstInLine.Add(receiptWait + 2*p.link.RoundTrip)
+	if now.Before(second) {
+		return 1, second
+	}
+	more := now.Sub(second) / widenEvery
+	return 2 + int(more), second.Add((more + 1) * widenEvery)
+}
+
+// verdict says whether to give up, and on whose word. No refusal can be proved, so
+// it takes two gateways that agree, or one when no other has shown a sign of life.
+func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
+	if len(p.refusals) == 0 {
+		return nil, p.race.Left() == 0
+	}
+	inLine, waited := p.race.Answers() > 0, !now.Before(p.hopeAt.Add(p.silenceLimit()))
+	for i, later := range p.refusals {
+		agreed := slices.ContainsFunc(p.refusals[:i], func(r Refusal) bool { return gist(r.Reason) == gist(later.Reason) })
+		if agreed && (!inLine || waited) {
+			return p.best(later.Reason), true
+		}
+	}
+	if p.race.Left() == 0 || (!inLine && waited && !p.anyUntried()) {
+		return p.best(p.refusals[0].Reason), true
+	}
+	return nil, false
+}
+
+func (p *Policy) anyUntried() bool {
+	return slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.number == 0 })
+}
+
+// gist makes one of the two ways to say that the poll was sealed without the ballot.
+func gist(reason api.Reason) api.Reason {
+	if reason == api.Reason_REASON_NOT_COUNTED {
+		return api.Reason_REASON_TOO_LATE
+	}
+	return reason
+}
+
+// best picks among the refusals with a reason's gist. A ballot that was ever in
+// line was not late, even if the gateway that had it is no longer there to say so.
+func (p *Policy) best(reason api.Reason) *Refusal {
+	if gist(reason) == api.Reason_REASON_TOO_LATE {
+		if exact := p.firstWith(api.Reason_REASON_NOT_COUNTED); exact != nil {
+			return exact
+		}
+		if !p.firstInLine.IsZero() {
+			return &Refusal{p.firstWith(reason).Gateway, api.Reason_REASON_NOT_COUNTED}
+		}
+	}
+	return p.firstWith(reason)
+}
+
+func (p *Policy) firstWith(reason api.Reason) *Refusal {
+	i := slices.IndexFunc(p.refusals, func(r Refusal) bool { return r.Reason == reason })
+	if i < 0 {
+		return nil
+	}
+	return &p.refusals[i]
+}
