@@ -12,6 +12,7 @@ import (
 // The refusals that a good ballot may get.
 const (
 	tooLate      = "TooLate"
+	notCounted   = "NotCounted"
 	alreadyVoted = "AlreadyVoted"
 )
 
@@ -58,6 +59,8 @@ func (p *Poll) unfairAnswer(cast history.Cast) string {
 	case cast.Refusal == alreadyVoted && voted:
 		return ""
 	case cast.Refusal == tooLate && cast.Answered >= p.Closes-clockSpread:
+		return ""
+	case cast.Refusal == notCounted && cast.Answered >= p.Closes-clockSpread && cast.Kind != plan.Late:
 		return ""
 	}
 	return fmt.Sprintf("%s ballots that were wrongly refused as %s", cast.Kind, cast.Refusal)
