@@ -153,6 +153,7 @@ export type Reason =
   | "WrongNetwork"
   | "TooEarly"
   | "TooLate"
+  | "NotCounted"
   | "Ineligible"
   | "AlreadyVoted"
   | "OverWeight"

@@ -18,6 +18,7 @@ const words = {
   WrongNetwork: ["This link is for another network", "Ask the poll's organiser for a new one."],
   TooEarly: ["This poll is not open yet", "Its key is still being made. Please try again in a moment."],
   TooLate: ["This poll has closed", "No ballot of yours reached it before the closing time, so none was counted."],
+  NotCounted: ["Your ballot could not be counted", "It was in line at the close, but part of the network was down until the poll was sealed."],
   Gone: ["This poll ended long ago", "It takes no more ballots."],
   AlreadyVoted: ["This link has already voted", "Only the first ballot from a link counts."],
   OverWeight: [
