@@ -185,7 +185,7 @@ func (g *forgery) replaceBatch(number int, data []byte) {
 	parts := must(ballot.Split(params, data))
 	digest, sum := ballot.Digest(data), bfv.CiphertextDigest(parts.Ciphertext)
 	certificate := g.batches[number].Certificate
-	certificate.Entries = []*api.Certificate_Entry{{Serial: parts.Credential.Serial, Weight: 1, BallotDigest: digest[:], CiphertextDigest: certificate.SumDigest}}
+	certificate.Entries = []*api.Certificate_Entry{{Serial: parts.Credential.Serial, Weight: 1, BallotDigest: digest[:], CiphertextDigest: sum[:]}}
 	certificate.SumDigest = sum[:]
 	g.recertify(number)
 	g.remove(ballotFile(number))

@@ -158,6 +158,11 @@ func (e examination) identity(ctx context.Context) []Finding {
 	if i := slices.IndexFunc(e.Genesis.Replicas, func(r genesis.Replica) bool { return public.Equal(ed25519.PublicKey(r.Key)) }); i >= 0 {
 		return []Finding{well("identity", "replica %d", i+1)}
 	}
+	for i, gateway := range e.Genesis.Gateways {
+		if public.Equal(ed25519.PublicKey(gateway.Key)) {
+			return []Finding{well("identity", "gateway %d, which members dial at %s", i+1, gateway.Address)}
+		}
+	}
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
