@@ -30,6 +30,18 @@ func (a *Ext) dot(x, y, z Element) Element {
 	return wide{}.addProduct(a[0], x).addProduct(a[1], y).addProduct(a[2], z).reduce()
 }
 
+// MulColumns sets each column of dst to a times that column of m. Both have
+// three rows, and they must not overlap.
+func (a Ext) MulColumns(dst, m Matrix) {
+	checkLengths(len(a), dst.Rows, m.Rows)
+	checkLengths(dst.Cols, m.Cols)
+	// The rows of the matrix that multiplies by a are runs of three of these.
+	weights := []Element{a[2], a[1], a[0], Add(a[2], a[2]), Add(a[1], a[1])}
+	for k := range a {
+		kernels.combine(dst.Row(k), weights[2-k:5-k], m)
+	}
+}
+
 // Powers sets the columns of dst, which has three rows, to 1, a, a², …. The
 // inner products of a polynomial with those rows make up its value at a.
 func (a Ext) Powers(dst Matrix) {
@@ -37,12 +49,7 @@ func (a Ext) Powers(dst Matrix) {
 	dst.Row(0)[0], dst.Row(1)[0], dst.Row(2)[0] = 1, 0, 0
 	for done := 1; done < dst.Cols; done *= 2 {
 		n := min(done, dst.Cols-done)
-		known, next := dst.ColRange(0, n), dst.ColRange(done, done+n)
-		// The rows of the matrix that multiplies by a are runs of three of these.
-		weights := []Element{a[2], a[1], a[0], Add(a[2], a[2]), Add(a[1], a[1])}
-		for k := range a {
-			kernels.combine(next.Row(k), weights[2-k:5-k], known)
-		}
+		a.MulColumns(dst.ColRange(done, done+n), dst.ColRange(0, n))
 		a = a.Mul(a)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/crypto/merkle"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -31,7 +32,7 @@ type committed struct {
 	trits        []int8          // padded to whole rows
 	coefficients []field.Element // K for each row
 	salts        []byte
-	tree         tree
+	tree         merkle.Tree
 }
 
 // Commit copies the witness and commits to it. It does not look at the values:
@@ -106,7 +107,7 @@ func newCommitted(s shape) *committed {
 		trits:        make([]int8, s.witnessRows*s.rowLen),
 		coefficients: make([]field.Element, s.allRows()*s.polyLen()),
 		salts:        make([]byte, s.codeLen*saltSize),
-		tree:         newTree(s.codeLen),
+		tree:         merkle.NewTree(s.codeLen),
 	}
 }
 
@@ -146,13 +147,13 @@ func (c *committed) hashRows() {
 	scratch := proving.Get()
 	defer scratch.Release()
 	values := scratch.Matrix(c.allRows(), c.rowLen)
-	hasher := newLeafHasher(values.Rows)
+	hasher := merkle.NewLeafHasher(values.Rows, saltSize)
 	defer hasher.Wipe()
 	for from := 0; from < c.codeLen; from += c.rowLen {
 		evaluateRows(values, c.rows(), c.codeBlock(from/c.rowLen))
-		hasher.hashColumns(c.tree.leaves()[from:][:c.rowLen], c.salts[from*saltSize:], values)
+		hasher.HashColumns(c.tree.Leaves()[from:][:c.rowLen], c.salts[from*saltSize:], values)
 	}
-	c.tree.build()
+	c.tree.Build()
 }
 
 func evaluateRows(values, polynomials field.Matrix, domain *field.Domain) {

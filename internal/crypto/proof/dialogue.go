@@ -1,10 +1,8 @@
 package proof
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/crypto/merkle"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -17,7 +15,7 @@ type dialogue struct {
 	scratch   *field.Scratch
 
 	// The prover's messages. Each travels, and is absorbed, as one vector.
-	root   hash
+	root   merkle.Hash
 	sums   []field.Element // σ_c
 	tests  []field.Element // F_c, one after another
 	claims []field.Element // each row's value at ζ, three elements apiece
@@ -83,16 +81,7 @@ func (t *dialogue) drawZeta() {
 
 func (t *dialogue) drawGamma() { t.gamma = t.drawMatrix(foldCount, t.foldedRows()) }
 
-func (t *dialogue) drawColumns() {
-	stream := t.chain.Draw()
-	t.columns = make([]int, 0, t.queries)
-	for len(t.columns) < t.queries {
-		j := int(stream.Below(uint64(t.codeLen)))
-		if at, taken := slices.BinarySearch(t.columns, j); !taken {
-			t.columns = slices.Insert(t.columns, at, j)
-		}
-	}
-}
+func (t *dialogue) drawColumns() { t.columns = t.chain.Draw().Distinct(t.queries, t.codeLen) }
 
 // eachEquation folds the statement's equations into one, ⟨Aᵀr_c, w⟩ = ⟨r_c, y⟩,
 // for each repetition in turn. It uses up r. visit is given Aᵀr_c, padded and
@@ -126,6 +115,3 @@ func (t *dialogue) columnPowers() field.Matrix {
 	}
 	return powers
 }
-
-// hasZeroBits reports whether the first n bits of h are zero, for n up to 32.
-func hasZeroBits(h hash, n int) bool { return binary.BigEndian.Uint32(h[:])>>(32-n) == 0 }

@@ -53,7 +53,7 @@ func verifyWithFlaw(f flaw, s shape, statement Statement, proof []byte) error {
 	v.drawGamma()
 	absorb(foldsUnbound, v.wire.folds)
 	v.chain.Absorb(v.wire.nonce)
-	v.afterNonce = v.chain.Digest()
+	v.afterNonce = v.chain
 	v.drawColumns()
 	v.foldEquations()
 
@@ -127,7 +127,7 @@ func (plan forgery) forge(secrets *committed, statement Statement) []byte {
 // pickNonce returns a good nonce, or one that is a single zero bit short.
 func (f *forger) pickNonce(bad bool) (nonce [nonceSize]byte) {
 	if !bad {
-		return grind(f.chain.Digest(), f.grindBits)
+		return f.chain.Grind(f.grindBits)
 	}
 	for n := uint32(0); ; n++ {
 		binary.LittleEndian.PutUint32(nonce[:], n)

@@ -28,7 +28,7 @@ func newProver(secrets *committed, statement Statement, scratch *field.Scratch) 
 		secrets:  secrets,
 		proof:    make([]byte, 0, secrets.maxSize()),
 	}
-	p.root = secrets.tree.root()
+	p.root = secrets.tree.Root()
 	p.proof = append(p.proof, p.root[:]...)
 	for b := range p.onCode {
 		p.onCode[b] = scratch.Matrix(p.witnessRows, p.rowLen)
@@ -55,7 +55,7 @@ func (p *prover) prove() []byte {
 	p.foldRows()
 	p.send(p.folds)
 
-	p.sendNonce(grind(p.chain.Digest(), p.grindBits))
+	p.sendNonce(p.chain.Grind(p.grindBits))
 	p.drawColumns()
 	p.openColumns()
 	return p.proof
@@ -175,5 +175,5 @@ func (p *prover) openColumns() {
 	for _, j := range p.columns {
 		p.proof = append(p.proof, p.secrets.salts[j*saltSize:][:saltSize]...)
 	}
-	p.proof = p.secrets.tree.appendPath(p.proof, p.columns)
+	p.proof = p.secrets.tree.AppendPath(p.proof, p.columns)
 }

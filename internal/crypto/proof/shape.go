@@ -5,6 +5,8 @@ import (
 	"math/bits"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/crypto/merkle"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
 // Profile selects how sound, and so how large, proofs are. A verifier must take
@@ -27,7 +29,8 @@ const (
 	maskRows           = repetitions*masksPerRepetition + foldCount
 
 	saltSize  = 16
-	nonceSize = 4
+	nonceSize = transcript.NonceSize
+	hashSize  = merkle.Size
 )
 
 // parameters is one row of the specification's table.
@@ -135,17 +138,7 @@ func (s shape) fixedSize() int {
 		s.queries*saltSize
 }
 
-// maxSize counts the longest Merkle path. The inner nodes that the verifier
-// computes have two children each, and every child is one of those nodes (any
-// but the root), an opened column, or a sibling.
-func (s shape) maxSize() int {
-	computed := 0
-	for width := s.codeLen; width > 1; width = (width + 1) / 2 {
-		computed += min(s.queries, (width+1)/2)
-	}
-	siblings := 2*computed - (computed - 1) - s.queries
-	return s.fixedSize() + siblings*hashSize
-}
+func (s shape) maxSize() int { return s.fixedSize() + merkle.MaxPathSize(s.codeLen, s.queries) }
 
 // MaxSize bounds the length in bytes of any proof about witnessLen trits. Most
 // are a kilobyte or two shorter. It is 0 if the profile allows no such proof.

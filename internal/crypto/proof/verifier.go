@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/crypto/merkle"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
 // The checks that a well-formed proof can fail.
@@ -48,7 +50,7 @@ type verifier struct {
 	// opened has a row for each opened column.
 	opened field.Matrix
 	// afterNonce is the chain's state that the nonce led to.
-	afterNonce hash
+	afterNonce transcript.Chain
 
 	powers field.Matrix               // the first U powers of ζ
 	right  [repetitions]field.Element // ⟨r_c, y⟩
@@ -76,7 +78,7 @@ func (v *verifier) parse(proof []byte) error {
 	entries := v.scratch.Vector(v.queries * v.foldedRows())
 	v.opened = field.AsMatrix(entries, v.foldedRows())
 
-	v.root = hash(next(hashSize))
+	v.root = merkle.Hash(next(hashSize))
 	v.wire.sums = nextVector("sums", v.sums)
 	v.wire.tests = nextVector("test polynomials", v.tests)
 	v.wire.claims = nextVector("claimed values", v.claims)
@@ -100,7 +102,7 @@ func (v *verifier) replay() {
 	v.drawGamma()
 	v.chain.Absorb(v.wire.folds)
 	v.chain.Absorb(v.wire.nonce)
-	v.afterNonce = v.chain.Digest()
+	v.afterNonce = v.chain
 	v.drawColumns()
 }
 
@@ -194,7 +196,7 @@ func (v *verifier) checkFolds() error {
 
 // checkNonce is step 6.
 func (v *verifier) checkNonce() error {
-	if !hasZeroBits(v.afterNonce, v.grindBits) {
+	if !v.afterNonce.HasZeroBits(v.grindBits) {
 		return errNonce
 	}
 	return nil
@@ -212,11 +214,11 @@ func (v *verifier) checkColumns() error {
 		field.SubVec(masks.Row(d), masks.Row(d), combined.Row(d))
 	}
 
-	leaves, hasher := make([]hash, v.queries), newLeafHasher(columns.Rows)
-	hasher.hashColumns(leaves, v.wire.salts, columns)
-	root, err := rootFromPath(v.codeLen, v.columns, leaves, v.wire.path)
+	leaves, hasher := make([]merkle.Hash, v.queries), merkle.NewLeafHasher(columns.Rows, saltSize)
+	hasher.HashColumns(leaves, v.wire.salts, columns)
+	root, err := merkle.RootFromPath(v.codeLen, v.columns, leaves, v.wire.path)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
 	if root != v.root {
 		return errColumns

@@ -2,9 +2,11 @@ package transcript
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	mathrand "math/rand/v2"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 )
@@ -38,6 +40,24 @@ func SecretFrom(seed [32]byte) *Stream {
 		fill: func(p []byte) { source.Read(p) },
 		wipe: func() { *source = mathrand.ChaCha8{} },
 	}
+}
+
+// Expand returns the stream of a secret seed, for secrets that must be derived
+// again, perhaps in another language. Block i is SHA-256(4 ‖ seed ‖ i), so it
+// takes nothing that a prover does not have already. The caller should Wipe it.
+func Expand(seed [32]byte) *Stream {
+	const counterAt = 1 + len(seed)
+	input := make([]byte, counterAt+8)
+	input[0] = expandTag
+	copy(input[1:], seed[:])
+	clear(seed[:])
+	fill := func(p []byte) {
+		for block := range slices.Chunk(p, sha256.Size) {
+			*(*[sha256.Size]byte)(block) = sha256.Sum256(input)
+			binary.LittleEndian.PutUint64(input[counterAt:], binary.LittleEndian.Uint64(input[counterAt:])+1)
+		}
+	}
+	return &Stream{fill: fill, wipe: func() { clear(input) }}
 }
 
 // Wipe erases what the stream's past output could be recovered from. Using
@@ -79,6 +99,19 @@ func (s *Stream) Below(bound uint64) uint64 {
 			return x
 		}
 	}
+}
+
+// Distinct draws values below bound until it has n different ones, and returns those in increasing order.
+func (s *Stream) Distinct(n, bound int) []int {
+	values := make([]int, 0, n)
+	for len(values) < n {
+		x := int(s.Below(uint64(bound)))
+		at, taken := slices.BinarySearch(values, x)
+		if !taken {
+			values = slices.Insert(values, at, x)
+		}
+	}
+	return values
 }
 
 // Within returns an integer in [-bound, bound].

@@ -15,9 +15,9 @@ import (
 // The first byte of every hash says what it is for. Merkle leaves and nodes
 // take 0 and 1.
 const (
-	// AbsorbTag starts the hash that absorbs a field.
-	AbsorbTag = 2
+	absorbTag = 2
 	drawTag   = 3
+	expandTag = 4
 )
 
 // A Chain is a running hash of a sequence of fields. It is a plain value:
@@ -36,7 +36,7 @@ func New(label string) Chain {
 // Absorb adds one field. Fields are hashed one by one, so they need no framing.
 func (c *Chain) Absorb(x []byte) {
 	hash := sha256.New()
-	hash.Write([]byte{AbsorbTag})
+	hash.Write([]byte{absorbTag})
 	hash.Write(c.h[:])
 	hash.Write(x)
 	hash.Sum(c.h[:0])

@@ -1,6 +1,7 @@
 package transcript
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"slices"
@@ -118,5 +119,36 @@ func TestSecretStreamsDifferAndAreWiped(t *testing.T) {
 	buffer := a.buffer[:]
 	if a.Wipe(); slices.Max(buffer) != 0 {
 		t.Error("Wipe left output behind")
+	}
+}
+
+func TestGrindFindsTheLeastNonce(t *testing.T) {
+	for round := range 40 {
+		c, zeroBits := New("grind"), []int{1, 4, 8, 12}[round%4]
+		c.AbsorbUint(uint64(round))
+		found := c.Grind(zeroBits)
+		last := binary.LittleEndian.Uint32(found[:])
+		for n := range last + 1 {
+			trial := c
+			trial.Absorb(binary.LittleEndian.AppendUint32(nil, n))
+			h := trial.Digest()
+			if good := int(h[0])<<8|int(h[1]) < 1<<(16-zeroBits); good != (n == last) {
+				t.Fatalf("%d bits: grind found %d, but nonce %d gives %x", zeroBits, last, n, h)
+			}
+		}
+	}
+}
+
+func TestASeedExpandsAsSpecified(t *testing.T) {
+	seed := sha256.Sum256([]byte("seed"))
+	var want []byte
+	for block := range uint64(100) {
+		h := sha256.Sum256(binary.LittleEndian.AppendUint64(append([]byte{4}, seed[:]...), block))
+		want = append(want, h[:]...)
+	}
+	got := make([]byte, len(want))
+	Expand(seed).Bytes(got)
+	if !slices.Equal(got, want) {
+		t.Error("the stream is not SHA-256 of the seed and a counter")
 	}
 }
