@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -116,8 +117,8 @@ func SignBatch(identity ed25519.PrivateKey, id bfv.Digest) []byte {
 }
 
 // VerifyBatchSignature reports whether identity signed the batch.
-func VerifyBatchSignature(identity ed25519.PublicKey, id bfv.Digest, signature []byte) bool {
-	return claim{key: identity, message: batchMessage(id), signature: signature}.holds()
+func VerifyBatchSignature(identity ed25519.PublicKey, id bfv.Digest, signed []byte) bool {
+	return signature.Claim{Key: identity, Message: batchMessage(id), Signature: signed}.Holds()
 }
 
 // A Signature is one member's signature of a batch.
@@ -130,27 +131,37 @@ type Signature struct {
 // threshold distinct members, and nobody else, signed it. So at least one
 // honest member has checked every ballot and the sum.
 func (b Batch) VerifyCertificate(members []bfv.Member, threshold int, signatures []Signature) error {
-	if err := b.Check(); err != nil {
+	claims, err := b.Claims(members, threshold, signatures)
+	if err != nil {
 		return err
 	}
-	if len(signatures) < max(threshold, 1) {
-		return fmt.Errorf("%w: %d signatures, and it takes %d", ErrBadCertificate, len(signatures), threshold)
-	}
-	message := batchMessage(b.ID())
-	signed := make([]bool, len(members))
-	var claims []claim
-	for _, s := range signatures {
-		switch {
-		case s.Member < 1 || s.Member > len(members):
-			return fmt.Errorf("%w: there is no member %d", ErrBadCertificate, s.Member)
-		case signed[s.Member-1]:
-			return fmt.Errorf("%w: member %d appears twice", ErrBadCertificate, s.Member)
-		}
-		signed[s.Member-1] = true
-		claims = append(claims, claim{key: members[s.Member-1].Identity, message: message, signature: s.Bytes})
-	}
-	if i := slices.Index(whichHold(claims), false); i >= 0 {
+	if i := slices.Index(signature.WhichHold(claims), false); i >= 0 {
 		return fmt.Errorf("%w: member %d did not sign this batch", ErrBadCertificate, signatures[i].Member)
 	}
 	return nil
+}
+
+// Claims is [Batch.VerifyCertificate] for a caller who verifies the signatures
+// itself, along with others. It returns one claim for each.
+func (b Batch) Claims(members []bfv.Member, threshold int, signatures []Signature) ([]signature.Claim, error) {
+	if err := b.Check(); err != nil {
+		return nil, err
+	}
+	if len(signatures) < max(threshold, 1) {
+		return nil, fmt.Errorf("%w: %d signatures, and it takes %d", ErrBadCertificate, len(signatures), threshold)
+	}
+	message := batchMessage(b.ID())
+	signed := make([]bool, len(members))
+	var claims []signature.Claim
+	for _, s := range signatures {
+		switch {
+		case s.Member < 1 || s.Member > len(members):
+			return nil, fmt.Errorf("%w: there is no member %d", ErrBadCertificate, s.Member)
+		case signed[s.Member-1]:
+			return nil, fmt.Errorf("%w: member %d appears twice", ErrBadCertificate, s.Member)
+		}
+		signed[s.Member-1] = true
+		claims = append(claims, signature.Claim{Key: members[s.Member-1].Identity, Message: message, Signature: s.Bytes})
+	}
+	return claims, nil
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 )
 
 var errNotRegistered = fmt.Errorf("%w: the job's registrar did not sign it", ErrIneligible)
@@ -14,7 +15,7 @@ func (p *Poll) CheckCredential(c Credential) error {
 	if err := p.checkTerms(c); err != nil {
 		return err
 	}
-	if !p.registrarClaim(c).holds() {
+	if !p.registrarClaim(c).Holds() {
 		return errNotRegistered
 	}
 	return nil
@@ -33,8 +34,8 @@ func (p *Poll) checkTerms(c Credential) error {
 	return nil
 }
 
-func (p *Poll) registrarClaim(c Credential) claim {
-	return claim{key: p.Registrar, message: c.signedMessage(p.Job.Network()), signature: c.Signature[:]}
+func (p *Poll) registrarClaim(c Credential) signature.Claim {
+	return signature.Claim{Key: p.Registrar, Message: c.signedMessage(p.Job.Network()), Signature: c.Signature[:]}
 }
 
 // Verify checks a ballot's credential, signature and proof, the cheapest
@@ -73,13 +74,13 @@ func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
 			candidates = append(candidates, &candidate{Parts: parts, data: data, verdict: &verdicts[i]})
 		}
 	}
-	candidates = keepSigned(candidates, errNotRegistered, func(c *candidate) claim {
+	candidates = keepSigned(candidates, errNotRegistered, func(c *candidate) signature.Claim {
 		return p.registrarClaim(c.Credential)
 	})
-	candidates = keepSigned(candidates, ErrBadSignature, func(c *candidate) claim {
+	candidates = keepSigned(candidates, ErrBadSignature, func(c *candidate) signature.Claim {
 		var message []byte
 		message, c.digest = hashBallot(c.data)
-		return claim{key: c.Credential.Voter[:], message: message, signature: c.Signature}
+		return signature.Claim{Key: c.Credential.Voter[:], Message: message, Signature: c.Signature}
 	})
 	for _, c := range candidates {
 		ciphertext, err := p.verifyVote(c.Parts)
@@ -93,12 +94,12 @@ func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
 }
 
 // keepSigned returns the candidates whose claims hold, and refuses the others.
-func keepSigned(candidates []*candidate, refusal error, claimOf func(*candidate) claim) (kept []*candidate) {
-	claims := make([]claim, len(candidates))
+func keepSigned(candidates []*candidate, refusal error, claimOf func(*candidate) signature.Claim) (kept []*candidate) {
+	claims := make([]signature.Claim, len(candidates))
 	for i, c := range candidates {
 		claims[i] = claimOf(c)
 	}
-	for i, holds := range whichHold(claims) {
+	for i, holds := range signature.WhichHold(claims) {
 		if holds {
 			kept = append(kept, candidates[i])
 		} else {
