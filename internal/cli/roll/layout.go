@@ -1,0 +1,127 @@
+package roll
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A Layout says what each column of a sheet is for. Columns are numbered from 1,
+// and 0 means that there is none. Any other column is ignored.
+type Layout struct {
+	// Header says that the first row holds headings, and not a voter.
+	Header bool `json:"header"`
+	Email  int  `json:"email,omitempty"`
+	Name   int  `json:"name,omitempty"`
+	Weight int  `json:"weight,omitempty"`
+	Group  int  `json:"group,omitempty"`
+}
+
+// Uses reports whether a column is read.
+func (l Layout) Uses(column int) bool {
+	return slices.Contains([]int{l.Email, l.Name, l.Weight, l.Group}, column)
+}
+
+// None, in a [Choice], leaves out a column although its heading names it.
+const None = "none"
+
+// A Choice is what a person says of a sheet's columns: each is a heading, a
+// number from 1, or [None]. One that is empty is left to the header.
+type Choice struct {
+	Email, Name, Weight, Group string
+	// NoHeader says that the first row is a voter.
+	NoHeader bool
+}
+
+const nameColumns = "begin with a row of headings, out of email, name, weight and group; or choose the columns"
+
+// roleOf returns what a heading says that its column is for, if anything.
+func roleOf(heading string) string {
+	switch plain := strings.NewReplacer("-", "", "_", "", " ", "").Replace(strings.ToLower(heading)); plain {
+	case "email", "emailaddress":
+		return "email"
+	case "name", "fullname":
+		return "name"
+	case "weight", "group":
+		return plain
+	}
+	return ""
+}
+
+// Layout finds the columns by their headings, where choice does not name them.
+// Only a bare list of addresses can do without both.
+func (s *Sheet) Layout(choice Choice) (Layout, error) {
+	if len(s.Rows) == 0 {
+		return Layout{}, refuse(0, "list one voter in each row", "it is empty")
+	}
+	first := s.Rows[0]
+	// A row with an address is a voter, even if that voter's group is called "Name".
+	noHeader := choice.NoHeader || slices.ContainsFunc(first.Cells, isAddress)
+	layout := Layout{Header: !noHeader}
+	var headings []string
+	if layout.Header {
+		headings = first.Cells
+	}
+	chosen := []string{choice.Email, choice.Name, choice.Weight, choice.Group}
+	if layout.Header && !slices.ContainsFunc(headings, func(heading string) bool {
+		return roleOf(heading) != "" || slices.ContainsFunc(chosen, func(c string) bool { return isHeading(c, heading) })
+	}) {
+		return layout, refuse(first.Number, nameColumns+", and say if there is no header", "there is no telling whether this is a header or a voter")
+	}
+
+	var problems Problems
+	for i, column := range []*int{&layout.Email, &layout.Name, &layout.Weight, &layout.Group} {
+		role := []string{"email", "name", "weight", "group"}[i]
+		switch found := findColumns(headings, role, chosen[i], len(first.Cells)); {
+		case len(found) > 1:
+			problems.add(first.Number, "rename one, or choose one by its number", "columns %d and %d could both be the %s", found[0], found[1], role)
+		case len(found) == 1 && layout.Uses(found[0]):
+			problems.add(first.Number, "choose another column for one of the two", "column %d has a use already, and cannot also be the %s", found[0], role)
+		case len(found) == 1:
+			*column = found[0]
+		case chosen[i] != "" && chosen[i] != None:
+			problems.add(first.Number, "choose a column by its heading, or by its number from 1", "there is no column %q for the %s", chosen[i], role)
+		}
+	}
+	if problems != nil {
+		return layout, problems
+	}
+	if !layout.Header && choice.Email == "" && s.isBareList() {
+		layout.Email = slices.IndexFunc(first.Cells, isFilled) + 1
+	}
+	if layout.Email == 0 && layout.Name == 0 {
+		return layout, refuse(first.Number, nameColumns, "nothing says which column has the addresses or the names")
+	}
+	return layout, nil
+}
+
+// isHeading reports whether a choice names a heading. A number never does: it
+// would make a header of a voter whose weight is that number.
+func isHeading(chosen, heading string) bool {
+	_, err := strconv.Atoi(chosen)
+	return err != nil && heading != "" && chosen != None && fold(tidy(chosen)) == fold(heading)
+}
+
+func findColumns(headings []string, role, chosen string, width int) (columns []int) {
+	number, err := strconv.Atoi(chosen)
+	if err == nil && number >= 1 && number <= width {
+		return []int{number}
+	}
+	for i, heading := range headings {
+		if (chosen == "" && roleOf(heading) == role) || isHeading(chosen, heading) {
+			columns = append(columns, i+1)
+		}
+	}
+	return columns
+}
+
+// isBareList reports whether the sheet has one column in use, which begins with an address.
+func (s *Sheet) isBareList() bool {
+	column := slices.IndexFunc(s.Rows[0].Cells, isFilled)
+	for _, row := range s.Rows {
+		if slices.IndexFunc(row.Cells, isFilled) != column || slices.ContainsFunc(row.Cells[column+1:], isFilled) {
+			return false
+		}
+	}
+	return isAddress(s.Rows[0].Cells[column])
+}

@@ -1,0 +1,124 @@
+package roll
+
+import (
+	"net/mail"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// Read returns the sheet's voters, or every problem of every row.
+func (s *Sheet) Read(layout Layout) (Roll, error) {
+	rows := s.Rows
+	if layout.Header && len(rows) > 0 {
+		rows = rows[1:]
+	}
+	if len(rows) == 0 {
+		return nil, refuse(0, "list one voter in each row", "it has no voters")
+	}
+	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]Voter{}}
+	voters := make(Roll, len(rows))
+	for i, row := range rows {
+		voters[i] = r.voter(row)
+	}
+	if r.problems != nil {
+		return nil, r.problems
+	}
+	return voters, nil
+}
+
+type reading struct {
+	sheet    *Sheet
+	layout   Layout
+	problems Problems
+	rowOf    map[string]int   // by a voter's key
+	groups   map[string]Voter // each group's first voter, by its folded name
+}
+
+func (r *reading) voter(row Row) Voter {
+	v := Voter{Row: row.Number, Name: row.cell(r.layout.Name), Email: row.cell(r.layout.Email), Weight: 1, Group: row.cell(r.layout.Group)}
+	width := len(r.sheet.Rows[0].Cells)
+	if len(row.Cells) > width && slices.ContainsFunc(row.Cells[width:], isFilled) {
+		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
+			"it has %d cells, and the first row has %d", len(row.Cells), width)
+		return v
+	}
+	r.checkIdentity(v)
+	if r.layout.Weight != 0 {
+		v.Weight = r.weight(v.Row, row.cell(r.layout.Weight))
+	}
+	if earlier, ok := r.groups[fold(v.Group)]; !ok {
+		r.groups[fold(v.Group)] = v
+	} else if earlier.Group != v.Group {
+		r.problems.add(v.Row, "write a group's name in one way", "the group is %q here, and %q in row %d", v.Group, earlier.Group, earlier.Row)
+	}
+	return v
+}
+
+var totalsRow = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
+
+func (r *reading) checkIdentity(v Voter) {
+	earlier, repeated := r.rowOf[v.Key()]
+	switch {
+	case v.Key() == "":
+		r.problems.add(v.Row, "fill it in, or delete the row", "it has no address and no name")
+	case v.Email == "" && totalsRow.MatchString(v.Name):
+		r.problems.add(v.Row, "delete the row, or give this voter a fuller name", "%q looks like a row of totals", v.Name)
+	case roleOf(v.Label()) != "":
+		r.problems.add(v.Row, "delete the row", "%q looks like a heading", v.Label())
+	case v.Email != "" && !isAddress(v.Email):
+		r.problems.add(v.Row, "write one address, such as ann@example.org, and nothing else", "%q is not an email address", v.Email)
+	case r.sheet.Encoding == Windows1252 && strings.ContainsFunc(v.Email, func(c rune) bool { return c > unicode.MaxASCII }):
+		r.problems.add(v.Row, saveAsCSV, "the file is not Unicode, so the letters of %q are a guess", v.Email)
+	case repeated && v.Email != "":
+		r.problems.add(v.Row, "delete one of the rows, or give each voter an address of their own", "%s is also in row %d", v.Email, earlier)
+	case repeated:
+		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address", "%q is also in row %d", v.Name, earlier)
+	default:
+		r.rowOf[v.Key()] = v.Row
+	}
+}
+
+// isAddress accepts a bare address. A space or an invisible character inside
+// one would let the same mailbox be listed twice.
+func isAddress(text string) bool {
+	if !strings.Contains(text, "@") || strings.ContainsFunc(text, func(c rune) bool { return c == ' ' || !unicode.IsPrint(c) }) {
+		return false
+	}
+	parsed, err := mail.ParseAddress(text)
+	return err == nil && parsed.Address == text
+}
+
+var (
+	// wholeNumber has the spellings that mean the same in every country: 1200,
+	// 1 200 and 1'200, with or without the ".0" or ",00" of a cell's format.
+	wholeNumber = regexp.MustCompile(`^(\d+|\d{1,3}(?:[ '’]\d{3})+)(?:[.,]00?)?$`)
+	// thousandsOrDecimals is twelve hundred in one country, and 1.2 in the next.
+	thousandsOrDecimals = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
+	notDigits           = regexp.MustCompile(`\D`)
+)
+
+func (r *reading) weight(row int, text string) uint64 {
+	match := wholeNumber.FindStringSubmatch(text)
+	switch {
+	case text == "":
+		r.problems.add(row, "give every voter a weight, or leave the column out", "the weight is missing")
+		return 0
+	case thousandsOrDecimals.MatchString(text):
+		r.problems.add(row, "format the column as whole numbers, with no thousands separator", "the weight %q could be thousands or decimals", text)
+		return 0
+	case match == nil:
+		r.problems.add(row, "write it in digits alone; for fractions, multiply all the weights by 10 or 100", "the weight %q is not a whole number", text)
+		return 0
+	}
+	weight, err := strconv.ParseUint(notDigits.ReplaceAllString(match[1], ""), 10, 64)
+	switch {
+	case err != nil || weight > MaxWeight:
+		r.problems.add(row, "divide all the weights by 10 or 100", "the weight %s is above the limit of %d", text, uint64(MaxWeight))
+	case weight == 0:
+		r.problems.add(row, "delete the row of someone who has no vote", "the weight is 0")
+	}
+	return weight
+}

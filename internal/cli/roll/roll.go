@@ -1,0 +1,117 @@
+// Package roll reads an organiser's list of voters, as spreadsheets write it.
+//
+// It takes three steps, so that a person can be shown each: [Parse] or [NewSheet]
+// gives the cells, [Sheet.Layout] finds the columns, and [Sheet.Read] gives the
+// voters. Whatever could change who votes, or with what weight, is never
+// guessed: it is refused with [Problems]. The package does no I/O.
+package roll
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// MaxWeight is the most that one voter can weigh.
+const MaxWeight = math.MaxUint32
+
+// A Voter is one row of a roll. The network never sees the name or the address.
+type Voter struct {
+	// Row is numbered from 1, as a spreadsheet shows it.
+	Row    int    `json:"row,omitempty"`
+	Name   string `json:"name,omitempty"`
+	Email  string `json:"email,omitempty"`
+	Weight uint64 `json:"weight"`
+	Group  string `json:"group,omitempty"`
+}
+
+// Key is the same for two voters that may be one person: it comes from the
+// address or, failing that, the name. It is empty for a voter with neither.
+func (v Voter) Key() string { return fold(v.Label()) }
+
+// Label is the address, or the name of a voter who has none.
+func (v Voter) Label() string {
+	if v.Email != "" {
+		return v.Email
+	}
+	return v.Name
+}
+
+func fold(text string) string { return norm.NFC.String(strings.ToLower(text)) }
+
+// A Roll is a list of voters, none of them twice.
+type Roll []Voter
+
+// Weight is that of all the voters together.
+func (r Roll) Weight() (total uint64) {
+	for _, v := range r {
+		total += v.Weight
+	}
+	return total
+}
+
+// A Group sums up the voters that have one value in the group column.
+type Group struct {
+	// Name is empty for the voters that are in no group.
+	Name   string `json:"name"`
+	Voters int    `json:"voters"`
+	Weight uint64 `json:"weight"`
+}
+
+// Groups lists the groups in the order of their first voters, or nothing if no voter has one.
+func (r Roll) Groups() []Group {
+	if !slices.ContainsFunc(r, func(v Voter) bool { return v.Group != "" }) {
+		return nil
+	}
+	var groups []Group
+	places := map[string]int{}
+	for _, v := range r {
+		place, ok := places[v.Group]
+		if !ok {
+			place = len(groups)
+			places[v.Group] = place
+			groups = append(groups, Group{Name: v.Group})
+		}
+		groups[place].Voters++
+		groups[place].Weight += v.Weight
+	}
+	return groups
+}
+
+// A Problem is a reason to refuse a roll, and its remedy.
+type Problem struct {
+	// Row is 0 for a problem of the whole file.
+	Row  int    `json:"row,omitempty"`
+	What string `json:"problem"`
+	Fix  string `json:"fix"`
+}
+
+func (p Problem) String() string {
+	if p.Row == 0 {
+		return p.What
+	}
+	return fmt.Sprintf("row %d: %s", p.Row, p.What)
+}
+
+// Problems is the type of every error of this package. It is in order of rows.
+type Problems []Problem
+
+func (p Problems) Error() string {
+	if len(p) == 1 {
+		return p[0].String()
+	}
+	return fmt.Sprintf("%s (and %d more)", p[0], len(p)-1)
+}
+
+func (p *Problems) add(row int, fix, format string, args ...any) {
+	*p = append(*p, Problem{Row: row, What: fmt.Sprintf(format, args...), Fix: fix})
+}
+
+func refuse(row int, fix, format string, args ...any) error {
+	var problems Problems
+	problems.add(row, fix, format, args...)
+	return problems
+}

@@ -1,0 +1,204 @@
+package roll
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
+	xunicode "golang.org/x/text/encoding/unicode"
+)
+
+// The encodings that [Parse] reads.
+const (
+	UTF8  = "UTF-8"
+	UTF16 = "UTF-16"
+	// Windows1252 is assumed of a file that is not Unicode. Were it wrong, only
+	// letters outside ASCII would change, and no address may then have one.
+	Windows1252 = "Windows-1252"
+)
+
+const (
+	separators = ",;\t"
+	saveAsCSV  = `save it as "CSV UTF-8"`
+)
+
+// A Sheet is the rows of a file that are not empty.
+type Sheet struct {
+	Rows []Row
+	// Encoding and Separator say how text was read. They are empty for a [NewSheet].
+	Encoding, Separator string
+}
+
+// A Row has cells without spaces at their ends, and with single spaces within.
+type Row struct {
+	// Number counts from 1, empty rows included.
+	Number int
+	Cells  []string
+}
+
+// cell takes a column's number from 1, and gives nothing for one that is not there.
+func (r Row) cell(column int) string {
+	if column < 1 || column > len(r.Cells) {
+		return ""
+	}
+	return r.Cells[column-1]
+}
+
+// NewSheet takes the cells of a workbook's sheet, from its row 1 on.
+func NewSheet(rows [][]string) *Sheet {
+	s, width := new(Sheet), 0
+	for i, cells := range rows {
+		s.add(i+1, cells)
+		width = max(width, len(cells))
+	}
+	if len(s.Rows) > 0 {
+		// In text, a row longer than the first was split in the wrong place. Here none can be.
+		first := &s.Rows[0]
+		first.Cells = append(first.Cells, make([]string, width-len(first.Cells))...)
+	}
+	return s
+}
+
+func (s *Sheet) add(number int, cells []string) {
+	row := Row{Number: number, Cells: make([]string, len(cells))}
+	for i, cell := range cells {
+		row.Cells[i] = tidy(cell)
+	}
+	if slices.ContainsFunc(row.Cells, isFilled) {
+		s.Rows = append(s.Rows, row)
+	}
+}
+
+func isFilled(cell string) bool { return cell != "" }
+
+// tidy also trims the invisible characters that come with text pasted from the web.
+func tidy(cell string) string {
+	cell = strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+	return strings.Join(strings.Fields(cell), " ")
+}
+
+// Parse reads text with commas, semicolons or tabs between its cells.
+func Parse(data []byte) (*Sheet, error) {
+	text, encoding, err := decode(data)
+	if err != nil {
+		return nil, err
+	}
+	text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)
+	separator, text := cutDeclaration(text)
+	if separator == 0 {
+		separator, err = findSeparator(text)
+		if err != nil {
+			return nil, err
+		}
+	}
+	s := &Sheet{Encoding: encoding, Separator: string(separator)}
+	err = split(text, separator, func(number int, cells []string) bool {
+		s.add(number, cells)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func decode(data []byte) (text, encoding string, err error) {
+	begins := func(prefix string) bool { return bytes.HasPrefix(data, []byte(prefix)) }
+	switch {
+	case begins("PK\x03\x04"), begins("\xd0\xcf\x11\xe0"):
+		return "", "", refuse(0, saveAsCSV, "this is a workbook, and not text")
+	case begins("\xff\xfe"), begins("\xfe\xff"):
+		encoding = UTF16
+		data, err = xunicode.UTF16(xunicode.LittleEndian, xunicode.ExpectBOM).NewDecoder().Bytes(data)
+	case utf8.Valid(data), begins("\ufeff"):
+		encoding = UTF8
+	default:
+		encoding = Windows1252
+		data, err = charmap.Windows1252.NewDecoder().Bytes(data)
+	}
+	if err != nil || !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0 {
+		return "", "", refuse(0, saveAsCSV, "this is not text in UTF-8, UTF-16 or Windows-1252")
+	}
+	return strings.TrimPrefix(string(data), "\ufeff"), encoding, nil
+}
+
+// cutDeclaration takes off a first line such as "sep=;". Excel obeys that line
+// and does not show it, so it is not counted as a row.
+func cutDeclaration(text string) (separator byte, rest string) {
+	line, rest, _ := strings.Cut(text, "\n")
+	declared, ok := strings.CutPrefix(strings.ToLower(strings.Trim(line, `"`)), "sep=")
+	if !ok || len(declared) != 1 || !strings.Contains(separators+"|", declared) {
+		return 0, text
+	}
+	return declared[0], rest
+}
+
+// findSeparator goes by the first row alone, since the others may hold the likes
+// of "Smith, Ann" or "1,5" without quotes. If several separators split that row,
+// it takes the one that gives headings or addresses.
+func findSeparator(text string) (byte, error) {
+	var splitting, telling []byte
+	var first int
+	for _, separator := range []byte(separators) {
+		// A wrong separator may well upset the quotes. It then splits nothing.
+		split(text, separator, func(number int, cells []string) bool {
+			probe := new(Sheet)
+			probe.add(number, cells)
+			if len(probe.Rows) == 0 || strings.Trim(strings.Join(cells, ""), separators+" ") == "" {
+				return true
+			}
+			if len(cells) > 1 {
+				first, splitting = number, append(splitting, separator)
+				if slices.ContainsFunc(probe.Rows[0].Cells, func(cell string) bool { return roleOf(cell) != "" || isAddress(cell) }) {
+					telling = append(telling, separator)
+				}
+			}
+			return false
+		})
+	}
+	switch {
+	case len(splitting) == 0:
+		return ',', nil
+	case len(splitting) == 1:
+		return splitting[0], nil
+	case len(telling) == 1:
+		return telling[0], nil
+	}
+	return 0, refuse(first, "use one separator, or name it in a new first line such as sep=;",
+		"both %q and %q could be what separates the cells", splitting[0], splitting[1])
+}
+
+// split calls found for each row until it returns false. A cell in quotes can
+// hold several lines, so a row's number is not that of its line.
+func split(text string, separator byte, found func(number int, cells []string) bool) error {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = rune(separator), -1, true
+	reader.TrimLeadingSpace = separator != '\t' // or it would swallow empty cells
+	extraLines := 0
+	for {
+		cells, err := reader.Read()
+		if err == io.EOF {
+			return nil
+		}
+		if err != nil {
+			row := 0
+			if malformed, ok := errors.AsType[*csv.ParseError](err); ok {
+				row = malformed.StartLine - extraLines
+			}
+			return refuse(row, `put the whole cell in quotes, and write a quote within it as ""`, "a quote is out of place")
+		}
+		line, _ := reader.FieldPos(0)
+		if !found(line-extraLines, cells) {
+			return nil
+		}
+		for _, cell := range cells {
+			extraLines += strings.Count(cell, "\n")
+		}
+	}
+}
