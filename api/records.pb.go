@@ -2176,8 +2176,11 @@ type Final struct {
 	Counts []uint64 `protobuf:"varint,4,rep,packed,name=counts,proto3" json:"counts,omitempty"`
 	Shares []*Share `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	// Empty if the ledger itself published at the deadline.
-	Publisher     []byte   `protobuf:"bytes,6,opt,name=publisher,proto3" json:"publisher,omitempty"`
-	Turnout       *Turnout `protobuf:"bytes,7,opt,name=turnout,proto3" json:"turnout,omitempty"`
+	Publisher []byte   `protobuf:"bytes,6,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	Turnout   *Turnout `protobuf:"bytes,7,opt,name=turnout,proto3" json:"turnout,omitempty"`
+	// How many accepted batches each member signed, in committee order. It tells
+	// a check that reads no batch whose word it takes.
+	BatchesSigned []uint32 `protobuf:"varint,14,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2260,13 @@ func (x *Final) GetPublisher() []byte {
 func (x *Final) GetTurnout() *Turnout {
 	if x != nil {
 		return x.Turnout
+	}
+	return nil
+}
+
+func (x *Final) GetBatchesSigned() []uint32 {
+	if x != nil {
+		return x.BatchesSigned
 	}
 	return nil
 }
@@ -3438,7 +3448,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
 	"\vanchor_hash\x18\x05 \x01(\fR\n" +
-	"anchorHash\"\x83\x02\n" +
+	"anchorHash\"\xaa\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +
@@ -3446,7 +3456,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06counts\x18\x04 \x03(\x04R\x06counts\x12-\n" +
 	"\x06shares\x18\x05 \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\x12\x1c\n" +
 	"\tpublisher\x18\x06 \x01(\fR\tpublisher\x121\n" +
-	"\aturnout\x18\a \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\"\x97\x01\n" +
+	"\aturnout\x18\a \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
+	"\x0ebatches_signed\x18\x0e \x03(\rR\rbatchesSigned\"\x97\x01\n" +
 	"\aPayment\x128\n" +
 	"\apayouts\x18\x01 \x03(\v2\x1e.quorumglass.v1.Payment.PayoutR\apayouts\x12\x16\n" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +

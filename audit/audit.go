@@ -3,8 +3,8 @@
 // [Live] audits through gateways. [Export] saves all that an audit needs in one
 // zip archive, which [Archive] audits offline, for as long as someone keeps it.
 //
-// No audit can see a ballot that was never acknowledged, for which each voter
-// must look up their own receipt, or a credential that was issued wrongly.
+// No audit can see a ballot that was never acknowledged, or a credential that
+// was issued wrongly. Each voter can look for their own with [Options.Receipt].
 package audit
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
@@ -30,14 +31,16 @@ const (
 	// Full verifies every dealing, credential and ballot, and redoes both sums.
 	// It holds even if the whole committee and the ledger were corrupt.
 	Full Depth = iota
-	// Quick trusts the ledger to have summed valid dealings and ballots, and
-	// checks all else. Its cost does not grow with the number of ballots.
+	// Quick takes the sums of dealings and ballots on trust, and checks all else.
+	// It never establishes a result. Its cost does not grow with the ballots.
 	Quick
 )
 
 // Options are the settings of an audit. The zero value asks for a full one.
 type Options struct {
 	Depth Depth
+	// Receipt, if set, adds to a full audit the check that its ballot was counted.
+	Receipt *api.Receipt
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
 	// never overlap.
 	Progress func(done, total int)
@@ -167,6 +170,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	if err := e.open(); err != nil {
 		return nil, err
 	}
+	if err := e.startSearch(options.Receipt); err != nil {
+		return nil, err
+	}
 	e.run("log", e.checkLog)
 	e.run("rules", e.checkRules)
 	e.run("draw", e.checkDraw)
@@ -182,5 +188,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 		e.run("result", e.checkResult)
 	}
 	e.run("fee", e.checkFee)
+	if options.Receipt != nil {
+		e.run("receipt", e.checkReceipt)
+	}
+	e.sumUp()
 	return e.report, nil
 }

@@ -164,6 +164,12 @@ var byTheLedger = []tampering{
 		dealing.Hash = hash[:]
 	}, faults(audit.WrongDealing), false},
 	{"closed early", func(g *forgery) { g.job.Closed.TimeMs = g.job.Spec().ClosesMs - 1 }, faults(audit.BrokenRule), true},
+	{"outage declared with the window still open", func(g *forgery) { g.declareOutage(-1) }, faults(audit.BrokenRule), true},
+	{"outage that blames a member", func(g *forgery) {
+		g.declareOutage(0)
+		g.job.Final.Absent = []uint32{1}
+	}, faults(audit.BrokenRule), true},
+	{"signers hidden", func(g *forgery) { g.job.Final.BatchesSigned = nil }, faults(audit.BrokenRule), false},
 	{"fee paid twice", func(g *forgery) { g.job.Payment.Refund = g.job.Spec().Fee }, faults(audit.WrongFee), true},
 	{"fee paid to an outsider", func(g *forgery) {
 		g.job.Payment.Payouts[0].Account = keyfile.Public(g.network.Treasury)
@@ -266,6 +272,9 @@ func TestAudit(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+	t.Run("what is established", f.testWhatIsEstablished)
+	t.Run("an outage is the ledger's word", f.testAnOutageIsTheLedgersWord)
+	t.Run("receipt", f.testReceipt)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -39,6 +40,8 @@ type batchCount struct {
 	verified    []*ballot.Ballot
 	unavailable []uint32
 	sum         *bfv.Ciphertext // nil unless every ballot was verified
+	// unconfirmed means that its signatures hold, and what they say was not shown.
+	unconfirmed bool
 }
 
 func (e *examination) checkBallots(ctx context.Context, c *check, s source, report func(done, total int)) (err error) {
@@ -54,6 +57,7 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 		serials:     map[uint32]bool{},
 		signed:      make([]uint32, params.Members),
 	}
+	e.unconfirmed = make([]uint32, params.Members)
 	if key, ok := e.files[keyFile]; ok {
 		if r.poll, err = e.job.Poll(key); err != nil {
 			c.find(WrongKey, "%v", err)
@@ -114,9 +118,10 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 	if len(count.verified) == len(batch.Entries) {
 		redone, sum, err := r.poll.NewBatch(count.verified)
 		if count.sum = sum; err != nil || redone.SumDigest != batch.SumDigest {
-			count.find(WrongCertificate, "batch %d was signed with a sum that is not that of its ballots", logged.GetNumber())
+			count.find(WrongCertificate, "batch %d, %s, has a sum that is not that of its ballots", logged.GetNumber(), signedBy(logged))
 		}
 	}
+	count.unconfirmed = count.sum == nil || len(count.findings) > 0
 	return count
 }
 
@@ -142,7 +147,7 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	case ballot.Digest(data) != entry.Digest:
 		count.find(BallotAltered, "serial %d is not the ballot that was acknowledged", entry.Serial)
 	case err != nil:
-		count.find(InvalidBallot, "serial %d: %v", entry.Serial, err)
+		count.find(InvalidBallot, "serial %d, %s: %v", entry.Serial, signedBy(count.logged), err)
 	default:
 		count.find(InvalidBallot, "serial %d was counted with a serial or weight that its credential does not give", entry.Serial)
 	}
@@ -171,11 +176,15 @@ func (r *recount) add(count *batchCount) {
 			r.check.find(BallotAdded, "serial %d was counted twice", entry.GetSerial())
 		}
 		r.serials[entry.GetSerial()] = true
+		r.search.see(count.logged, entry)
 		r.ballots, r.weight = r.ballots+1, r.weight+entry.GetWeight()
 	}
 	for _, signature := range certificate.GetSignatures() {
 		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
 			r.signed[member-1]++
+			if count.unconfirmed {
+				r.unconfirmed[member-1]++
+			}
 		}
 	}
 	if count.sum != nil {
@@ -191,8 +200,10 @@ func (r *recount) add(count *batchCount) {
 func (r *recount) conclude() {
 	c, turnout, closed := r.check, r.record.GetFinal().GetTurnout(), r.record.GetClosed()
 	slices.Sort(r.report.UnavailableSerials)
+	r.report.Counted = slices.AppendSeq([]uint32{}, maps.Keys(r.serials))
+	slices.Sort(r.report.Counted)
 	if lost := len(r.report.UnavailableSerials); lost > 0 {
-		c.cannot("%d of %d ballots could not be had, so the total was not redone", lost, r.ballots)
+		c.cannot("%d of %d ballots could not be had, so the total is not shown to be their sum", lost, r.ballots)
 	}
 	switch batches := uint32(len(r.numbers)); {
 	case batches < turnout.GetBatches():
@@ -204,6 +215,8 @@ func (r *recount) conclude() {
 		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.ballots)
 	case r.weight != turnout.GetWeight():
 		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.weight, turnout.GetWeight())
+	case !slices.Equal(r.signed, r.record.GetFinal().GetBatchesSigned()):
+		c.find(BrokenRule, "the record misstates which members signed the batches")
 	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
 		c.find(WrongTotal, "the committed total is not the sum of the acknowledged ballots")
 	default:

@@ -172,8 +172,10 @@ func (g *forgery) resign() {
 	for _, batch := range g.batches {
 		events = append(events, &api.Event{Kind: &api.Event_Batch{Batch: batch}})
 	}
+	if g.job.Closed != nil {
+		events = append(events, &api.Event{Kind: &api.Event_Closed{Closed: g.job.Closed}})
+	}
 	events = append(events,
-		&api.Event{Kind: &api.Event_Closed{Closed: g.job.Closed}},
 		&api.Event{Kind: &api.Event_Final{Final: g.job.Final}},
 		&api.Event{Kind: &api.Event_Payment{Payment: g.job.Payment}},
 	)

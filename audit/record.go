@@ -30,6 +30,9 @@ type examination struct {
 	job *evidence.Job
 	// signed counts each member's batches. It is nil unless all have been seen.
 	signed []uint32
+	// unconfirmed counts those of them that were not shown to be sound.
+	unconfirmed []uint32
+	search      search
 }
 
 func (e *examination) open() error {
@@ -43,6 +46,7 @@ func (e *examination) open() error {
 	e.report = &Report{
 		Job:                e.record,
 		Verdict:            OK,
+		Trusted:            []string{},
 		Findings:           []Finding{},
 		UnavailableSerials: []uint32{},
 		Counts:             e.record.GetFinal().GetCounts(),
@@ -135,6 +139,8 @@ func (e *examination) checkRules(c *check) {
 		c.find(BrokenRule, "the poll failed for too few ballots, yet had %d", turnout.GetBallots())
 	case failure == api.Failure_FAILURE_CANCELLED && turnout.GetBallots() > 0:
 		c.find(BrokenRule, "the poll was cancelled after %d ballots", turnout.GetBallots())
+	case failure == api.Failure_FAILURE_LEDGER_UNAVAILABLE:
+		e.checkOutage(c)
 	case final.GetTimeMs() < e.deadline(failure):
 		c.find(BrokenRule, "the poll failed as %s before its deadline", failure.Name())
 	case e.complete():

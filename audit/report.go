@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
 )
 
 // A Verdict sums up a check, or a whole audit.
@@ -12,8 +13,8 @@ type Verdict string
 const (
 	// OK means that everything was checked, and holds.
 	OK Verdict = "ok"
-	// Unavailable means that nothing was found wrong, but that some of what had
-	// to be checked could not be had. It is no evidence either way.
+	// Unavailable means that some of what had to be checked could not be had. A
+	// false sum looks just so, since its ballots do not exist.
 	Unavailable Verdict = "unavailable"
 	// Faulty means that something was found wrong.
 	Faulty Verdict = "faulty"
@@ -38,6 +39,9 @@ const (
 	WrongShare       Fault = "wrong share"
 	WrongResult      Fault = "wrong result"
 	WrongFee         Fault = "wrong fee"
+	// ReceiptNotCounted is a receipt that the ledger signed, for a ballot that
+	// the audited history lacks.
+	ReceiptNotCounted Fault = "receipt not counted"
 )
 
 // A Finding is one thing that is wrong.
@@ -48,7 +52,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, rules, draw, key, ballots, shares, result or fee.
+	// Name is log, rules, draw, key, ballots, shares, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.
@@ -60,13 +64,24 @@ type Report struct {
 	// Job is the record that was audited.
 	Job     *api.Job `json:"-"`
 	Verdict Verdict  `json:"verdict"`
-	Checks  []Check  `json:"checks"`
+	// Established says that the counts are shown to be the sum of the
+	// acknowledged ballots, on nobody's word. Only a full audit can show that.
+	Established bool    `json:"established"`
+	Checks      []Check `json:"checks"`
+	// Trusted says in words what the verdict takes on trust.
+	Trusted []string `json:"trusted"`
+	// Signers are the members that signed for batches which this audit did not
+	// confirm: they could not be had, were wrong, or were left out of a quick audit.
+	Signers []client.Signer `json:"signers"`
 	// Findings holds at most a hundred for each check.
 	Findings []Finding `json:"findings"`
 	// Ballots is how many ballots were verified.
 	Ballots int `json:"ballots"`
 	// UnavailableSerials lists, in order, the counted ballots that could not be had.
 	UnavailableSerials []uint32 `json:"unavailable_serials"`
+	// Counted lists, in order, the voter numbers in the poll's batches. It is nil
+	// unless the batches were gone through, as only a full audit does.
+	Counted []uint32 `json:"counted,omitzero"`
 	// Counts is the result that the record claims, if it has one.
 	Counts []uint64 `json:"counts"`
 }

@@ -77,6 +77,7 @@ func withProgress(proven, said *api.Job) *api.Job {
 	job := proto.CloneOf(proven)
 	job.Revision, job.BatchesSigned = said.GetRevision(), said.GetBatchesSigned()
 	if job.Stage.Final() {
+		job.BatchesSigned = job.Final.GetBatchesSigned()
 		return job
 	}
 	job.DeadlineMs, job.Anchors, job.Shares = said.GetDeadlineMs(), said.GetAnchors(), said.GetShares()

@@ -21,14 +21,22 @@ type Scores = ballot.Scores
 
 // A Result is a complete poll whose record is proven to be in the log, and
 // whose counts are proved to be the decryption of the total committed there.
-// That takes the ledger's sums on trust: that the members' slices are those of
-// valid dealings, and the total that of valid ballots, is for package audit to show.
+// It does not show that the total is the sum of real ballots: a threshold of
+// members could have signed a false one. That is for package audit to show.
 type Result struct {
 	Job *api.Job
 	// Counts has one entry for each counter, over all questions in order.
 	Counts    []uint64
 	Questions []QuestionResult
+
+	// Trusted says in words what was not checked. Show it with the result.
+	Trusted []string
+	// Signers are the members on whose word the ballots were taken, as the log names them.
+	Signers []Signer
 }
+
+// A Signer is a member that vouched for batches of ballots.
+type Signer = evidence.Signer
 
 func newResult(job *api.Job) (*Result, error) {
 	final := job.GetFinal()
@@ -36,7 +44,13 @@ func newResult(job *api.Job) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Result{Job: job, Counts: final.GetCounts(), Questions: questions}, nil
+	return &Result{
+		Job:       job,
+		Counts:    final.GetCounts(),
+		Questions: questions,
+		Trusted:   []string{evidence.TrustedBallots, evidence.TrustedKey},
+		Signers:   evidence.Signers(job, final.GetBatchesSigned()),
+	}, nil
 }
 
 // Result fetches and verifies a poll's result. A poll that has failed gives a

@@ -82,3 +82,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: in a poll's last seconds, copies spoiled a batch and then its second attempt, and there was no time for the third. Found by `outages`. Test: `TestCopiesSpoilOnlyOneAttemptNearTheClose`.
 - gateway: just after a pause it could let a copy go before it had found that the ledger was out. Found by reading. Test: `TestACopyWaitsForWordFromTheLedger`.
 - replica/store: when a write-ahead log was written over an old one, [a crash could replay a command's bytes as a record](soak-memory.md#what-that-cost). Found by review. Test: `TestACommandsBytesAreNeverReplayedAsARecord`.
+- audit, client, cli, web: t members signed for a ballot that did not exist; `results` said "Verified", and the audit "found no fault". [Now](what-a-check-establishes.md) each says what it took on trust, and names the signers. Test: `cli`'s `falsesum.txtar`.
+- audit: it passed `LedgerUnavailable` at any time. Test: `TestAudit/ledger/outage_declared_with_the_window_still_open`.
+- audit: it could not be asked whether it held a receipt's ballot, so a receipt from another history went unseen. Test: `TestAudit/receipt`.

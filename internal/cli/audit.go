@@ -21,7 +21,8 @@ import (
 )
 
 func auditCommand() *cobra.Command {
-	var quick bool
+	var quick, counted bool
+	var receiptPath string
 	cmd := &cobra.Command{
 		Use:   "audit POLL|ARCHIVE",
 		Short: "Check everything about a finished poll, live or from an archive",
@@ -29,21 +30,39 @@ func auditCommand() *cobra.Command {
 trusting only the genesis file. Give a poll's number to audit it through gateways,
 or an archive from "quorumglass export", zipped or unpacked, to audit it offline.
 
-It exits with 0 if all holds, 6 if it finds a fault, and 4 if it finds none but
-could not get all that it needs.`,
+It exits with 0 if all holds, and 6 if it finds a fault. It exits with 4 if it could
+not get all that it needs: then the result is not established, and it names the
+members that signed for the missing ballots.`,
 		Args: cobra.ExactArgs(1),
 	}
-	cmd.Flags().BoolVar(&quick, "quick", false, "trust the ledger's sums, and fetch no dealings or ballots")
-	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
+	cmd.Flags().StringVar(&receiptPath, "receipt", "", "also check that the ballot of this receipt `file` was counted")
+	cmd.Flags().BoolVar(&counted, "counted", false, "also list the voter numbers that were counted")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		if quick && (counted || receiptPath != "") {
+			return usagef("--receipt and --counted need the ballots, which --quick leaves out")
+		}
 		report, clear := s.progress("Verifying ballots")
 		options := s.auditOptions(report)
 		if quick {
 			options.Depth = audit.Quick
 		}
+		if receiptPath != "" {
+			options.Receipt, err = loadReceipt(receiptPath)
+			if err != nil {
+				return err
+			}
+		}
 		outcome, err := runAudit(ctx, s, args[0], options)
 		clear()
+		if errors.Is(err, audit.ErrBadReceipt) {
+			return withHint(checkError{err}, `this says nothing of the poll; "quorumglass receipt check" shows what a receipt is for`)
+		}
 		if err != nil {
 			return err
+		}
+		if !counted {
+			outcome.Counted = nil
 		}
 		return s.printAudit(outcome, quick)
 	})
@@ -93,10 +112,22 @@ func (s *session) printAudit(report *audit.Report, quick bool) error {
 		}
 		return checkError{fmt.Errorf("the audit found: %s", strings.Join(faults, ", "))}
 	case audit.Unavailable:
-		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the audit found no fault, but is incomplete"),
-			"try again when more members are up, or ask whether someone kept an archive")
+		if len(report.UnavailableSerials) == 0 {
+			return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s: parts of the poll could not be had", unproven(report)),
+				"name another gateway, or ask whether someone kept an archive")
+		}
+		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "%s: %s could not be checked, for which members %s signed",
+			unproven(report), count(len(report.UnavailableSerials), "ballot"), memberNumbers(report.Signers)),
+			"a lost ballot and an invented one look alike; do not rely on this poll until those members, or someone's archive, produce them")
 	}
 	return nil
+}
+
+func unproven(report *audit.Report) string {
+	if report.Job.GetStage() != api.Stage_STAGE_COMPLETE {
+		return "the poll's record is not established"
+	}
+	return "the result is not established"
 }
 
 type auditView struct {
@@ -117,12 +148,22 @@ func (v auditView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "%s: %s\n", finding.Fault, plain(finding.Detail))
 	}
 	if len(v.UnavailableSerials) > 0 {
-		fmt.Fprintf(w, "Unavailable ballots, by serial: %s\n", ranges(v.UnavailableSerials))
+		fmt.Fprintf(w, "Ballots that could not be had, by voter number: %s\n", ranges(v.UnavailableSerials))
 	}
-	if v.Verdict == audit.OK && v.Quick {
-		fmt.Fprintln(w, "The poll passes, if the ledger summed its dealings and ballots rightly.")
-	} else if v.Verdict == audit.OK {
-		fmt.Fprintln(w, "The poll passes.")
+	if v.Counted != nil {
+		fmt.Fprintf(w, "Voter numbers that were counted: %s\n", cmp.Or(ranges(v.Counted), "none"))
+	}
+	writeTrusted(w, v.Trusted)
+	writeSigners(w, "These members signed for ballots that this audit has not confirmed:", v.Signers)
+	switch {
+	case v.Verdict != audit.OK:
+		fmt.Fprintf(w, "T%s.\n", strings.TrimPrefix(unproven(v.Report), "t"))
+	case v.Established:
+		fmt.Fprintln(w, "The poll passes. Its result is established: it is the sum of the acknowledged ballots.")
+	case v.Poll.Failure != "":
+		fmt.Fprintln(w, "The poll passes: it failed by the rules, and has no result.")
+	default:
+		fmt.Fprintln(w, "The poll passes a quick audit. Only a full one establishes its result.")
 	}
 }
 

@@ -28,6 +28,18 @@ func saveReceipt(path string, receipt *api.Receipt) error {
 	return durable.WriteFile(path, append(text, '\n'), 0o644)
 }
 
+func loadReceipt(path string) (*api.Receipt, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	receipt := new(api.Receipt)
+	if err := protojson.Unmarshal(text, receipt); err != nil {
+		return nil, fmt.Errorf("%s is not a receipt: %w", path, err)
+	}
+	return receipt, nil
+}
+
 type receiptView struct {
 	Poll         uint64       `json:"poll"`
 	Serial       uint32       `json:"serial"`
@@ -84,13 +96,9 @@ func checkReceipt(_ context.Context, s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	text, err := os.ReadFile(args[0])
+	receipt, err := loadReceipt(args[0])
 	if err != nil {
 		return err
-	}
-	receipt := new(api.Receipt)
-	if err := protojson.Unmarshal(text, receipt); err != nil {
-		return fmt.Errorf("%s is not a receipt: %w", args[0], err)
 	}
 	v, err := newReceiptView(g, receipt)
 	if err != nil {

@@ -16,10 +16,11 @@ func resultsCommand() *cobra.Command {
 	var wait, asCSV bool
 	cmd := &cobra.Command{
 		Use:   "results POLL",
-		Short: "Verify a poll's decryption, and print its result",
+		Short: "Check a poll's decryption, and print its result",
 		Long: `Print a poll's result, having checked that it is in the signed log and is proved to
-be the decryption of the total committed at the close. To check that total too,
-ballot by ballot, use "quorumglass audit".`,
+be the decryption of the total committed at the close. That total is taken on the
+word of the members that it names. To check it too, ballot by ballot, use
+"quorumglass audit".`,
 		Aliases:           []string{"result"},
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
@@ -40,6 +41,7 @@ ballot by ballot, use "quorumglass audit".`,
 			return err
 		}
 		if asCSV {
+			s.warn(`the ballots were taken on the word of members %s; "quorumglass audit %d" checks them`, memberNumbers(result.Signers), id)
 			return newResultView(result).writeCSV(s.out)
 		}
 		return s.print(newResultView(result))
@@ -67,6 +69,8 @@ type resultView struct {
 	Ballots   uint32           `json:"ballots"`
 	Weight    uint64           `json:"weight"`
 	Questions []questionResult `json:"questions"`
+	Trusted   []string         `json:"trusted"`
+	Signers   []client.Signer  `json:"signers"`
 
 	shares int
 }
@@ -94,6 +98,7 @@ type scoreResult struct {
 func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
+	v.Trusted, v.Signers = result.Trusted, result.Signers
 	for i, q := range newQuestionViews(result.Job.Spec()) {
 		outcome := result.Questions[i]
 		question := questionResult{Text: q.Text, Score: q.Score}
@@ -143,7 +148,10 @@ func (v resultView) writeText(w io.Writer) {
 	if v.Weight != uint64(v.Ballots) {
 		fmt.Fprintf(w, ", weighing %d", v.Weight)
 	}
-	fmt.Fprintf(w, ". Verified against the signed log and %d decryption proofs.\n", v.shares)
+	fmt.Fprintf(w, ".\nChecked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
+	writeTrusted(w, v.Trusted)
+	writeSigners(w, "These members signed for the ballots:", v.Signers)
+	fmt.Fprintf(w, "To check those too: quorumglass audit %d\n", v.Poll)
 }
 
 func (v resultView) writeCSV(w io.Writer) error {

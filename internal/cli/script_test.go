@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"encoding/csv"
 	"errors"
 	"flag"
@@ -61,6 +62,10 @@ func TestScripts(t *testing.T) {
 					"capture": capture,
 					"column":  column,
 					"replace": replace,
+					"begins":  begins,
+					"certify-false-sum": func(ts *testscript.TestScript, _ bool, args []string) {
+						ts.Check(certifyFalseSum(t.Context(), network, args))
+					},
 					"stop-ledger": func(*testscript.TestScript, bool, []string) {
 						network.Ledgers[0].Stop()
 					},
@@ -71,6 +76,15 @@ func TestScripts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// certify-false-sum POLL SERIAL AMOUNT... has t members add amounts to the options' counts.
+func certifyFalseSum(ctx context.Context, network *devnet.Network, args []string) error {
+	numbers := make([]int, len(args))
+	for i, arg := range args {
+		numbers[i], _ = strconv.Atoi(arg)
+	}
+	return devnettest.CertifyFalseSum(ctx, network, uint64(numbers[0]), uint32(numbers[1]), numbers[2:])
 }
 
 // exits CODE COMMAND... runs a command that must end with a certain code.
@@ -84,6 +98,13 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	}
 	if strconv.Itoa(code) != args[0] {
 		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}
+
+// begins FILE PREFIX checks that one file begins with the text of another.
+func begins(ts *testscript.TestScript, _ bool, args []string) {
+	if !strings.HasPrefix(ts.ReadFile(args[0]), ts.ReadFile(args[1])) {
+		ts.Fatalf("%s does not begin with:\n%s", args[0], ts.ReadFile(args[1]))
 	}
 }
 

@@ -68,7 +68,8 @@ func (w *world) verifyAResult(t *testing.T) {
 	for _, width := range []int64{phone, desktop} {
 		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
 		page.click("#verify")
-		page.await("#verdict", "Verified in this browser")
+		page.await("#verdict", "Decryption checked in this browser")
+		wantAll(t, page.text("#verdict"), "Taken on trust: that the ballots exist", "signed for the ballots")
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")

@@ -130,6 +130,10 @@ export interface Result {
     /** Only for a question of at most one pick that may be left blank. */
     blank?: number;
   }[];
+  /** What verifyResult did not check, in words. Show it with the result. */
+  trusted: readonly string[];
+  /** The members on whose word the ballots were taken. The operator's key is in hex. */
+  signers: { member: number; operator: string; batches: number }[];
 }
 
 export class Refusal extends Error {

@@ -29,7 +29,20 @@ export function resultOf(job) {
     return min === 0 && max === 1 ? { ...question, blank: weight - sum(totals) } : question;
   });
   const title = job.requested.spec.title ?? "";
-  return { poll: Number(job.id), title, ballots: job.final.turnout?.ballots ?? 0, weight, questions };
+  return { poll: Number(job.id), title, ballots: job.final.turnout?.ballots ?? 0, weight, questions, trusted, signers: signersOf(job) };
+}
+
+/** What no check of a result shows unless it reads the ballots and the dealings. */
+const trusted = Object.freeze([
+  "that the ballots exist, are valid and add up to the total that was decrypted",
+  "that the poll's key is the sum of valid dealings",
+]);
+
+function signersOf(job) {
+  const hex = (base64) => [...atob(base64)].map((byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join("");
+  return job.drawn.committee
+    .map(({ operator }, i) => ({ member: i + 1, operator: hex(operator), batches: job.final.batchesSigned?.[i] ?? 0 }))
+    .filter(({ batches }) => batches > 0);
 }
 
 function scored(option, counts) {

@@ -38,8 +38,10 @@ async function verify(shown, id, proofs) {
     network = await connect({ gateways: [location.origin], trustGateway: true, signal });
     const proven = await network.verifyResult(id, { signal });
     if (JSON.stringify(proven) !== JSON.stringify(shown)) return refuse("They are not the ones in the signed log.");
-    return ["good", "Verified in this browser",
-      `These figures are in the signed log of network ${network.id.slice(0, 16)}…, and ${count(proofs, "proof")} show them to be the decryption of the total committed at the close.`];
+    const signers = proven.signers.map(({ member, operator }) => `${member} (${operator.slice(0, 8)}…)`).join(", ");
+    return ["good", "Decryption checked in this browser",
+      `These figures are in the signed log of network ${network.id.slice(0, 16)}…, and ${count(proofs, "proof")} show them to be the decryption of the total committed at the close. ` +
+      `Taken on trust: ${proven.trusted.join("; and ")}. Members ${signers} signed for the ballots. The command “quorumglass audit ${id}” checks those too.`];
   } catch (error) {
     if (["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason)) return refuse(error.message);
     if (error.reason === "Gone") return ["warn", "Too old to verify", "The network no longer keeps this poll's proofs."];

@@ -1,0 +1,63 @@
+package audit
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// ErrBadReceipt reports an [Options.Receipt] that the network did not sign for
+// the audited poll. It says nothing of the poll.
+var ErrBadReceipt = errors.New("not a receipt of this poll")
+
+// A search looks for a receipt's ballot among the audited batches. A receipt is
+// checked against a checkpoint of its own, so a ledger that keeps two histories
+// could sign it in one and tally the other. Only this search shows that.
+type search struct {
+	receipt *api.Receipt
+	found   *api.Batch
+}
+
+func (e *examination) startSearch(receipt *api.Receipt) error {
+	switch {
+	case receipt == nil:
+		return nil
+	case e.depth != Full:
+		return errors.New("only a full audit can look for a receipt's ballot")
+	case receipt.GetJob() != e.record.GetId():
+		return fmt.Errorf("%w: it is for poll %d, and this is poll %d", ErrBadReceipt, receipt.GetJob(), e.record.GetId())
+	}
+	if _, err := e.network.Receipt(receipt); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
+	}
+	e.search.receipt = receipt
+	return nil
+}
+
+// see takes one counted entry of a batch.
+func (s *search) see(batch *api.Batch, entry *api.Certificate_Entry) {
+	if s.receipt != nil && entry.GetSerial() == s.receipt.GetSerial() && bytes.Equal(entry.GetBallotDigest(), s.receipt.GetBallotDigest()) {
+		s.found = batch
+	}
+}
+
+func (e *examination) checkReceipt(c *check) {
+	serial, batch := e.search.receipt.GetSerial(), e.search.found
+	switch {
+	case e.record.GetKeyed() != nil && e.report.Counted == nil:
+		c.cannot("the poll's batches could not be gone through")
+	case batch == nil && slices.Contains(e.report.Counted, serial):
+		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history counts another ballot for voter number %d", serial)
+	case batch == nil:
+		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history has no ballot for voter number %d", serial)
+	case !e.complete():
+		c.show("voter number %d's ballot is in batch %d; the poll failed, so it is in no result", serial, batch.GetNumber())
+	case e.report.Verdict != OK:
+		c.cannot("voter number %d's ballot is listed in batch %d, but the result is not shown to be the sum of the batches", serial, batch.GetNumber())
+	default:
+		c.show("voter number %d's ballot is in batch %d, and so in the result", serial, batch.GetNumber())
+	}
+}
