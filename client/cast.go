@@ -45,6 +45,8 @@ type CastTrace struct {
 	// InLine is called whenever a gateway says that the ballot is in line. That
 	// is its word only, and the ballot is not yet counted.
 	InLine func(gateway string)
+	// Refused is called with a gateway's own refusal, which may be false.
+	Refused func(gateway string, reason api.Reason)
 }
 
 type castTraceKey struct{}

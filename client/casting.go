@@ -122,6 +122,9 @@ func (k *casting) hear(n news) {
 		k.policy.Broke(n.gateway, now)
 	default:
 		k.policy.Refused(n.gateway, api.ReasonOf(n.err), now)
+		if k.trace.Refused != nil {
+			k.trace.Refused(t.url, api.ReasonOf(n.err))
+		}
 	}
 }
 

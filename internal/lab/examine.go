@@ -141,6 +141,12 @@ func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 		for _, batch := range page.GetBatches() {
 			counted.Batches++
 			for _, entry := range batch.GetCertificate().GetEntries() {
+				if slices.Contains(batch.GetSkipped(), entry.GetSerial()) {
+					continue
+				}
+				if p.log.FromMs(batch.GetTimeMs()) >= poll.Closes {
+					counted.AfterClose++
+				}
 				counted.Serials = append(counted.Serials, int(entry.GetSerial()))
 				counted.Ballots = append(counted.Ballots, history.Short(entry.GetBallotDigest()))
 			}

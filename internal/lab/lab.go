@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -53,6 +54,14 @@ type Options struct {
 func Run(ctx context.Context, w *workload.Workload, options Options) (err error) {
 	s := newSession(plan.New(w), options)
 	defer func() { err = errors.Join(err, s.close()) }()
+	if n := w.Network.NodeCores; n > 0 {
+		var takeBack func()
+		s.nodeCores, takeBack, err = usage.SetAside(n)
+		if err != nil {
+			return err
+		}
+		defer takeBack()
+	}
 	if err := s.makeScratch(1); err != nil {
 		return err
 	}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
@@ -21,11 +19,6 @@ import (
 )
 
 const (
-	// Each voter who awaits a receipt has a connection, as a phone would. These
-	// limits keep the lab and its relay within their number of open files.
-	voterConnections    = 7000
-	observerConnections = 1500
-
 	// The memory for ballots that are made ahead is a share of what is free.
 	leastBallotMemory, mostBallotMemory = 256 << 20, 4 << 30
 )
@@ -41,26 +34,25 @@ type player struct {
 
 func newPlayer(s *session, part, parts int) (p *player, err error) {
 	p = &player{session: s, part: part, parts: parts}
-	if p.client, err = s.newClient(observerConnections); err != nil {
+	proxy := s.proxy(relay.Client, false)
+	p.client, err = s.newClient(observerTransport(proxy, len(s.network.Gateways)))
+	if err != nil {
 		return nil, err
 	}
-	p.voting, err = s.newClient(voterConnections)
+	p.voting, err = s.newClient(newSharedLines(proxy))
 	return p, err
 }
 
-func (s *session) newClient(connections int) (*client.Client, error) {
-	perGateway := max(16, connections/len(s.network.Gateways))
-	return client.New(client.Config{
-		Genesis:  s.network.Genesis,
-		Gateways: s.network.GatewayURLs(),
-		HTTPClient: &http.Client{Transport: &http.Transport{
-			Proxy:               http.ProxyURL(s.proxy(relay.Client, false)),
-			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-			MaxConnsPerHost:     perGateway,
-			MaxIdleConnsPerHost: perGateway,
-			DisableCompression:  true,
-		}},
-	})
+func (s *session) newClient(transport http.RoundTripper) (*client.Client, error) {
+	return client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs(), HTTPClient: &http.Client{Transport: transport}})
+}
+
+func (s *session) gatewayNames() map[string]string {
+	names := map[string]string{}
+	for i, url := range s.network.GatewayURLs() {
+		names[url] = s.network.Gateways[i].Name
+	}
+	return names
 }
 
 // leads reports whether this player also requests, observes and examines the polls.
@@ -70,7 +62,8 @@ func (p *player) leads() bool { return p.part == 0 }
 func (p *player) play(ctx context.Context) {
 	defer p.voting.Close()
 	crowd := voters.New(voters.Config{
-		Client: p.voting, Cast: p.cast(), Registrar: p.registrar, Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
+		Client: p.voting, Cast: p.cast(), Gateways: p.gatewayNames(), Registrar: p.registrar,
+		Log: p.log, Part: p.part, Parts: p.parts, Busy: p.tracker.Busy,
 		Memory: int64(min(max(usage.FreeMemory()/8, leastBallotMemory), mostBallotMemory)),
 	})
 	stop := make(chan struct{})

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -35,6 +36,8 @@ type session struct {
 	local []*devnet.Node
 	// listenAnywhere is for machines that may not own the address they are known by.
 	listenAnywhere bool
+	// nodeCores, if set, are the only cores that the nodes may use.
+	nodeCores []int
 
 	registrar  ed25519.PrivateKey
 	requesters []ed25519.PrivateKey // one for each poll, so that each fee can be seen to move
@@ -66,6 +69,7 @@ func (s *session) open(dir string, address func(*devnet.Node) (string, error)) (
 	s.network, err = devnet.New(devnet.Config{
 		Binary: s.Binary, Dir: dir, Retention: s.Retention, Address: address, Flags: s.flags,
 		Profile: w.Profile, Ledgers: w.Network.Ledgers, Gateways: w.Network.Gateways, Stakes: s.plan.Stakes(),
+		Cores: s.nodeCores, FoundFlags: []string{"--signers", strconv.Itoa(w.Network.Quorum())},
 	})
 	if err != nil {
 		return err

@@ -54,6 +54,7 @@ func (p *process) reportCrash() {
 
 func newSite(s *session) *site {
 	site := &site{session: s}
+	site.meter.NodeCores = s.nodeCores
 	local := map[*devnet.Node]*process{}
 	for _, node := range s.local {
 		metered := &usage.Process{Name: node.Name, Kind: string(node.Kind), DataDir: node.DataDir, Pid: node.Pid, PastCPU: node.PastCPU}
@@ -76,6 +77,7 @@ func newSite(s *session) *site {
 	config := faults.Config{Plan: s.plan, Relay: s.relay, Ledger: s.direct, Tracker: s.tracker, Log: s.log}
 	for _, node := range s.network.Nodes() {
 		target := &faults.Node{Name: node.Name, Kind: string(node.Kind), Address: node.Address, Identity: node.Identity, DataDir: node.DataDir}
+		target.MemberAddress = node.MemberAddress
 		if local[node] != nil {
 			target.Process = local[node]
 		}

@@ -47,6 +47,8 @@ type Config struct {
 	Address func(*Node) (string, error)
 	// Flags returns further flags for a node, each time it starts.
 	Flags func(*Node) []string
+	// Cores, if set, are the only ones that nodes may run on. It needs Linux.
+	Cores []int
 }
 
 // EqualStakes returns Config.Stakes for n like operators.

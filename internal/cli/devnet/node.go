@@ -118,7 +118,7 @@ func (n *Node) Start() error {
 			cmd.Env = append(cmd.Env, "QUORUMGLASS_NO_GRACE=1")
 		}
 	}
-	if err := cmd.Start(); err != nil {
+	if err := startOn(cmd, n.config.Cores); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
 	n.pid, n.stopping, n.crash = cmd.Process.Pid, false, nil

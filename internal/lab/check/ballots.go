@@ -85,8 +85,12 @@ func (j *judge) owedReceipts(p *Poll) {
 		if cast.Scheduled < p.Closes-lostAfter {
 			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, LostWait})
 		}
+		if cast.Sent < p.Closes {
+			p.Lost++
+		}
 		chance := Span{cast.Sent, p.Closes}
 		if unable := chance.length() - able.within(chance); chance.length() >= owedAfter && unable < owedAfter-tolerance {
+			p.LostOwed++
 			lost.add("valid ballots that were sent in good time and never acknowledged", cast.Serial)
 		}
 	}

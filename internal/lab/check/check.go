@@ -64,6 +64,8 @@ type Judgement struct {
 	Strikes    []Strike
 	// Quorum is when the fault log says that the ledger had one.
 	Quorum []Span
+
+	*liveness
 }
 
 // Poll is all that the history says of one poll.
@@ -80,6 +82,9 @@ type Poll struct {
 	// Acknowledged holds the ballot that got a receipt, by serial.
 	Acknowledged map[int]history.Cast
 	ReceiptWaits []Wait
+	// Lost counts the valid ballots that were first sent before the close and never
+	// counted, and LostOwed those of them that were owed a receipt.
+	Lost, LostOwed int
 	// Excused is set if the poll failed, or never began, and was right to.
 	Excused bool
 	// WaitedForThreshold is set if too few members were live after the close.
@@ -99,14 +104,14 @@ type judge struct {
 	Judgement
 	history *history.History
 	plan    *plan.Plan
-	*liveness
 	// lastSighting is when the replicas had been asked for the last time.
 	lastSighting float64
 }
 
 // History judges a whole run.
 func History(h *history.History) *Judgement {
-	j := &judge{history: h, plan: plan.New(h.Run.Workload), liveness: newLiveness(h)}
+	j := &judge{history: h, plan: plan.New(h.Run.Workload)}
+	j.liveness = newLiveness(h)
 	j.Quorum = j.quorum
 	j.gather()
 	for _, p := range j.Polls {

@@ -292,3 +292,14 @@ func TestQuorumFollowsTheRecoveryRule(t *testing.T) {
 		t.Errorf("the quorum is %v, want %v", got, want)
 	}
 }
+
+func TestAQuorumIsAsManyAsMustSign(t *testing.T) {
+	w := newWorld(t)
+	w.workload.Network.Signers = 3
+	w.strike(workload.Split, replicas[:1], 10, 20)
+	w.strike(workload.Slow, replicas[:1], 30, 35)
+	want := []Span{{-forever, 10}, {20, forever}}
+	if got := History(w.history()).Quorum; !slices.Equal(got, want) {
+		t.Errorf("the quorum is %v, want %v", got, want)
+	}
+}

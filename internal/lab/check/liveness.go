@@ -8,11 +8,13 @@ import (
 )
 
 // liveness says who could have answered when, from the fault log alone. A node
-// is live unless it is dead, paused or cut off: a slow node is live, and so is a
+// is live unless it is dead, paused, cut off or split: a slow node is live, and so is a
 // restarted one from the moment that its process is started.
 type liveness struct {
 	faults map[string][]history.Fault // by node
 	live   map[string]spans
+	// troubled is when each gateway was under a fault of any kind.
+	troubled map[string]spans
 
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
@@ -27,7 +29,7 @@ func spanOf(fault history.Fault) Span {
 }
 
 func newLiveness(h *history.History) *liveness {
-	l := &liveness{faults: map[string][]history.Fault{}, live: map[string]spans{}}
+	l := &liveness{faults: map[string][]history.Fault{}, live: map[string]spans{}, troubled: map[string]spans{}}
 	for _, fault := range h.Faults {
 		for _, node := range fault.Nodes {
 			l.faults[node] = append(l.faults[node], fault)
@@ -38,14 +40,37 @@ func newLiveness(h *history.History) *liveness {
 		byKind[node.Kind] = append(byKind[node.Kind], node.Name)
 		l.live[node.Name] = l.struck(node.Name, func(do workload.Action) bool { return do != workload.Slow }).complement()
 	}
-	var troubled []spans
+	var ledgerFaults []spans
 	for _, replica := range byKind[history.Ledger] {
-		troubled = append(troubled, l.struck(replica, func(workload.Action) bool { return true }))
+		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
 	}
-	l.ledgerWhole = union(troubled...).complement()
+	l.ledgerWhole = union(ledgerFaults...).complement()
+	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())
+	for _, gateway := range byKind[history.Gateway] {
+		blind := l.withoutPolls(gateway)
+		l.live[gateway] = intersection(l.live[gateway], blind.complement())
+		l.troubled[gateway] = union(l.struck(gateway, anyFault), blind)
+	}
 	l.someGateway = l.anyOf(1, byKind[history.Gateway])
-	l.quorum = l.quorumOf(byKind[history.Ledger])
 	return l
+}
+
+func anyFault(workload.Action) bool { return true }
+
+// withoutPolls returns when a gateway had restarted, and the ledger had had no
+// quorum since. It knows no poll until then, and so is still under its fault.
+func (l *liveness) withoutPolls(gateway string) spans {
+	var blind spans
+	for _, dead := range l.struck(gateway, workload.Action.EndsProcess) {
+		blind = append(blind, Span{dead.To, l.quorum.next(dead.To)})
+	}
+	return union(blind)
+}
+
+// FirstGatewayStruck reports whether the gateway that a ballot went to first was
+// under a fault between its sending and its answer.
+func (l *liveness) FirstGatewayStruck(cast history.Cast) bool {
+	return len(cast.Tries) > 0 && l.troubled[cast.Tries[0].Gateway].touches(Span{cast.Sent, cast.Answered})
 }
 
 // struck returns when a node was under a fault of the chosen kinds.
@@ -68,10 +93,10 @@ func (l *liveness) anyOf(n int, nodes []string) spans {
 	return atLeast(n, sets...)
 }
 
-// quorumOf returns when a majority of replicas were live and allowed to vote. A
+// quorumOf returns when so many replicas were live and allowed to vote. A
 // restarted replica is allowed again once it could reach all the others, or a
 // majority that is allowed: that is the ledger's documented recovery rule.
-func (l *liveness) quorumOf(replicas []string) spans {
+func (l *liveness) quorumOf(replicas []string, signers int) spans {
 	moments := []float64{-forever}
 	restarts := map[float64][]string{}
 	for _, replica := range replicas {
@@ -97,6 +122,9 @@ func (l *liveness) quorumOf(replicas []string) spans {
 			for _, replica := range live {
 				recovering[replica] = false
 			}
+			voters = len(live)
+		}
+		if voters >= signers {
 			quorum = append(quorum, Span{now, moments[i+1]})
 		}
 	}

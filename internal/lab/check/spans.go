@@ -77,6 +77,22 @@ func (s spans) contains(t float64) bool {
 	return slices.ContainsFunc(s, func(span Span) bool { return span.From <= t && t < span.To })
 }
 
+// next returns the set's first moment from t on.
+func (s spans) next(t float64) float64 {
+	for _, span := range s {
+		if t < span.To {
+			return max(span.From, t)
+		}
+	}
+	return forever
+}
+
+// touches reports whether any of the window is in the set.
+func (s spans) touches(window Span) bool {
+	next := s.next(window.From)
+	return next < forever && next <= window.To
+}
+
 // firstStretch returns the end of the first unbroken stretch of the given
 // length that the set has from t on.
 func (s spans) firstStretch(t, length float64) float64 {

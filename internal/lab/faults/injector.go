@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -34,7 +35,7 @@ type Injector struct {
 	byIdentity map[string]*Node
 
 	mu     sync.Mutex
-	cuts   map[*Node]int
+	cuts   map[string]int // how many faults cut each of the relay's ends
 	active map[*Fault]bool
 }
 
@@ -44,7 +45,7 @@ func New(config Config) *Injector {
 		Config:     config,
 		byKind:     map[string][]*Node{},
 		byIdentity: map[string]*Node{},
-		cuts:       map[*Node]int{},
+		cuts:       map[string]int{},
 		active:     map[*Fault]bool{},
 	}
 	for _, node := range config.Nodes {
@@ -76,9 +77,10 @@ func (in *Injector) begin(record history.Fault, nodes []*Node, oldData map[*Node
 	for _, node := range local {
 		f.record.Nodes = append(f.record.Nodes, node.Name)
 	}
-	if record.Do == workload.Cut {
-		in.complain(in.cut(nodes, +1))
-		f.ends = []func() error{func() error { return in.cut(nodes, -1) }}
+	if record.Do.Cuts() {
+		ends := in.endsOf(record.Do, nodes)
+		in.complain(in.cut(ends, +1))
+		f.ends = []func() error{func() error { return in.cut(ends, -1) }}
 	} else {
 		f.ends = make([]func() error, len(local))
 		in.complain(together(len(local), func(i int) (err error) {
@@ -130,22 +132,31 @@ func (in *Injector) Finish() {
 	clear(in.active)
 }
 
-func (in *Injector) cut(nodes []*Node, step int) error {
+// endsOf returns what the relay must block for a cut or a split.
+func (in *Injector) endsOf(do workload.Action, nodes []*Node) (ends []string) {
+	for _, node := range nodes {
+		if do == workload.Cut {
+			ends = append(ends, node.Name, node.Address, node.MemberAddress)
+			continue
+		}
+		for _, peer := range in.byKind[history.Ledger] {
+			ends = append(ends, relay.Path(node.Name, peer.Address), relay.Path(peer.Name, node.Address))
+		}
+	}
+	return ends
+}
+
+func (in *Injector) cut(ends []string, step int) error {
 	if in.Relay == nil {
 		return errors.New("a cut needs the relay")
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, node := range nodes {
-		in.cuts[node] += step
+	for _, end := range ends {
+		in.cuts[end] += step
 	}
-	var ends []string
-	for node, cuts := range in.cuts {
-		if cuts > 0 {
-			ends = append(ends, node.Name, node.Address)
-		}
-	}
-	return in.Relay.SetCut(ends)
+	maps.DeleteFunc(in.cuts, func(_ string, faults int) bool { return faults == 0 })
+	return in.Relay.SetCut(slices.Collect(maps.Keys(in.cuts)))
 }
 
 func (in *Injector) complain(err error) {

@@ -36,7 +36,9 @@ type Process interface {
 // of them says otherwise.
 type Node struct {
 	Name, Kind, Address string
-	Identity            []byte
+	// MemberAddress is where members dial a gateway.
+	MemberAddress string
+	Identity      []byte
 	// Process is nil for a node on another machine.
 	Process Process
 	DataDir string

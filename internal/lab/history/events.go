@@ -7,6 +7,7 @@
 package history
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
@@ -121,12 +122,41 @@ type Cast struct {
 	Scheduled float64 `json:"scheduled"`
 	Sent      float64 `json:"sent"`
 	Answered  float64 `json:"answered"`
+	// Size is in bytes.
+	Size int `json:"size,omitempty"`
+	// Tries has one entry for each gateway that was tried, in the order of trying.
+	Tries []Try `json:"tries,omitempty"`
 
 	// One of these three is set. Receipt is a fingerprint of a receipt that the
 	// client has verified; Refusal is a lasting reason; Error is any other end.
 	Receipt string `json:"receipt,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
 	Error   string `json:"error,omitempty"`
+}
+
+// Try is all that passed between a voter and one gateway.
+type Try struct {
+	// Gateway is a node's name, or the URL of one that is not the network's.
+	Gateway string `json:"gateway"`
+	// Sent is when it was first sent the ballot, and InLine when it first said so.
+	Sent   float64  `json:"sent"`
+	InLine *float64 `json:"in_line,omitempty"`
+	// Refusal is the last one that it gave, whether or not the voter believed it.
+	Refusal string `json:"refusal,omitempty"`
+}
+
+// Try returns the entry for a gateway, and adds one if it is first tried now.
+func (c *Cast) Try(gateway string, now float64) *Try {
+	i := slices.IndexFunc(c.Tries, func(try Try) bool { return try.Gateway == gateway })
+	if i < 0 {
+		i, c.Tries = len(c.Tries), append(c.Tries, Try{Gateway: gateway, Sent: now})
+	}
+	return &c.Tries[i]
+}
+
+// WasInLine reports whether any gateway said that the ballot was in line.
+func (c *Cast) WasInLine() bool {
+	return slices.ContainsFunc(c.Tries, func(try Try) bool { return try.InLine != nil })
 }
 
 // Fault is something done to some nodes. On several machines, each logs its own
@@ -153,6 +183,8 @@ type Counted struct {
 	Serials []int    `json:"serials"`
 	Ballots []string `json:"ballots"`
 	Batches int      `json:"batches"`
+	// AfterClose is how many of them were counted at or after the close.
+	AfterClose int `json:"after_close,omitempty"`
 }
 
 // Balances are those of every account, before the first request or at the end.
@@ -187,6 +219,8 @@ type Sample struct {
 	// CPU is in seconds since the start. RSS is that of the largest process, in bytes.
 	CPU map[string]float64 `json:"cpu"`
 	RSS map[string]uint64  `json:"rss"`
+	// Busy is the share of the nodes' cores that was in use, by anyone, since the last sample.
+	Busy float64 `json:"busy,omitempty"`
 }
 
 // Usage is what one part's processes used while polls were under way.
@@ -194,6 +228,8 @@ type Usage struct {
 	Machine string  `json:"machine"`
 	Cores   int     `json:"cores"`
 	Seconds float64 `json:"seconds"`
+	// Steal is the share of the machine's processor time that its host kept from it.
+	Steal float64 `json:"steal,omitempty"`
 	// Network is what the whole machine sent, and Relayed how much of that was
 	// only the relay sending it on.
 	Network   uint64    `json:"network"`

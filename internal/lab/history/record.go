@@ -19,6 +19,7 @@ type Record struct {
 	Requested float64  `json:"requested"`
 	Drawn     *float64 `json:"drawn,omitempty"`
 	Keyed     *float64 `json:"keyed,omitempty"`
+	Sealed    *float64 `json:"sealed,omitempty"`
 	Closed    *float64 `json:"closed,omitempty"`
 	Ended     *float64 `json:"ended,omitempty"`
 
@@ -26,6 +27,7 @@ type Record struct {
 	Dealings  []Contribution `json:"dealings,omitempty"`
 	Shares    []Contribution `json:"shares,omitempty"`
 	Ballots   int            `json:"ballots,omitempty"`
+	CutShort  bool           `json:"cut_short,omitempty"`
 
 	Counts    []uint64 `json:"counts,omitempty"`
 	Publisher string   `json:"publisher,omitempty"`
@@ -87,6 +89,8 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 		Requested: clock.FromMs(job.GetRequested().GetTimeMs()),
 		Drawn:     clock.reached(job.GetDrawn().GetTimeMs()),
 		Keyed:     clock.reached(job.GetKeyed().GetTimeMs()),
+		Sealed:    clock.reached(job.GetSealed().GetTimeMs()),
+		CutShort:  job.GetSealed().GetCutShort(),
 		Closed:    clock.reached(job.GetClosed().GetTimeMs()),
 		Ended:     clock.reached(job.GetFinal().GetTimeMs()),
 		Ballots:   int(job.GetTurnout().GetBallots()),
@@ -115,7 +119,7 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	if r.Final() {
 		r.Fingerprint = Fingerprint(&api.Job{
 			Id: job.Id, Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed,
-			Closed: job.Closed, Final: job.Final, Payment: job.Payment,
+			Sealed: job.Sealed, Closed: job.Closed, Final: job.Final, Payment: job.Payment,
 		})
 	}
 	return r

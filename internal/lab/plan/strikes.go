@@ -94,7 +94,7 @@ func (s *Strike) String() string {
 
 // Cuts reports whether some fault cuts nodes off.
 func (p *Plan) Cuts() bool {
-	return slices.ContainsFunc(p.Strikes, func(s *Strike) bool { return s.Do == workload.Cut })
+	return slices.ContainsFunc(p.Strikes, func(s *Strike) bool { return s.Do.Cuts() })
 }
 
 // TargetsCombiners reports whether some fault needs publishing held back.

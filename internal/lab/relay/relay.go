@@ -160,8 +160,8 @@ func (r *Relay) switchOf(name string) *child {
 	return r.switches[1+int(hash.Sum32()%uint32(len(r.switches)-1))]
 }
 
-// SetCut replaces the set of names from which, and addresses to which, nothing
-// passes. Connections stay open and lose nothing, as when a cable is pulled.
+// SetCut replaces the set of names from which, addresses to which, and paths along
+// which nothing passes. Connections stay open and lose nothing, as when a cable is pulled.
 func (r *Relay) SetCut(ends []string) error {
 	errs := make([]error, len(r.switches))
 	var calls sync.WaitGroup

@@ -32,8 +32,12 @@ type cutSet struct {
 // A link is one relayed connection.
 type link struct {
 	source, destination string
+	path                string
 	drop                context.CancelFunc
 }
+
+// Path names the connections from one node to one address, for [Relay.SetCut].
+func Path(name, address string) string { return name + " " + address }
 
 func newSwitch() *Switch {
 	s := &Switch{links: map[*link]bool{}, detours: map[string]map[string]string{}}
@@ -121,7 +125,7 @@ func (s *Switch) remove(l *link) {
 func (s *Switch) passable(ctx context.Context, l *link) bool {
 	for {
 		cut := s.cut.Load()
-		if !cut.ends[l.source] && !cut.ends[l.destination] {
+		if !cut.ends[l.source] && !cut.ends[l.destination] && !cut.ends[l.path] {
 			return true
 		}
 		select {
@@ -140,7 +144,7 @@ func (s *Switch) serve(near *net.TCPConn) {
 	}
 	ctx, drop := context.WithCancel(context.Background())
 	defer drop()
-	l := &link{source, destination, drop}
+	l := &link{source, destination, Path(source, destination), drop}
 	address := s.add(l)
 	defer s.remove(l)
 

@@ -141,13 +141,13 @@ func (r *Report) tallyRows() figure {
 			c.label(y+row/2, fmt.Sprintf("poll %d", t.Poll))
 		}
 		tip := fmt.Sprintf("poll %d: %.3f s %s", t.Poll, t.Wait, strings.Join(t.Struck, ", "))
-		for step, seconds := range []float64{t.Close, t.FirstShare, t.Threshold, t.Publish, t.Verify} {
+		for step, seconds := range []float64{t.Seal + t.Close, t.FirstShare, t.Threshold, t.Publish, t.Verify} {
 			c.bar(fmt.Sprintf("c%d", step), at, at+seconds, y, row*0.85, tip)
 			at += seconds
 		}
 	}
 	return figure{"Tally wait from the closing time, the worst poll first", []legend{
-		{"c0", "to the close"}, {"c1", "to the first share"}, {"c2", "to the threshold"}, {"c3", "to publishing"}, {"c4", "to the observer's check"},
+		{"c0", "to the seal"}, {"c1", "to the first share"}, {"c2", "to the threshold"}, {"c3", "to publishing"}, {"c4", "to the observer's check"},
 	}, c.html()}
 }
 

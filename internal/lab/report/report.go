@@ -38,8 +38,9 @@ type Report struct {
 	// BusiestOpenWait is the open wait of the polls that drew the largest stake.
 	BusiestOpenWait Wait `json:"busiest_operator_open_wait"`
 	// SendLag is how late the lab itself was with ballots. It is part of ReceiptWait.
-	SendLag Wait   `json:"send_lag"`
-	Audits  Audits `json:"audits"`
+	SendLag  Wait       `json:"send_lag"`
+	Audits   Audits     `json:"audits"`
+	Gateways []*Gateway `json:"gateways"`
 
 	history   *history.History
 	judgement *check.Judgement
@@ -53,6 +54,7 @@ type Polls struct {
 	Failed             map[string]int `json:"failed"`
 	Excused            int            `json:"excused"`
 	WaitedForThreshold int            `json:"waited_for_threshold"`
+	CutShort           int            `json:"cut_short"`
 }
 
 // Ballots counts submissions. Valid and Acknowledged count voters, and Refused
@@ -63,6 +65,11 @@ type Ballots struct {
 	Refused      map[string]int `json:"refused"`
 	Sent         map[string]int `json:"sent"`
 	Batches      int            `json:"batches"`
+	// Lost counts the valid ballots that were first sent before the close and never
+	// counted, and LostOwed those of them that were owed a receipt.
+	Lost              int `json:"lost"`
+	LostOwed          int `json:"lost_owed"`
+	CountedAfterClose int `json:"counted_after_close"`
 }
 
 // Faults counts the workload's strikes, and the faults that were made by other means.
@@ -109,6 +116,7 @@ func New(h *history.History) *Report {
 	r.timeKeys()
 	r.timeTallies()
 	r.countBallots()
+	r.countGateways()
 	r.countFaults()
 	r.countAudits()
 	r.Resources = resourcesOf(h, r.Ballots.Acknowledged, r.Polls.Planned)
@@ -128,6 +136,9 @@ func (r *Report) countPolls() {
 		}
 		if p.WaitedForThreshold {
 			r.Polls.WaitedForThreshold++
+		}
+		if p.Record != nil && p.Record.CutShort {
+			r.Polls.CutShort++
 		}
 	}
 }
@@ -161,6 +172,8 @@ func (r *Report) countBallots() {
 	var waits, lags []float64
 	for _, p := range r.judgement.Polls {
 		r.Ballots.Acknowledged += len(p.Acknowledged)
+		r.Ballots.Lost += p.Lost
+		r.Ballots.LostOwed += p.LostOwed
 		for _, wait := range p.ReceiptWaits {
 			waits = append(waits, wait.Seconds)
 		}
@@ -174,6 +187,7 @@ func (r *Report) countBallots() {
 	}
 	for _, counted := range r.history.Counted {
 		r.Ballots.Batches += counted.Batches
+		r.Ballots.CountedAfterClose += counted.AfterClose
 	}
 	r.Ballots.Valid, r.ReceiptWait, r.SendLag = r.Ballots.Sent[string(plan.Valid)], waitOf(waits), waitOf(lags)
 }

@@ -1,6 +1,9 @@
 package report
 
-import "github.com/quorumglass/quorumglass/internal/lab/history"
+import (
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+)
 
 var (
 	nodeKinds = []string{history.Ledger, history.Operator, history.Gateway}
@@ -20,7 +23,14 @@ type Resources struct {
 	Machines int               `json:"machines"`
 	Cores    int               `json:"cores"`
 	Seconds  float64           `json:"seconds"`
+	// Steal is the largest share of its processor time that a machine's host kept from it.
+	Steal float64 `json:"steal"`
+	// BusyHost means that the run says nothing of speed, deadlines or lost voters.
+	BusyHost bool `json:"busy_host"`
 }
+
+// maxSteal is the most that a host may take of a run on one machine. On many, steal excuses nothing.
+const maxSteal = 0.1
 
 // Bytes are those that crossed the network, that nodes wrote to disk, and that
 // their data folders held at the end.
@@ -28,6 +38,8 @@ type Bytes struct {
 	Network uint64            `json:"network"`
 	Disk    uint64            `json:"disk"`
 	Kept    map[string]uint64 `json:"kept"`
+	// Ballot is the median size of a valid one.
+	Ballot int `json:"ballot"`
 }
 
 // Cost is the nodes' use of everything, for one unit of work.
@@ -48,6 +60,7 @@ func resourcesOf(h *history.History, ballots, polls int) Resources {
 			machines[usage.Machine] = usage
 		}
 		relayed += usage.Relayed
+		r.Steal = max(r.Steal, round(usage.Steal))
 		r.Seconds = max(r.Seconds, round(usage.Seconds))
 		for _, process := range usage.Processes {
 			r.add(process)
@@ -66,7 +79,18 @@ func resourcesOf(h *history.History, ballots, polls int) Resources {
 		r.CPU[kind] = round(r.CPU[kind])
 	}
 	r.PerBallot, r.PerJob = r.per(ballots), r.per(polls)
+	r.BusyHost, r.Bytes.Ballot = r.Machines == 1 && r.Steal > maxSteal, medianSize(h.Casts)
 	return r
+}
+
+func medianSize(casts []history.Cast) int {
+	var sizes []float64
+	for _, cast := range casts {
+		if cast.Kind == plan.Valid {
+			sizes = append(sizes, float64(cast.Size))
+		}
+	}
+	return int(waitOf(sizes).P50)
 }
 
 func (r *Resources) add(process history.Process) {

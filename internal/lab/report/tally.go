@@ -9,14 +9,15 @@ import (
 
 const worstShown = 5
 
-// Tally is one poll's tally wait, and the five steps that add up to it.
+// Tally is one poll's tally wait, and the six steps that add up to it.
 type Tally struct {
 	Poll    int     `json:"poll"`
 	Job     uint64  `json:"job"`
 	Ballots int     `json:"ballots"`
 	Wait    float64 `json:"wait"`
 
-	Close      float64 `json:"close"`       // until the ledger committed the total
+	Seal       float64 `json:"seal"`        // until the ledger sealed the poll
+	Close      float64 `json:"close"`       // until it committed the total
 	FirstShare float64 `json:"first_share"` // until it accepted a share
 	Threshold  float64 `json:"threshold"`   // until it accepted the t-th
 	Publish    float64 `json:"publish"`     // until the poll was Complete
@@ -28,6 +29,7 @@ type Tally struct {
 
 // TallyStages summarizes each step of the tally wait by itself.
 type TallyStages struct {
+	Seal       Wait `json:"seal"`
 	Close      Wait `json:"close"`
 	FirstShare Wait `json:"first_share"`
 	Threshold  Wait `json:"threshold"`
@@ -56,6 +58,7 @@ func (r *Report) timeTallies() {
 	r.ThresholdWait = waitOf(waited)
 	r.TallyWait = over(func(t Tally) float64 { return t.Wait })
 	r.TallyStages = TallyStages{
+		Seal:       over(func(t Tally) float64 { return t.Seal }),
 		Close:      over(func(t Tally) float64 { return t.Close }),
 		FirstShare: over(func(t Tally) float64 { return t.FirstShare }),
 		Threshold:  over(func(t Tally) float64 { return t.Threshold }),
@@ -71,7 +74,9 @@ func (r *Report) tallyOf(p *check.Poll) Tally {
 	t := Tally{Poll: p.Index, Job: record.Job, Ballots: record.Ballots, Wait: round(p.Tally.At - p.Closes)}
 	if record.Closed != nil && record.Ended != nil && len(record.Shares) >= p.Group.Threshold {
 		first, last := record.Shares[0].At, record.Shares[p.Group.Threshold-1].At
-		t.Close, t.FirstShare, t.Threshold = round(*record.Closed-p.Closes), round(first-*record.Closed), round(last-first)
+		sealed := *cmp.Or(record.Sealed, record.Closed)
+		t.Seal, t.Close = round(sealed-p.Closes), round(*record.Closed-sealed)
+		t.FirstShare, t.Threshold = round(first-*record.Closed), round(last-first)
 		t.Publish, t.Verify = round(*record.Ended-last), round(p.Tally.At-*record.Ended)
 	}
 	for _, fault := range r.history.Faults {

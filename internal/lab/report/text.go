@@ -14,19 +14,22 @@ const violationsShown = 20
 // WriteSummary writes the report for people.
 func (r *Report) WriteSummary(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "\n%s, seed %d, %s profile, on %d cores\n\n", r.Name, r.Seed, r.Profile, r.Cores)
+	fmt.Fprintf(table, "\n%s, seed %d, %s profile, on %d cores, of which the host took %.1f%%\n\n", r.Name, r.Seed, r.Profile, r.Cores, 100*r.Steal)
 	r.writeCounts(table)
 	r.writeWaits(table)
+	r.writeGateways(table)
 	r.writeResources(table)
 	r.writeVerdict(table)
 	return table.Flush()
 }
 
 func (r *Report) writeCounts(w io.Writer) {
-	fmt.Fprintf(w, "polls\t%d of %d complete; failed: %s; %d excused; %d waited for a threshold\n",
-		r.Polls.Complete, r.Polls.Planned, tallied(r.Polls.Failed), r.Polls.Excused, r.Polls.WaitedForThreshold)
+	fmt.Fprintf(w, "polls\t%d of %d complete; failed: %s; %d excused; %d waited for a threshold; %d cut short\n",
+		r.Polls.Complete, r.Polls.Planned, tallied(r.Polls.Failed), r.Polls.Excused, r.Polls.WaitedForThreshold, r.Polls.CutShort)
 	fmt.Fprintf(w, "ballots\t%d of %d acknowledged, in %d batches; refused: %s\n",
 		r.Ballots.Acknowledged, r.Ballots.Valid, r.Ballots.Batches, tallied(r.Ballots.Refused))
+	fmt.Fprintf(w, "\t%d lost, of which %d were owed; %d counted after the close; %s each\n",
+		r.Ballots.Lost, r.Ballots.LostOwed, r.Ballots.CountedAfterClose, size(uint64(r.Bytes.Ballot)))
 	fmt.Fprintf(w, "faults\t%d of %d landed; %d more were not in the workload\n", r.Faults.Landed, r.Faults.Planned, r.Faults.Other)
 	for _, missed := range r.Faults.Missed[:min(len(r.Faults.Missed), worstShown)] {
 		fmt.Fprintf(w, "\tmissed %s\n", missed)
@@ -40,7 +43,7 @@ func (r *Report) writeWaits(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%.3f\t%.3f\t%.3f\n", name, wait.P50, wait.P99, wait.Max)
 	}
 	row("tally wait", r.TallyWait)
-	row("  to the close", r.TallyStages.Close)
+	row("  to the seal", r.TallyStages.Seal)
 	row("  to the first share", r.TallyStages.FirstShare)
 	row("  to the threshold", r.TallyStages.Threshold)
 	row("  to publishing", r.TallyStages.Publish)
@@ -53,10 +56,10 @@ func (r *Report) writeWaits(w io.Writer) {
 	row("receipt wait", r.ReceiptWait)
 	row("  the lab's own lag", r.SendLag)
 
-	fmt.Fprintln(w, "\nworst polls\twait\tclose\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
+	fmt.Fprintln(w, "\nworst polls\twait\tseal\tshare\tthreshold\tpublish\tcheck\tmembers under faults")
 	for _, t := range r.WorstPolls {
 		fmt.Fprintf(w, "poll %d (job %d)\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%.3f\t%s\n",
-			t.Poll, t.Job, t.Wait, t.Close, t.FirstShare, t.Threshold, t.Publish, t.Verify, strings.Join(t.Struck, ", "))
+			t.Poll, t.Job, t.Wait, t.Seal, t.FirstShare, t.Threshold, t.Publish, t.Verify, strings.Join(t.Struck, ", "))
 	}
 }
 
@@ -75,6 +78,9 @@ func (r *Report) writeResources(w io.Writer) {
 }
 
 func (r *Report) writeVerdict(w io.Writer) {
+	if r.BusyHost {
+		fmt.Fprintln(w, "\nThe host was busy, so this run says nothing of speed, deadlines or lost voters. Wrong answers still count.")
+	}
 	if r.OK {
 		fmt.Fprintln(w, "\nPASS: the history breaks no promise and no rule.")
 		return

@@ -34,10 +34,15 @@ func (p *Process) cpu() time.Duration {
 
 // Meter is safe for concurrent use.
 type Meter struct {
+	// NodeCores are the cores that the nodes run on, if not this process's own.
+	NodeCores []int
+
 	mu         sync.Mutex
 	processes  []*Process
 	started    time.Time
 	sentBefore uint64
+	// These are of all the cores that we use, at the start; and of the nodes', at the last sample.
+	ticksBefore, ticksSampled ticks
 }
 
 // Add has a process measured. Call it before Start.
@@ -48,6 +53,7 @@ func (m *Meter) Start() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.started, m.sentBefore = time.Now(), bytesSent()
+	m.ticksBefore, m.ticksSampled = ticksOf(m.allCores()), ticksOf(m.nodeCores())
 	for _, p := range m.processes {
 		p.cpuBefore, p.before = p.cpu(), trafficOf(p.Pid())
 	}
@@ -75,7 +81,21 @@ func (m *Meter) Sample() history.Sample {
 	for kind, p := range largest {
 		m.measureIfGrown(p, sample.RSS[kind])
 	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := ticksOf(m.nodeCores())
+	sample.Busy, _ = now.since(m.ticksSampled)
+	m.ticksSampled = now
 	return sample
+}
+
+func (m *Meter) allCores() []int { return append(ownCores(), m.NodeCores...) }
+
+func (m *Meter) nodeCores() []int {
+	if m.NodeCores == nil {
+		return ownCores()
+	}
+	return m.NodeCores
 }
 
 func (m *Meter) measureIfGrown(p *Process, size uint64) {
@@ -102,6 +122,7 @@ func (m *Meter) Total() history.Usage {
 		Seconds: time.Since(m.started).Seconds(),
 		Network: bytesSent() - m.sentBefore,
 	}
+	_, total.Steal = ticksOf(m.allCores()).since(m.ticksBefore)
 	for _, p := range m.processes {
 		now := p.past.plus(trafficOf(p.Pid()))
 		since := func(now, before uint64) uint64 { return now - min(now, before) }

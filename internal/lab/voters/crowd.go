@@ -1,9 +1,11 @@
 // Package voters plays a plan's voters through the public client. They send when
 // the plan says, however slow the answers are, so a slow network shows as long
-// waits and not as less load.
+// waits and not as less load. Each starts as a phone does, knowing its poll's gateways
+// and nothing of their health: the client shares no such knowledge between ballots.
 package voters
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"crypto/ed25519"
@@ -29,7 +31,9 @@ const (
 type Config struct {
 	Client *client.Client
 	// Cast sends a ballot, as Client.Cast does.
-	Cast      func(context.Context, []byte) (*api.Receipt, error)
+	Cast func(context.Context, []byte) (*api.Receipt, error)
+	// Gateways holds the gateways' names, by URL.
+	Gateways  map[string]string
 	Registrar ed25519.PrivateKey
 	Log       *history.Log
 	// The crowd is number Part, from 0, of Parts that share the voters between them.
@@ -170,8 +174,9 @@ func (c *Crowd) cast(ctx context.Context, b *booth, number int, data []byte) {
 	submission, digest := b.submissions[number], client.BallotDigest(data)
 	cast := history.Cast{
 		Poll: b.plan.Index, Number: number, Kind: submission.Kind, Serial: submission.Serial, Answer: submission.Answer,
-		Ballot: history.Short(digest[:]), Scheduled: b.time(number), Sent: c.Log.Now(),
+		Ballot: history.Short(digest[:]), Scheduled: b.time(number), Sent: c.Log.Now(), Size: len(data),
 	}
+	ctx = client.WithCastTrace(ctx, c.trace(&cast))
 	receipt, err := c.Cast(ctx, data)
 	for api.ReasonOf(err).Retryable() && ctx.Err() == nil {
 		time.Sleep(retryAfter)
@@ -187,6 +192,16 @@ func (c *Crowd) cast(ctx context.Context, b *booth, number int, data []byte) {
 		cast.Refusal = reason.Name()
 	}
 	c.Log.Add(history.Event{Cast: &cast})
+}
+
+// trace records in cast what each gateway says.
+func (c *Crowd) trace(cast *history.Cast) client.CastTrace {
+	try := func(url string) *history.Try { return cast.Try(cmp.Or(c.Gateways[url], url), c.Log.Now()) }
+	return client.CastTrace{
+		Sent:    func(url string) { try(url) },
+		InLine:  func(url string) { try(url).InLine = cmp.Or(try(url).InLine, new(c.Log.Now())) },
+		Refused: func(url string, reason api.Reason) { try(url).Refusal = reason.Name() },
+	}
 }
 
 // voterQueue is a heap, with the voter who is due first on top.

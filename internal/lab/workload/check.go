@@ -16,6 +16,9 @@ const (
 	maxSeconds = 30 * 24 * 3600
 )
 
+// maxLedgers is the most replicas that a network can have.
+const maxLedgers = 7
+
 // Check reports the first thing that would keep the workload from being played.
 func (w *Workload) Check() error {
 	switch {
@@ -44,12 +47,14 @@ func (w *Workload) Check() error {
 
 func (n Network) check() error {
 	switch {
-	case n.Ledgers != 1 && n.Ledgers != 3 && n.Ledgers != 5:
-		return fmt.Errorf("ledgers is %d, not 1, 3 or 5", n.Ledgers)
+	case n.Ledgers < 1 || n.Ledgers > maxLedgers:
+		return fmt.Errorf("ledgers is %d, not 1 to %d", n.Ledgers, maxLedgers)
+	case n.Signers != 0 && (n.Signers < n.Majority() || n.Signers > n.Ledgers):
+		return fmt.Errorf("signers is %d, not %d to %d", n.Signers, n.Majority(), n.Ledgers)
 	case n.Gateways < 1 || n.Gateways > maxNodes || n.Operators < 1 || n.Operators > maxNodes:
 		return fmt.Errorf("gateways and operators must be from 1 to %d", maxNodes)
-	case n.StakeZipf < 0 || n.RoundTripMs < 0:
-		return errors.New("stake_zipf and round_trip_ms cannot be negative")
+	case n.StakeZipf < 0 || n.RoundTripMs < 0 || n.NodeCores < 0:
+		return errors.New("stake_zipf, round_trip_ms and node_cores cannot be negative")
 	}
 	return nil
 }
@@ -138,6 +143,8 @@ func (f Fault) checkAction() error {
 		return errors.New("for is out of range")
 	case (f.Do == Rollback) != (f.Age > 0) || f.Age < 0:
 		return errors.New("a rollback, and nothing else, needs a positive age")
+	case f.Do == Split && !f.Target.OfLedger():
+		return errors.New("only replicas can be split")
 	}
 	return nil
 }

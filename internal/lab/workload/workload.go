@@ -30,7 +30,17 @@ type Network struct {
 	// StakeZipf gives the operator of rank r a stake in proportion to 1/r^StakeZipf.
 	StakeZipf   float64 `json:"stake_zipf"`
 	RoundTripMs float64 `json:"round_trip_ms,omitempty"`
+	// Signers is the number of replicas that make a quorum, if not a majority.
+	Signers int `json:"signers,omitempty"`
+	// NodeCores, if set, is how many cores all the nodes share. The lab keeps off those.
+	NodeCores int `json:"node_cores,omitempty"`
 }
+
+// Majority returns the least number of replicas that can make a quorum.
+func (n Network) Majority() int { return n.Ledgers/2 + 1 }
+
+// Quorum returns the number of replicas that make one.
+func (n Network) Quorum() int { return max(n.Signers, n.Majority()) }
 
 // Group is a number of like polls.
 type Group struct {
@@ -136,13 +146,17 @@ const (
 	Kill     Action = "kill"
 	Pause    Action = "pause"
 	Cut      Action = "cut"
+	Split    Action = "split" // a replica is cut off from its peers, but not from clients
 	Wipe     Action = "wipe"
 	Rollback Action = "rollback"
 	Slow     Action = "slow"
 )
 
 // Actions lists every action.
-var Actions = []Action{Kill, Pause, Cut, Wipe, Rollback, Slow}
+var Actions = []Action{Kill, Pause, Cut, Split, Wipe, Rollback, Slow}
+
+// Cuts reports whether the fault is in the network, and so needs the relay.
+func (a Action) Cuts() bool { return a == Cut || a == Split }
 
 // LosesData reports whether the node comes back without what it had stored.
 func (a Action) LosesData() bool { return a == Wipe || a == Rollback }

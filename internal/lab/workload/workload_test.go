@@ -37,7 +37,9 @@ func TestParseNamesWhatIsWrong(t *testing.T) {
 	for _, test := range []struct{ old, new, want string }{
 		{`"seed"`, `"sead"`, `unknown field "sead"`},
 		{`"keygen"`, `"key_gen"`, `unknown field "key_gen"`},
-		{`"ledgers": 3`, `"ledgers": 2`, "not 1, 3 or 5"},
+		{`"ledgers": 3`, `"ledgers": 8`, "not 1 to 7"},
+		{`"ledgers": 3`, `"ledgers": 7, "signers": 3`, "not 4 to 7"},
+		{`"pause"`, `"split"`, "only replicas"},
 		{`[1, 2]`, `[1, 2, 3]`, "[from, to]"},
 		{`[1, 2]`, `[2, 1]`, "[from, to]"},
 		{`[40, 40]`, `[2, 2]`, "after the last closing time"},
