@@ -110,6 +110,9 @@ func (g *generator) ledgerFaults() {
 		if !f.Do.LosesData() && g.random.IntN(5) == 0 {
 			f.Target = workload.AllLedgers
 		}
+		if f.Do == workload.Cut && len(g.w.Faults)%2 == 0 {
+			f.Do = workload.Split
+		}
 		g.w.Faults = append(g.w.Faults, f)
 		at += *f.For + g.between(12, 20)
 	}
