@@ -43,7 +43,7 @@ as it was founded.`,
 	flags := cmd.Flags()
 	flags.StringVar(&config.Dir, "dir", "devnet", "the `folder` for keys, data and logs")
 	flags.StringVar(&config.Profile, "profile", "standard", "standard, or toy, which is insecure")
-	flags.IntVar(&config.Ledgers, "replicas", 3, "ledger replicas: 1, 3 or 5")
+	flags.IntVar(&config.Ledgers, "replicas", 3, "ledger replicas: 1 to 7")
 	flags.IntVar(&config.Gateways, "gateways", 2, "how many gateways")
 	flags.IntVar(&operators, "operators", 20, "how many operators")
 	flags.IntVar(&port, "port", 8080, "the first gateway's port; the other nodes take the free ones after it")

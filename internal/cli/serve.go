@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/node/gateway"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/sys/heappace"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -49,6 +51,8 @@ be old or empty. Restart replicas one at a time.`,
 	flags.StringVar(&config.DataDir, "data", "data", "the replica's data `folder`")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.IntSliceVar(&config.Barred, "bar", nil, "treat the replicas with these `numbers` as gone for good; read the runbook first")
+	flags.DurationVar(&config.ScrubRest, "scrub-rest", replica.DefaultScrubRest, "the least time between two checks of the whole data folder")
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
 		if config.Advertise != "" {
 			if err := checkAddress("advertise", config.Advertise); err != nil {
@@ -58,7 +62,12 @@ be old or empty. Restart replicas one at a time.`,
 		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.readyAndThrifty(ctx)
 		go heappace.Run(ctx, ledger.HeapCeiling)
-		return ledger.Run(ctx, config)
+		err := ledger.Run(ctx, config)
+		if errors.Is(err, replica.ErrDamaged) && ctx.Err() == nil {
+			n.log.Error("starting afresh", "why", err)
+			return errors.Join(err, startAfresh())
+		}
+		return err
 	})
 }
 

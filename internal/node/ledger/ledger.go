@@ -74,6 +74,10 @@ type Config struct {
 	// it. Replicas tell each other where they are, so this is needed only with a
 	// blank data folder, when none of the others is where the genesis says.
 	Ledgers []string
+	// Barred numbers, from 1, the replicas that this one treats as gone for good.
+	Barred []int
+	// ScrubRest is the least time between two readings of the whole data folder.
+	ScrubRest time.Duration
 	// Proxy, if set, carries the connections to the other replicas.
 	Proxy *url.URL
 	// Log defaults to slog.Default.
@@ -120,6 +124,7 @@ type node struct {
 
 // Run serves until ctx ends, and then returns nil. Any other return, such as
 // after a failed write to the disk, is fatal: the process should exit with it.
+// After [replica.ErrDamaged] it should then start again, and will recover.
 func Run(ctx context.Context, cfg Config) error {
 	defer cfg.Listener.Close()
 	group, ctx := errgroup.WithContext(ctx)
@@ -184,6 +189,13 @@ func open(life context.Context, cfg Config) (*node, error) {
 	for i, address := range cfg.Ledgers {
 		settings.Members[i].Address = cmp.Or(address, settings.Members[i].Address)
 	}
+	for _, number := range cfg.Barred {
+		if number < 1 || number > len(settings.Members) {
+			return nil, fmt.Errorf("there is no replica %d to bar", number)
+		}
+		settings.Members[number-1].Barred = true
+	}
+	settings.Signers, settings.ScrubRest = cfg.Genesis.Signers, cfg.ScrubRest
 	settings.Address = cfg.Advertise
 	settings.NewClient = n.dialer.Client
 	settings.Application = n.state

@@ -10,15 +10,22 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 )
 
 // DefaultBlobGrace is what a zero Config.BlobGrace stands for.
 const DefaultBlobGrace = 10 * time.Minute
 
+// DefaultScrubRest is what a zero Config.ScrubRest stands for.
+const DefaultScrubRest = 30 * time.Second
+
 // A Member is one of a network's replicas.
 type Member struct {
 	Identity ed25519.PublicKey
 	Address  string // host:port
+	// Barred has this replica treat the member as gone, with a blank disk.
+	Barred bool
 }
 
 // Config describes one replica. Found needs only the first four fields.
@@ -27,12 +34,15 @@ type Config struct {
 	Dir string
 	// Network identifies the network on the disk and in every peer request.
 	Network [32]byte
-	// Members lists the 1, 3 or 5 replicas, in the same order everywhere. The
+	// Members lists the 1 to 7 replicas, in the same order everywhere. The
 	// addresses are first guesses: replicas tell each other where they are.
 	Members []Member
 	// Identity says which member this is.
 	Identity ed25519.PublicKey
 
+	// Signers is how many replicas must be serving for ledger time to run. It is at
+	// least a majority, which is the default.
+	Signers int
 	// Address is where peers and clients reach this replica, if that is no
 	// longer the address in Members.
 	Address string
@@ -51,6 +61,8 @@ type Config struct {
 	LogBytes uint64
 	// LogAge, if set, is roughly the longest that applied log is kept, however little.
 	LogAge time.Duration
+	// ScrubRest is the least time between two readings of the whole data folder.
+	ScrubRest time.Duration
 	// FS is the disk, and defaults to the operating system's.
 	FS vfs.FS
 	// WallClock defaults to time.Now.
@@ -59,13 +71,17 @@ type Config struct {
 
 // withDefaults checks the Config, and also returns its place in Members.
 func (cfg Config) withDefaults() (_ Config, self int, err error) {
-	if n := len(cfg.Members); n != 1 && n != 3 && n != 5 {
-		return cfg, 0, fmt.Errorf("replica: a network has 1, 3 or 5 replicas, not %d", n)
+	if n := len(cfg.Members); n < 1 || n > core.MaxMembers || cfg.Signers > n {
+		return cfg, 0, fmt.Errorf("replica: a network cannot have %d replicas, of which %d sign", n, cfg.Signers)
 	}
 	self = slices.IndexFunc(cfg.Members, func(m Member) bool { return m.Identity.Equal(cfg.Identity) })
 	if self < 0 || len(cfg.Identity) != ed25519.PublicKeySize {
 		return cfg, 0, fmt.Errorf("replica: identity %x is not one of the network's replicas", cfg.Identity)
 	}
+	if cfg.Members[self].Barred {
+		return cfg, 0, fmt.Errorf("replica: replica %d cannot bar itself", self+1)
+	}
+	cfg.ScrubRest = cmp.Or(cfg.ScrubRest, DefaultScrubRest)
 	cfg.Address = cmp.Or(cfg.Address, cfg.Members[self].Address)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.BlobGrace = cmp.Or(cfg.BlobGrace, DefaultBlobGrace)
@@ -77,4 +93,14 @@ func (cfg Config) withDefaults() (_ Config, self int, err error) {
 		cfg.WallClock = time.Now
 	}
 	return cfg, self, nil
+}
+
+// barred lists the places of the members that are barred.
+func (cfg Config) barred() (members []int) {
+	for i, member := range cfg.Members {
+		if member.Barred {
+			members = append(members, i)
+		}
+	}
+	return members
 }

@@ -20,7 +20,7 @@ const (
 func dialEarly(ctx context.Context, cfg Config, self int) func(ed25519.PublicKey) *http.Client {
 	dialed := map[string]chan *http.Client{}
 	for i, member := range cfg.Members {
-		if i == self {
+		if i == self || member.Barred {
 			continue
 		}
 		clients := make(chan *http.Client, clientsPerPeer)

@@ -22,7 +22,7 @@ func (d *doorstep) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestTheFirstSessionsGetClientsThatHaveAlreadyDialled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cfg := Config{
-			Members: []Member{{[]byte("a"), "a:1"}, {[]byte("b"), "b:1"}, {[]byte("c"), "c:1"}},
+			Members: []Member{{[]byte("a"), "a:1", false}, {[]byte("b"), "b:1", false}, {[]byte("c"), "c:1", false}},
 			NewClient: func(peer ed25519.PublicKey) *http.Client {
 				return &http.Client{Transport: &doorstep{peer: peer}}
 			},

@@ -15,8 +15,8 @@ var (
 	// ErrNotReady means that the replica is at the recovery gate, is installing
 	// a snapshot, or has stopped.
 	ErrNotReady = core.ErrNotReady
-	// ErrNoLeader means that the replica has been out of touch with a majority
-	// for longer than an election takes.
+	// ErrNoLeader means that the replica hears too few of the others, or has had
+	// no leader for longer than an election takes.
 	ErrNoLeader = core.ErrNoLeader
 	// ErrOverloaded means that too much is pending. Nothing was done.
 	ErrOverloaded = core.ErrOverloaded
@@ -37,6 +37,9 @@ var (
 	ErrWrongDisk = store.ErrWrongDisk
 	// ErrDisk wraps a failed write or fsync, a full disk, or corruption.
 	ErrDisk = store.ErrDisk
+	// ErrDamaged means that the replica has given up its database. It should be started
+	// again at once, and will then fetch a copy from its peers.
+	ErrDamaged = store.ErrDamaged
 	// ErrSuperseded means that another process has taken over this identity.
 	ErrSuperseded = peer.ErrSuperseded
 )

@@ -50,7 +50,7 @@ func storeConfig(cfg Config, disk *store.Disk, replaceable bool) store.Config {
 }
 
 // Open locks and reads the data folder and loads the application. A missing or
-// corrupt folder counts as blank. The caller must go on to call Run.
+// damaged database is replaced by an empty one. The caller must go on to call Run.
 func Open(cfg Config) (*Replica, error) {
 	cfg, self, err := cfg.withDefaults()
 	if err != nil {
@@ -82,7 +82,7 @@ func (r *Replica) open() (err error) {
 		return fmt.Errorf("%w: %s", ErrNotFounded, r.cfg.Dir)
 	}
 	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
-		return err
+		return r.store.Blame(err)
 	}
 
 	var seed [32]byte
@@ -90,6 +90,8 @@ func (r *Replica) open() (err error) {
 	r.loop = newLoop(r, core.New(core.Config{
 		Self:         r.self,
 		Members:      len(r.cfg.Members),
+		Signers:      r.cfg.Signers,
+		Barred:       r.cfg.barred(),
 		Disk:         r.store,
 		Rand:         rand.New(rand.NewChaCha8(seed)),
 		Logger:       r.cfg.Logger,
@@ -105,6 +107,7 @@ func (r *Replica) open() (err error) {
 		Disk:    r.disk,
 		Dir:     r.disk.PathJoin(r.cfg.Dir, "blobs"),
 		DB:      r.store.DB(),
+		Check:   r.store.Check,
 		Network: r.network,
 		Logger:  r.cfg.Logger,
 		Grace:   r.cfg.BlobGrace,
@@ -124,6 +127,7 @@ func (r *Replica) networkConfig() peer.Config {
 		Network:      r.cfg.Network,
 		Self:         r.self,
 		Boot:         r.loop.node.Boot(),
+		Barred:       r.cfg.barred(),
 		Saved:        r.store.Addresses(),
 		NewClient:    r.cfg.NewClient,
 		Logger:       r.cfg.Logger,
@@ -149,12 +153,14 @@ func (r *Replica) instant() core.Instant {
 
 // Run takes the replica through the gate and serves until ctx ends, when it
 // closes the database and returns nil. Any other return is fatal, and the
-// process should exit with the error.
+// process should exit with the error; or, after ErrDamaged, start afresh.
 func (r *Replica) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	running.Go(r.loop.run)
 	running.Go(func() { r.network.Run(r.stop) })
 	running.Go(func() { r.blobs.Run(r.ctx) })
+	running.Go(r.scrubLoop)
+	running.Go(r.reportDamage)
 
 	select {
 	case <-ctx.Done():

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,6 +147,9 @@ func (l *loop) advance() core.Instant {
 func (l *loop) carryOut(out core.Output) {
 	if out.Fatal != nil {
 		l.r.stop(out.Fatal)
+	}
+	if out.Rebuild {
+		l.r.stop(l.r.store.GiveUp(errors.New("the others can spare this replica now")))
 	}
 	if l.r.ctx.Err() != nil {
 		return

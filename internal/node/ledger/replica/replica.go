@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
@@ -16,7 +17,7 @@ const (
 	// PeerPath is the URL prefix under which Handler must be mounted.
 	PeerPath = peer.Path
 	// MaxCommandSize bounds a command. Anything bulky belongs in a blob.
-	MaxCommandSize = 1 << 20
+	MaxCommandSize = core.MaxCommandSize
 	// MaxBlobSize bounds a blob.
 	MaxBlobSize = blob.MaxSize
 )
@@ -32,6 +33,7 @@ type Replica struct {
 	blobs   *blob.Store
 	network *peer.Network
 	loop    *loop
+	scrubs  atomic.Uint64
 	// listeners are those of notes, by topic.
 	listeners map[string]func(from int, data []byte)
 
@@ -44,7 +46,7 @@ type Replica struct {
 // Status is a replica's own view of the network, which may be stale.
 type Status struct {
 	Self      int    // this replica's place in Members
-	Leader    int    // the leader's place in Members, or -1
+	Leader    int    // the leader's place in Members; -1 if there is none, or this replica is cut off
 	Open      bool   // past the recovery gate, and serving
 	Waiting   string // if not Open, what for, in words
 	Term      uint64
@@ -59,6 +61,13 @@ type Status struct {
 	ClockError time.Duration
 	// RoundTrip is that to the nearest peer, or zero if none is heard.
 	RoundTrip time.Duration
+	// Damaged is set while part of the database is unreadable. The replica serves with
+	// the rest, and stops with ErrDamaged once the others can do without it.
+	Damaged bool
+	// Scrubs counts the readings of the whole data folder by this process.
+	Scrubs uint64
+	// Refused counts the messages from peers that no honest one would have sent.
+	Refused uint64
 	// MissingBlobs counts the blobs that are kept but not yet held here.
 	MissingBlobs int
 	// LogCacheBytes is the memory that holds the log's newest entries.
@@ -139,6 +148,9 @@ func (r *Replica) Status() Status {
 		Elections:     view.Elections,
 		ClockError:    r.cfg.WallClock().Sub(r.Now()),
 		RoundTrip:     view.RoundTrip,
+		Damaged:       view.Damaged,
+		Scrubs:        r.scrubs.Load(),
+		Refused:       view.Refused,
 		MissingBlobs:  r.blobs.Missing(),
 		LogCacheBytes: view.CacheBytes,
 	}
@@ -147,7 +159,9 @@ func (r *Replica) Status() Status {
 	}
 	status.Open = status.Waiting == ""
 	for i, address := range r.network.Addresses() {
-		status.Members = append(status.Members, Member{Identity: r.cfg.Members[i].Identity, Address: address})
+		member := r.cfg.Members[i]
+		member.Address = address
+		status.Members = append(status.Members, member)
 	}
 	return status
 }

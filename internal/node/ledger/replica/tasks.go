@@ -13,7 +13,7 @@ import (
 
 // stopWith ends the replica from within a task.
 func (l *loop) stopWith(err error) event {
-	l.r.stop(err)
+	l.r.stop(l.r.store.Blame(err))
 	return func(*core.Node) {}
 }
 
@@ -81,7 +81,7 @@ func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 		return l.fetchFailed(err)
 	}
 	defer body.Close()
-	at, err := r.store.ReceiveSnapshot(body, fetch.AtLeast)
+	at, err := r.store.ReceiveSnapshot(body, fetch.Admits)
 	if err != nil {
 		return l.fetchFailed(err)
 	}
@@ -102,6 +102,10 @@ func (l *loop) fetchFailed(err error) event {
 }
 
 func (r *Replica) serveSnapshot(w http.ResponseWriter, _ *http.Request) {
+	if r.loop.view().Damaged {
+		http.Error(w, "this copy is damaged", http.StatusServiceUnavailable)
+		return
+	}
 	r.loop.snapshotsOut.Add(1)
 	defer r.loop.snapshotsOut.Add(-1)
 	// A snapshot that is cut short lacks its end mark, so the peer refuses it.

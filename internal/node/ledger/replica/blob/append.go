@@ -42,14 +42,14 @@ type appended struct {
 // restarts its grace period.
 func (f *files) add(ctx context.Context, hash Hash, data []byte) (<-chan struct{}, error) {
 	at := location{size: uint32(len(data)), crc: crc32.Checksum(data, castagnoli)}
-	if f.room.Acquire(ctx, int64(padded(at.size))) != nil {
+	if f.room.Acquire(ctx, int64(span(at.size))) != nil {
 		return nil, context.Cause(ctx)
 	}
 	f.appending.Lock()
 	defer f.appending.Unlock()
-	g := f.groupFor(padded(at.size))
+	g := f.groupFor(span(at.size))
 	g.blobs = append(g.blobs, appended{hash, data, at})
-	g.size += padded(at.size)
+	g.size += span(at.size)
 	return g.durable, nil
 }
 
@@ -93,7 +93,7 @@ func (f *files) nextGroup() *group {
 // writeGroups writes one group after another from one buffer, until ctx ends.
 func (f *files) writeGroups(ctx context.Context, written chan<- *group) {
 	defer close(written)
-	buffer := alignedBuffer(MaxSize)
+	buffer := alignedBuffer(span(MaxSize))
 	for await(ctx, f.kick) == nil {
 		for g := f.nextGroup(); g != nil && ctx.Err() == nil; g = f.nextGroup() {
 			if len(g.blobs) > 0 {
@@ -106,15 +106,16 @@ func (f *files) writeGroups(ctx context.Context, written chan<- *group) {
 }
 
 func (f *files) write(g *group, buffer []byte) {
-	if f.active == nil || f.tail.offset >= segmentSize {
+	if f.active == nil || f.tail.offset >= segmentSize || f.spoilt.Load() == f.tail.segment {
 		f.startSegment()
 	}
 	var used uint32
 	for i := range g.blobs {
 		blob := &g.blobs[i]
 		blob.at.segment, blob.at.offset = f.tail.segment, f.tail.offset+used
-		place := buffer[used:][:padded(blob.at.size)]
-		clear(place[copy(place, blob.data):])
+		place := buffer[used:][:span(blob.at.size)]
+		*(*[headerSize]byte)(place) = blob.at.header()
+		clear(place[headerSize+copy(place[headerSize:], blob.data):])
 		used += uint32(len(place))
 	}
 	f.active.WriteAt(buffer, int64(f.tail.offset)) // a failure stops the disk
@@ -126,6 +127,7 @@ func (f *files) startSegment() {
 	f.appending.Lock()
 	f.tail = location{segment: rand.Uint64()}
 	f.appending.Unlock()
+	f.disk.Check(f.disk.MakeDir(f.dir))
 	f.active, _ = f.disk.OpenReadWrite(f.path(f.tail.segment), vfs.WriteCategoryUnspecified)
 	preferDirect(f.active)
 	f.disk.SyncDir(f.dir)
@@ -171,9 +173,9 @@ func (f *files) index(groups []*group) {
 	defer f.indexing.Unlock()
 	for _, g := range groups {
 		for _, blob := range g.blobs {
-			f.sizes.Store(blob.at.segment, blob.at.offset+padded(blob.at.size))
-			f.disk.Check(batch.Set(indexKey(blob.hash), blob.at.encode(), nil))
+			f.sizes.Store(blob.at.segment, blob.at.offset+span(blob.at.size))
+			f.check(batch.Set(indexKey(blob.hash), blob.at.encode(), nil))
 		}
 	}
-	f.disk.Check(batch.Commit(pebble.Sync))
+	f.check(batch.Commit(pebble.Sync))
 }

@@ -40,7 +40,8 @@ var ErrNotFound = errors.New("replica: blob not found")
 type Config struct {
 	Disk    *store.Disk
 	Dir     string
-	DB      *pebble.DB // for the index
+	DB      *pebble.DB  // for the index
+	Check   func(error) // returns only if an access to DB succeeded
 	Network *peer.Network
 	Logger  *slog.Logger
 	Grace   time.Duration // between sweeps
@@ -68,7 +69,7 @@ type Store struct {
 
 // Open reads the folder and adds the Store's requests to the Network.
 func Open(cfg Config) (*Store, error) {
-	files, err := openFiles(cfg.Disk, cfg.Dir, cfg.DB)
+	files, err := openFiles(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -8,7 +8,8 @@ import "unsafe"
 // multiples of block on every platform, so that all have one format.
 const block = 4096
 
-func padded(size uint32) uint32 { return (size + block - 1) / block * block }
+// span is the room that a blob takes in a segment, with its header and padding.
+func span(size uint32) uint32 { return (headerSize + size + block - 1) / block * block }
 
 // alignedBuffer returns size bytes that begin at a multiple of block.
 func alignedBuffer(size uint32) []byte {

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"iter"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,9 +24,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // so that a burst needs few fsyncs and the database never rewrites them. The
 // database holds only the index, which is written after the bytes are durable.
 type files struct {
-	disk *store.Disk
-	dir  string
-	db   *pebble.DB
+	disk  *store.Disk
+	dir   string
+	db    *pebble.DB
+	check func(error) // of an access to db
 
 	room      *semaphore.Weighted // for the bytes of unwritten
 	appending sync.Mutex
@@ -34,6 +37,8 @@ type files struct {
 	// These are the writer's. It changes the segment only under appending.
 	active vfs.File // or nil before the first write
 	tail   location // the active segment and its end
+	// spoilt is the active segment, if that was found damaged. Its file may be gone, so another is begun.
+	spoilt atomic.Uint64
 
 	// indexing orders changes to the index.
 	indexing sync.Mutex
@@ -49,8 +54,19 @@ type location struct {
 	offset, size, crc uint32
 }
 
-func openFiles(disk *store.Disk, dir string, db *pebble.DB) (*files, error) {
-	f := &files{disk: disk, dir: dir, db: db, room: semaphore.NewWeighted(maxUnwrittenBytes), kick: make(chan struct{}, 1)}
+// In a segment each blob follows a header, from which a lost index can be made again.
+const headerSize = 12
+
+func (at location) header() (header [headerSize]byte) {
+	copy(header[:], "blob")
+	binary.BigEndian.PutUint32(header[4:], at.size)
+	binary.BigEndian.PutUint32(header[8:], at.crc)
+	return header
+}
+
+func openFiles(cfg Config) (*files, error) {
+	disk, dir := cfg.Disk, cfg.Dir
+	f := &files{disk: disk, dir: dir, db: cfg.DB, check: cfg.Check, room: semaphore.NewWeighted(maxUnwrittenBytes), kick: make(chan struct{}, 1)}
 	if err := disk.MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -69,7 +85,7 @@ func openFiles(disk *store.Disk, dir string, db *pebble.DB) (*files, error) {
 		}
 		f.sizes.Store(segment, uint32(info.Size()))
 	}
-	return f, nil
+	return f, f.reindex()
 }
 
 func (f *files) path(segment uint64) string {
@@ -94,7 +110,7 @@ func decodeLocation(data []byte) location {
 // that was restored from a copy made while it was in use.
 func (f *files) present(at location) bool {
 	size, ok := f.sizes.Load(at.segment)
-	return ok && at.offset+at.size <= size.(uint32)
+	return ok && at.offset+headerSize+at.size <= size.(uint32)
 }
 
 func (f *files) lookUp(hash Hash) (location, bool) {
@@ -102,7 +118,7 @@ func (f *files) lookUp(hash Hash) (location, bool) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return location{}, false
 	}
-	f.disk.Check(err)
+	f.check(err)
 	defer closer.Close()
 	return decodeLocation(value), true
 }
@@ -113,18 +129,20 @@ func (f *files) has(hash Hash) bool {
 }
 
 // all yields the index as it is at the time of the call.
-func (f *files) all() iter.Seq2[Hash, location] {
+func (f *files) all() iter.Seq2[Hash, location] { return f.from([]byte{store.BlobIndex}) }
+
+func (f *files) from(key []byte) iter.Seq2[Hash, location] {
 	return func(yield func(Hash, location) bool) {
-		bounds := &pebble.IterOptions{LowerBound: []byte{store.BlobIndex}, UpperBound: []byte{store.BlobIndex + 1}}
+		bounds := &pebble.IterOptions{LowerBound: key, UpperBound: []byte{store.BlobIndex + 1}}
 		it, err := f.db.NewIter(bounds)
-		f.disk.Check(err)
+		f.check(err)
 		for it.First(); it.Valid() && yield(Hash(it.Key()[1:]), decodeLocation(it.Value())); it.Next() {
 		}
-		f.disk.Check(it.Close())
+		f.check(it.Close())
 	}
 }
 
-var errDamaged = errors.New("its checksum is wrong")
+var errDamaged = errors.New("it is damaged, and will be fetched again")
 
 // read returns a blob. One that is damaged is forgotten, so that it gets repaired.
 func (f *files) read(hash Hash) ([]byte, error) {
@@ -137,17 +155,30 @@ func (f *files) read(hash Hash) ([]byte, error) {
 		if moved, _ := f.lookUp(hash); moved != at {
 			return f.read(hash) // a sweep got there first
 		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, f.spoil(hash, at)
+		}
 		return nil, err
 	}
 	defer file.Close()
 	preferDirect(file)
-	blocks := alignedBuffer(padded(at.size))
-	data := blocks[:at.size:at.size]
-	if n, _ := file.ReadAt(blocks, int64(at.offset)); n < len(data) || crc32.Checksum(data, castagnoli) != at.crc {
-		f.forget(hash, at)
-		return nil, errDamaged
+	blocks := alignedBuffer(span(at.size))
+	data := blocks[headerSize:][:at.size:at.size]
+	n, _ := file.ReadAt(blocks, int64(at.offset))
+	if n < headerSize+len(data) || [headerSize]byte(blocks) != at.header() || crc32.Checksum(data, castagnoli) != at.crc {
+		return nil, f.spoil(hash, at)
 	}
 	return data, nil
+}
+
+func (f *files) spoil(hash Hash, at location) error {
+	f.appending.Lock()
+	if at.segment == f.tail.segment {
+		f.spoilt.Store(at.segment)
+	}
+	f.appending.Unlock()
+	f.forget(hash, at)
+	return errDamaged
 }
 
 // forget drops an entry of the index, unless a newer copy has replaced it.
@@ -155,6 +186,6 @@ func (f *files) forget(hash Hash, at location) {
 	f.indexing.Lock()
 	defer f.indexing.Unlock()
 	if current, _ := f.lookUp(hash); current == at {
-		f.disk.Check(f.db.Delete(indexKey(hash), pebble.NoSync))
+		f.check(f.db.Delete(indexKey(hash), pebble.NoSync))
 	}
 }

@@ -81,7 +81,7 @@ func (s *spreader) run(ctx context.Context) {
 // It gives up only on peers that fail. If it gave up on slow ones, a burst that
 // they need longer for would be sent again and again, and never be confirmed.
 func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll bool) error {
-	majority := len(s.lanes) / 2
+	majority := (len(s.lanes) + 1) / 2
 	if majority == 0 {
 		return nil
 	}

@@ -35,7 +35,7 @@ func (f *files) sweep(ctx context.Context, wanted func(Hash) bool) {
 			doomed[at] = true
 		}
 		if _, sealed := live[at.segment]; sealed {
-			live[at.segment] += padded(at.size)
+			live[at.segment] += span(at.size)
 		}
 	}
 	f.doomed = doomed

@@ -10,7 +10,9 @@ import (
 const (
 	pingInterval = 200 * time.Millisecond
 	maxRoundTrip = time.Second // a slower pong says too little
-	readingLife  = 2 * time.Second
+	// stampSlack is how far two replicas' estimates can honestly differ.
+	stampSlack  = maxRoundTrip
+	readingLife = 2 * time.Second
 )
 
 // A clock estimates ledger time as the monotonic clock plus an offset. The
@@ -19,6 +21,7 @@ const (
 // is their median. With two of three heard and in dispute, it stays as it was.
 type clock struct {
 	offset   int64
+	furthest int64     // the latest estimate so far, since the offset can move back
 	agreed   bool      // a majority has been heard since the start
 	readings []reading // by member
 	nextPing time.Duration
@@ -57,6 +60,7 @@ func (c *clock) update(now Instant, majority int) {
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
+	c.furthest = max(c.furthest, c.at(now))
 	c.offset = min(max(c.offset, lows[len(lows)-majority]), highs[majority-1])
 	c.agreed = true
 }
@@ -80,6 +84,11 @@ func (n *Node) Time() time.Time {
 	return time.Unix(0, n.clock.at(n.now))
 }
 
+// latestStamp is the latest that an entry may bear and still be stored here.
+func (n *Node) latestStamp() int64 {
+	return max(n.handed.Time, max(n.clock.furthest, n.clock.at(n.now))+int64(stampSlack))
+}
+
 func (n *Node) tickClock() {
 	if n.now.Mono >= n.clock.nextPing {
 		n.ping()
@@ -100,13 +109,17 @@ func (n *Node) pingPeer(peer int) {
 }
 
 func (n *Node) answerPing(from int, ping *peerpb.Ping) {
-	pong := &peerpb.Pong{Ping: ping, Wall: n.now.Wall.UnixNano()}
+	pong := &peerpb.Pong{Ping: ping, Wall: n.now.Wall.UnixNano(), Open: n.gate == nil, Damaged: n.damage != nil, Applied: n.applied.Index}
 	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
 }
 
 func (n *Node) receivePong(from int, pong *peerpb.Pong) {
 	sent, received := pong.GetPing().GetSent(), int64(n.now.Mono)
-	if pong.GetPing().GetBoot() != n.boot || received-sent > int64(maxRoundTrip) {
+	if pong.GetPing().GetBoot() != n.boot {
+		return
+	}
+	n.heardPong(from, pong)
+	if sent > received || sent < received-int64(maxRoundTrip) || pong.GetWall() < 0 {
 		return
 	}
 	n.clock.readings[from] = reading{

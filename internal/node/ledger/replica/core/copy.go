@@ -29,7 +29,7 @@ func (n *Node) copyLog() {
 	switch {
 	case len(n.writes) > 0: // one chunk at a time
 		g.since = n.now.Mono
-	case !n.log.last.behind(g.target):
+	case !n.log.last.Behind(g.target):
 		n.enter(awaitingBlobs)
 		n.awaitBlobs()
 	case n.now.Mono-g.since > answerTimeout:
@@ -94,20 +94,10 @@ func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {
 	}
 	l := n.log
 	after := min(max(request.GetAfter(), l.base.Index), l.last.Index)
-	term, err := l.Term(after)
-	var entries []*raftpb.Entry
-	if err == nil && after < l.last.Index {
-		entries, err = l.Entries(after+1, l.last.Index+1, n.cfg.MessageBytes)
-	}
-	if err != nil {
-		n.fail(err)
-		return
-	}
-	chunk := &peerpb.LogChunk{
-		Id:        request.GetId(),
-		Last:      l.last.wire(),
-		Previous:  Position{term, after}.wire(),
-		Compacted: after == l.base.Index,
+	previous, entries, err := l.offer(after, n.applied.Index, n.cfg.MessageBytes)
+	chunk := &peerpb.LogChunk{Id: request.GetId()}
+	if err == nil { // or else it shows no log at all, and the asker goes to another
+		chunk.Last, chunk.Previous, chunk.Compacted = l.last.wire(), previous.wire(), after == l.base.Index
 	}
 	for _, e := range entries {
 		chunk.Entries = append(chunk.Entries, &peerpb.Entry{Term: e.GetTerm(), Data: e.Data})
@@ -115,14 +105,14 @@ func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {
 	n.send(to, &peerpb.Control{Kind: &peerpb.Control_LogChunk{LogChunk: chunk}})
 }
 
-func (n *Node) receiveLogChunk(chunk *peerpb.LogChunk) {
+func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 	g := n.gate
-	if g == nil || g.stage != copyingLog || chunk.GetId() != g.request {
+	if g == nil || g.stage != copyingLog || chunk.GetId() != g.request || from != g.source {
 		return
 	}
 	previous := position(chunk.GetPrevious())
-	if position(chunk.GetLast()).behind(g.target) || previous.Index < n.applied.Index {
-		n.restartGate("the log being copied has changed")
+	if position(chunk.GetLast()).Behind(g.target) || previous.Index < n.applied.Index {
+		n.passOver("the log being copied has changed")
 		return
 	}
 	held, err := n.log.contains(previous)
@@ -138,6 +128,30 @@ func (n *Node) receiveLogChunk(chunk *peerpb.LogChunk) {
 	default:
 		// The logs part somewhere after the last entry known to be committed.
 		n.copyFrom(n.applied.Index)
+	}
+}
+
+// passOver goes on with another source, or gives this attempt up if none is left.
+// Any will do: a snapshot holds only what is committed, and a log is checked against the target.
+func (n *Node) passOver(why string) {
+	g := n.gate
+	g.passed = append(g.passed, g.source)
+	for peer := range n.peers {
+		if slices.Contains(g.passed, peer) || n.now.Mono-n.heardAt[peer] > loyalty {
+			continue
+		}
+		g.source = peer
+		if g.lagging {
+			n.needSnapshot(g.snapshotAt)
+		} else {
+			n.copyFrom(n.log.last.Index)
+		}
+		return
+	}
+	if g.lagging {
+		n.spendVote()
+	} else {
+		n.restartGate(why)
 	}
 }
 
@@ -187,6 +201,12 @@ func (n *Node) needSnapshot(index uint64) {
 	n.tickGate()
 }
 
+func (n *Node) snapshotFetch() *SnapshotFetch {
+	// A state is taken as the transfer begins, which may be some time from now.
+	latest := Progress{Position{n.termLimit(), maxIndex}, n.latestStamp() + int64(answerTimeout)}
+	return &SnapshotFetch{From: n.gate.source, AtLeast: n.gate.snapshotAt, latest: latest}
+}
+
 // SnapshotInstalled reports that Output.Snapshot was carried out, and gives the
 // application's next deadline.
 func (n *Node) SnapshotInstalled(at Progress, deadline time.Time) {
@@ -205,10 +225,8 @@ func (n *Node) FetchFailed(err error) {
 	asker := n.blobsFor
 	n.blobsFor = nil
 	switch {
-	case n.gate.lagging:
-		n.spendVote()
 	case asker == nil:
-		n.restartGate(fmt.Sprintf("%s failed: %v", n.gate.waiting, err))
+		n.passOver(fmt.Sprintf("%s failed: %v", n.gate.waiting, err))
 	case asker == n.gate:
 		n.restartGate(fmt.Sprintf("copying blobs failed: %v", err))
 	}

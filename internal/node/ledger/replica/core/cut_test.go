@@ -12,9 +12,9 @@ const streamLife = 3 * time.Second
 // is not lost, but comes late and in order. A stream that outlives streamLife is
 // given up. Its contents and its end still come, and a new one takes three round trips.
 func (w *world) cutAll(length time.Duration) {
-	var held [5][5][]Message
-	var upAt [5][5]time.Duration
-	began, flowing := w.now, [5][5]bool{}
+	var held [MaxMembers][MaxMembers][]Message
+	var upAt [MaxMembers][MaxMembers]time.Duration
+	began, flowing := w.now, [MaxMembers][MaxMembers]bool{}
 	w.weather.delay = 0
 	w.intercept = func(m Message) bool {
 		if !flowing[m.From][m.To] && w.now < began+streamLife {

@@ -25,7 +25,7 @@ type pendingApply struct {
 func (n *Node) write(w Write) {
 	pending := pendingWrite{issued: n.now.Mono}
 	if w.Vote != nil {
-		n.vote, n.blank = *w.Vote, false
+		n.vote, n.blank, n.owed = *w.Vote, false, Position{}
 	}
 	if len(w.Entries) > 0 {
 		n.log.append(w.Entries)
@@ -48,7 +48,7 @@ func (n *Node) whenDurable(m Message) {
 func (n *Node) deliver(m Message) {
 	if m.To == n.cfg.Self {
 		n.step(m.Raft)
-	} else {
+	} else if !n.barred(m.To) {
 		n.remember(m)
 		n.out.Messages = append(n.out.Messages, m)
 	}
@@ -87,17 +87,13 @@ func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
 	for _, e := range committed {
 		pending.bytes += cost(e)
 		n.handed.Position = positionOf(e)
-		if len(e.Data) == 0 {
-			continue // raft's own first entry of a term
-		}
-		r, err := decodeRecord(e.Data)
-		if err != nil {
-			n.fail(err)
-			return
-		}
-		pending.Entries = append(pending.Entries, n.entryOf(e.GetIndex(), r))
-		if r.kind == kindMarker && n.leading != nil {
-			n.sendStatus(int(r.origin), r.id)
+		r, ok := decodeRecord(e.Data)
+		switch {
+		case !ok: // raft's own first entry of a term, or a liar's; it counts for nothing anywhere
+		case r.kind == kindMarker:
+			n.answerMarker(r)
+		default:
+			pending.Entries = append(pending.Entries, n.entryOf(e.GetIndex(), r))
 		}
 	}
 	pending.Through = n.handed
@@ -114,7 +110,7 @@ func (n *Node) entryOf(index uint64, r record) Entry {
 	if gap := time.Duration(n.handed.Time - previous); previous != 0 && gap >= minOutage {
 		entry.Outage = gap
 	}
-	if r.kind == kindCommand && r.origin == n.boot {
+	if r.kind == kindCommand && r.origin == n.boot && n.proposals.claim(r.id, r.command) {
 		entry.Proposal = r.id
 	}
 	return entry

@@ -45,7 +45,7 @@ type electionTimer struct {
 	// favourite is set until its first campaign, on the member whose log the others copy.
 	favourite bool
 	// sent is the latest that each member was sent since a leader was last heard.
-	sent [maxMembers]struct{ request, answer *raftpb.Message }
+	sent [MaxMembers]struct{ request, answer *raftpb.Message }
 }
 
 // startElectionTimer gives the first turn to the given member.
@@ -173,6 +173,7 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	e := &n.election
 	if n.leading != nil {
 		n.heardLeader(n.cfg.Self)
+		n.tickHandOver()
 		// A leader whose disk hangs falls silent, so that it is replaced.
 		if n.now.Mono >= e.nextHeartbeat && !n.diskStuck() {
 			e.nextHeartbeat = n.now.Mono + heartbeatInterval
@@ -219,7 +220,7 @@ func (n *Node) unavailable() error {
 	switch {
 	case n.gate != nil:
 		return ErrNotReady
-	case n.election.silence >= giveUp && !n.recovering():
+	case n.cutOff(), n.election.silence >= giveUp && !n.recovering():
 		return ErrNoLeader
 	}
 	return nil

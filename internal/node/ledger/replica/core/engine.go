@@ -91,9 +91,6 @@ func (n *Node) step(m *raftpb.Message) {
 }
 
 func (n *Node) receiveRaft(from int, m *raftpb.Message) {
-	if m.GetFrom() != raftID(from) {
-		return
-	}
 	kind := m.GetType()
 	if kind == raftpb.MsgPreVoteResp && n.endorsements != nil {
 		n.endorsements[from] = m
@@ -110,20 +107,18 @@ func (n *Node) receiveRaft(from int, m *raftpb.Message) {
 	if isCanvass(kind) && m.GetTerm() > n.raft.BasicStatus().GetTerm() {
 		n.abandon(from) // a leader does not canvass
 	}
-	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
-	if !fromLeader {
-		n.step(m)
-		return
-	}
-	if kind != raftpb.MsgApp {
+	if kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap {
 		n.drainEngine() // so that n.log is all that raft has
 	}
-	if m.GetTerm() >= n.vote.Term {
-		n.heardLeader(from)
-		if kind == raftpb.MsgHeartbeat && m.GetCommit() > n.log.last.Index {
-			n.fail(ErrForgotten)
-			return
+	if err := n.screenAgainstEngine(m); err != nil {
+		if err != errLate {
+			n.complain(from, err)
 		}
+		return
+	}
+	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+	if fromLeader && m.GetTerm() >= n.vote.Term {
+		n.heardLeader(from)
 		if kind == raftpb.MsgSnap && n.lacks(m.GetSnapshot().GetMetadata()) {
 			n.catchUp(from, m.GetSnapshot().GetMetadata().GetIndex())
 			return
@@ -191,6 +186,9 @@ func (n *Node) route(m *raftpb.Message) {
 		n.handOut(m.Entries, m.Responses)
 	default:
 		n.deliver(Message{From: n.cfg.Self, To: memberOf(m.GetTo()), Raft: m})
+		if m.GetType() == raftpb.MsgHeartbeat && n.leading != nil {
+			n.leading.readsSent = max(n.leading.readsSent, readsOf(m))
+		}
 		if m.GetType() == raftpb.MsgSnap {
 			// It is only a notice, so let raft repeat it with each heartbeat.
 			n.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
@@ -215,6 +213,6 @@ func (n *Node) noteRole() {
 		}
 		n.leading = nil
 	case n.leading == nil || n.leading.term != term:
-		n.leading = newLeadership(term, n.now.Mono)
+		n.leading = &leadership{term: term, nextTick: n.now.Mono, enoughAt: n.awake}
 	}
 }

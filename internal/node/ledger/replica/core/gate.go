@@ -46,6 +46,7 @@ type gate struct {
 	term   uint64
 	target Position // the log must be at least this up to date
 	source int      // who has such a log
+	passed []int    // who was the source, and failed
 
 	witnesses []int            // whose blobs are being copied
 	listers   []*peerpb.Status // by member: the processes that must list them
@@ -95,7 +96,7 @@ func (n *Node) tickGate() {
 	case needingSnapshot:
 		if len(n.writes) == 0 && len(n.applies) == 0 && n.blobsFor == nil {
 			g.stage = fetchingSnapshot
-			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
+			n.out.Snapshot = n.snapshotFetch()
 		}
 	case awaitingBlobs:
 		n.awaitBlobs()
@@ -166,6 +167,7 @@ func (n *Node) status(id uint64) *peerpb.Status {
 		Term:  max(n.vote.Term, n.log.last.Term),
 		Last:  n.log.last.wire(),
 		Blank: n.blank,
+		Owed:  n.owed.wire(),
 		Open:  n.gate == nil,
 	}
 }
@@ -210,6 +212,9 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 // that messages to it are no longer dropped. That answers the first poll, which
 // asks no more than which process is running.
 func (n *Node) Connected(peer int, boot uint64) {
+	if n.barred(peer) {
+		return
+	}
 	n.pingPeer(peer)
 	n.resendLost(peer)
 	n.resendElection(peer)
@@ -246,24 +251,31 @@ func (n *Node) concludePoll() {
 		return
 	}
 	g.answers[n.cfg.Self] = n.status(g.request)
-	blank := 0
 	for member, answer := range g.answers {
-		if answer.GetBlank() {
-			blank++
-		}
 		g.term = max(g.term, answer.GetTerm())
-		if last := position(answer.GetLast()); g.target.behind(last) {
+		if last := position(answer.GetLast()); g.target.Behind(last) {
 			g.target, g.source = last, member
 		}
 	}
-	if blank >= n.majority() {
-		n.restartGate(fmt.Sprintf("%d of %d disks are blank, so confirmed entries may be lost", blank, n.cfg.Members))
+	if blank := n.blankMembers(); len(blank) >= n.majority() {
+		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, so confirmed entries may be lost; see the runbook on a reset", fromOne(blank)))
 		return
 	}
 	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
 		n.endorse(g.source, g.term+1)
 	}
 	n.copyFrom(n.log.last.Index)
+}
+
+// blankMembers lists those who may have acknowledged entries that the best log lacks.
+// One that lost its database, but knows where its log ended, may be able to rule that out.
+func (n *Node) blankMembers() (members []int) {
+	for member, answer := range n.gate.answers {
+		if n.barred(member) || answer.GetBlank() || n.gate.target.Behind(position(answer.GetOwed())) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 // spendVote records a vote for itself in any term in which this replica may

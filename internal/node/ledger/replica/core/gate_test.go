@@ -130,7 +130,7 @@ func skipMarker(m *machine) {
 	best, from := &peerpb.Status{Id: n.gate.marker}, 0
 	for peer, answer := range n.gate.answers {
 		best.Term = max(best.Term, answer.GetTerm())
-		if position(best.Last).behind(position(answer.GetLast())) {
+		if position(best.Last).Behind(position(answer.GetLast())) {
 			best.Last, from = answer.GetLast(), peer
 		}
 	}
@@ -242,7 +242,7 @@ func onlyCopyIsDown(w *world) {
 	w.machines[a].commit(moment)
 	w.machines[a].crash()
 	w.machines[b].restartWith(blankDisk)
-	w.cut = [5][5]bool{}
+	w.cut = [MaxMembers][MaxMembers]bool{}
 	s.finish()
 }
 
@@ -374,7 +374,7 @@ func TestStatusCoversTheLeadersUnwrittenEntries(t *testing.T) {
 		acknowledged := follower.disk.Last
 		follower.restartWith(blankDisk)
 		w.runUntil(time.Minute+time.Second, follower.open)
-		if follower.open() && follower.disk.Last.behind(acknowledged) {
+		if follower.open() && follower.disk.Last.Behind(acknowledged) {
 			violated("the gate opened at %v, after acknowledging %v", follower.disk.Last, acknowledged)
 		}
 	})

@@ -17,10 +17,6 @@ var (
 	ErrOverloaded = errors.New("replica: overloaded")
 )
 
-// ErrForgotten stops a replica that has lost entries which it acknowledged, and
-// did not get them back at the gate. It takes more bad disks than are tolerated.
-var ErrForgotten = errors.New("replica: the leader counts on entries that this replica does not have")
-
 // An Instant is a reading of the machine's two clocks.
 type Instant struct {
 	Mono time.Duration // since any fixed moment; never jumps
@@ -30,8 +26,8 @@ type Instant struct {
 // A Position identifies a log entry, and with it all the entries before it.
 type Position struct{ Term, Index uint64 }
 
-// behind is raft's order on logs, given their last entries.
-func (p Position) behind(q Position) bool {
+// Behind is raft's order on logs, given their last entries.
+func (p Position) Behind(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
 }
 
@@ -55,13 +51,19 @@ type State struct {
 	Base    Position // the entry before the first that the log still holds
 	Last    Position
 	Applied Progress
+	// Owed is where the log ended in a database that has been lost, if that is known.
+	// The first Write of a Vote clears it.
+	Owed Position
 }
 
 // A LogReader reads back entries from Writes that have been reported durable.
 type LogReader interface {
 	// Entries returns those in [lo, hi), stopping early, though not before the
-	// first, when their data passes maxBytes.
-	Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
+	// first, when their data passes maxBytes. Raft cannot do without them, so if the
+	// disk is damaged it stops the replica and does not return.
+	Entries(lo, hi, maxBytes uint64) []*raftpb.Entry
+	// Offer is Entries for a peer, which can ask another. It fails if the disk is damaged.
+	Offer(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error)
 }
 
 // A Message travels between members, who are numbered from zero. Exactly one of
@@ -97,11 +99,17 @@ type Entry struct {
 	Proposal uint64 // its id, if it was proposed by this Node, and otherwise zero
 }
 
-// A SnapshotFetch asks for a peer's applied state, which must reach AtLeast, to
-// replace the local state and the whole log, atomically.
+// A SnapshotFetch asks for a peer's applied state to replace the local state and
+// the whole log, atomically. The state must be one that Admits allows.
 type SnapshotFetch struct {
 	From    int
 	AtLeast uint64
+	latest  Progress
+}
+
+// Admits reports whether a state that has come so far will do.
+func (f SnapshotFetch) Admits(at Progress) bool {
+	return f.AtLeast <= at.Index && at.Index <= f.latest.Index && at.Term <= f.latest.Term && at.Time <= f.latest.Time
 }
 
 // An Outcome ends a proposal or a read.
@@ -123,6 +131,8 @@ type Output struct {
 	BlobsFrom []int
 	Failed    []Outcome // proposals that will not be seen in an Apply
 	Reads     []Outcome
+	// Rebuild says that a Damaged replica can be spared, and should start again on an empty database.
+	Rebuild bool
 	// Fatal means that the Node must not be used again.
 	Fatal error
 }
@@ -133,11 +143,13 @@ type Status struct {
 	Waiting string // why it is at the gate, or empty
 	// Recovering is set for a moment after an outage, while a leader is expected.
 	Recovering bool
-	Leader     int // -1 if none is known
+	Leader     int // -1 if none is known, or this replica is cut off
 	Term       uint64
 	Committed  uint64
 	Applied    uint64
 	Elections  uint64
+	Damaged    bool
+	Refused    uint64        // how many of its peers' messages it has refused
 	RoundTrip  time.Duration // to the nearest peer, or zero if none is heard
 	CacheBytes uint64        // of the log's entries that are in memory
 }

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"maps"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -25,12 +27,18 @@ const tickSpacing = 10 * time.Millisecond
 // their proposers send again.
 const maxQueuedBytes = 2 * maxPendingBytes
 
+// maxProposers bounds the processes of one member that a leader keeps track of.
+const maxProposers = 256
+
 // leadership is the state of a leader, which ends with its term.
 type leadership struct {
 	term        uint64
 	queue       []record // waiting for their stamps
 	queuedBytes int
-	proposers   map[uint64]*proposer // by boot id
+	proposers   [MaxMembers]map[uint64]*proposer // by boot id
+	markers     [MaxMembers]uint64               // the latest that each member has asked for, until it is appended
+	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
+	enoughAt    time.Duration                    // on Node.awake: when it last heard Config.Signers members
 
 	begun     bool // it has stamped an entry
 	lastStamp int64
@@ -47,8 +55,15 @@ type proposer struct {
 	taken  map[uint64]bool
 }
 
-func newLeadership(term uint64, now time.Duration) *leadership {
-	return &leadership{term: term, proposers: map[uint64]*proposer{}, nextTick: now}
+// finishBelow forgets the proposals that their sender no longer waits for.
+func (p *proposer) finishBelow(oldest uint64) {
+	if oldest > p.oldest && oldest-p.oldest > uint64(len(p.taken)) {
+		maps.DeleteFunc(p.taken, func(id uint64, _ bool) bool { return id < oldest })
+		p.oldest = oldest
+	}
+	for ; p.oldest < oldest; p.oldest++ {
+		delete(p.taken, p.oldest)
+	}
 }
 
 func (l *leadership) enqueue(r record) bool {
@@ -62,19 +77,25 @@ func (l *leadership) enqueue(r record) bool {
 }
 
 // acceptProposal queues a proposal meant for this term, unless it is a repeat.
-func (n *Node) acceptProposal(p *peerpb.Proposal) {
+func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 	l := n.leading
 	if l == nil || l.term != p.GetTerm() {
 		return
 	}
-	from := l.proposers[p.GetBoot()]
+	if l.proposers[member] == nil {
+		l.proposers[member] = map[uint64]*proposer{}
+	}
+	from := l.proposers[member][p.GetBoot()]
 	if from == nil {
+		if len(l.proposers[member]) >= maxProposers {
+			// To forget one might apply a command twice. A new term starts afresh.
+			n.handOver()
+			return
+		}
 		from = &proposer{oldest: p.GetOldest(), taken: map[uint64]bool{}}
-		l.proposers[p.GetBoot()] = from
+		l.proposers[member][p.GetBoot()] = from
 	}
-	for ; from.oldest < p.GetOldest(); from.oldest++ {
-		delete(from.taken, from.oldest)
-	}
+	from.finishBelow(p.GetOldest())
 	if p.GetId() < from.oldest || from.taken[p.GetId()] {
 		return
 	}
@@ -83,11 +104,35 @@ func (n *Node) acceptProposal(p *peerpb.Proposal) {
 	}
 }
 
-// acceptMarker queues a gated peer's marker. handOut answers when it commits.
+// acceptMarker notes a gated peer's marker. answerMarker follows when it commits.
 func (n *Node) acceptMarker(from int, id uint64) {
 	if n.leading != nil {
-		n.leading.enqueue(record{kind: kindMarker, origin: uint64(from), id: id})
+		n.leading.markers[from] = id
 	}
+}
+
+// appendMarkers does not wait for Config.Signers, since the markers' askers may be
+// among them. So a marker has no stamp: it must not make an outage look like service.
+func (n *Node) appendMarkers() {
+	for peer := range n.peers {
+		if id := n.leading.markers[peer]; id != 0 {
+			n.leading.markers[peer] = 0
+			marker := record{kind: kindMarker, origin: uint64(peer), id: id}
+			n.appendEntries([]*raftpb.Entry{{Data: marker.encode()}})
+		}
+	}
+}
+
+func (n *Node) answerMarker(r record) {
+	for peer := range n.peers {
+		if n.leading != nil && r.origin == uint64(peer) {
+			n.sendStatus(peer, r.id)
+		}
+	}
+}
+
+func (n *Node) appendEntries(entries []*raftpb.Entry) {
+	n.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(n.cfg.Self)), Entries: entries})
 }
 
 // untilDeadline says how far off the application's deadline is, if this node
@@ -115,9 +160,14 @@ func (n *Node) appendQueued() {
 	if l == nil || !n.clock.agreed || n.diskStuck() {
 		return
 	}
-	probing := l.probeIndex > n.raft.BasicStatus().GetCommit()
-	if probing && n.now.Mono-l.probeAt > stallAfter {
+	status := n.raft.BasicStatus()
+	probing := l.probeIndex > status.GetCommit()
+	if status.LeadTransferee != raft.None || (probing && n.now.Mono-l.probeAt > stallAfter) {
 		return
+	}
+	n.appendMarkers()
+	if !n.hears(n.cfg.Signers) {
+		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	if n.tickIsDue() {
 		l.queue = append(l.queue, record{kind: kindTick})
@@ -137,7 +187,7 @@ func (n *Node) appendQueued() {
 	if !probing {
 		l.probeIndex, l.probeAt = n.log.last.Index+1, n.now.Mono
 	}
-	n.step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(raftID(n.cfg.Self)), Entries: entries})
+	n.appendEntries(entries)
 	if !l.begun {
 		l.begun = true
 		// Raft has just sent its own empty entry, and would send no more until that

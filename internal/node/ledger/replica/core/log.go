@@ -63,6 +63,33 @@ func (l *log) contains(p Position) (bool, error) {
 	return term == p.Term, err
 }
 
+// offer returns the entries after an index for a peer to copy, and the position
+// at that index, which must lie in the log or be its base. It fails if they are damaged
+// and applied, for then others have them. Damage further on stops the replica, as
+// it would if raft met it: the peers would otherwise wait for this log for ever.
+func (l *log) offer(after, applied, maxBytes uint64) (previous Position, entries []*raftpb.Entry, err error) {
+	read := func(lo, maxBytes uint64) ([]*raftpb.Entry, error) {
+		if first := l.firstCached(); lo < first && after < applied {
+			return l.disk.Offer(lo, first, maxBytes)
+		}
+		return l.Entries(lo, l.last.Index+1, maxBytes)
+	}
+	switch after {
+	case l.last.Index:
+		return l.last, nil, nil
+	case l.base.Index:
+		previous = l.base
+	default:
+		entries, err = read(after, 0)
+		if err != nil {
+			return previous, nil, err
+		}
+		previous = positionOf(entries[0])
+	}
+	entries, err = read(after+1, maxBytes)
+	return previous, entries, err
+}
+
 // The rest is as raft.Storage describes it.
 
 func (l *log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
@@ -90,7 +117,7 @@ func (l *log) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	case hi > l.last.Index+1:
 		return nil, raft.ErrUnavailable
 	case lo < first:
-		return l.disk.Entries(lo, min(hi, first), maxBytes)
+		return l.disk.Entries(lo, min(hi, first), maxBytes), nil
 	}
 	return slices.Clone(firstBytes(l.cache[lo-first:hi-first], maxBytes)), nil
 }

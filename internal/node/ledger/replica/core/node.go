@@ -20,12 +20,14 @@ import (
 // tickInterval is how often a Node that is waiting for something looks at its timers.
 const tickInterval = 10 * time.Millisecond
 
-// maxMembers is the size of the largest ledger.
-const maxMembers = 5
+// MaxMembers is the size of the largest ledger.
+const MaxMembers = 7
 
 // Config is what stays fixed over a Node's life.
 type Config struct {
 	Self, Members int
+	Signers       int   // how many members must be open for time to run; a majority if less
+	Barred        []int // members that count as gone, with blank disks
 	Disk          LogReader
 	Rand          *rand.Rand // the only source of chance; fresh for each start
 	Logger        *slog.Logger
@@ -40,9 +42,13 @@ type Node struct {
 	cfg  Config
 	boot uint64
 	now  Instant
-	out  Output
+	// awake is the time for which this process has been running, and not paused or starved.
+	awake time.Duration
+	out   Output
 
 	blank   bool
+	owed    Position
+	damage  *damage // nil while the disk is thought sound
 	vote    Vote
 	log     *log
 	writes  []pendingWrite
@@ -62,6 +68,9 @@ type Node struct {
 	// endorsements are the pre-votes, by member, that came before the first campaign. They are nil after it.
 	endorsements []*raftpb.Message
 
+	members [MaxMembers]member
+	refused uint64 // messages that failed screening
+
 	leader     int
 	leading    *leadership // set while this node leads
 	election   electionTimer
@@ -80,11 +89,13 @@ type Node struct {
 
 // New starts a Node at the gate. deadline is the application's next one.
 func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
+	cfg.Signers = max(cfg.Signers, cfg.Members/2+1)
 	n := &Node{
 		cfg:      cfg,
 		boot:     cfg.Rand.Uint64(),
 		now:      now,
 		blank:    disk.Blank,
+		owed:     disk.Owed,
 		vote:     disk.Vote,
 		log:      newLog(cfg, disk),
 		handed:   disk.Applied,
@@ -109,6 +120,7 @@ func (n *Node) Boot() uint64 { return n.boot }
 func (n *Node) Advance(now Instant) {
 	elapsed := now.Mono - n.now.Mono
 	n.now = now
+	n.awake += min(elapsed, maxStep)
 	n.tickClock()
 	if n.gate != nil {
 		n.tickGate()
@@ -150,8 +162,16 @@ func (n *Node) calm() bool {
 
 // Receive takes a message from another member.
 func (n *Node) Receive(m Message) {
+	if n.barred(m.From) {
+		return
+	}
+	if err := n.screen(m); err != nil {
+		n.complain(m.From, err)
+		return
+	}
 	n.heardFrom(m.From)
 	if m.Raft != nil {
+		n.heardRaft(m.From, m.Raft)
 		n.receiveRaft(m.From, m.Raft)
 		return
 	}
@@ -166,9 +186,9 @@ func (n *Node) Receive(m Message) {
 	case *peerpb.Control_LogRequest:
 		n.sendLogChunk(m.From, kind.LogRequest)
 	case *peerpb.Control_LogChunk:
-		n.receiveLogChunk(kind.LogChunk)
+		n.receiveLogChunk(m.From, kind.LogChunk)
 	case *peerpb.Control_Proposal:
-		n.acceptProposal(kind.Proposal)
+		n.acceptProposal(m.From, kind.Proposal)
 	case *peerpb.Control_Ping:
 		n.answerPing(m.From, kind.Ping)
 	case *peerpb.Control_Pong:
@@ -183,6 +203,7 @@ func (n *Node) Output() Output {
 	n.appendQueued()
 	n.drainEngine()
 	n.releaseReads()
+	n.out.Rebuild = n.dueToRebuild()
 	out := n.out
 	n.out = Output{}
 	return out
@@ -200,6 +221,11 @@ func (n *Node) Status() Status {
 		Elections:  n.elections,
 		RoundTrip:  n.clock.roundTrip(n.now),
 		CacheBytes: n.log.cacheBytes,
+		Damaged:    n.damage != nil,
+		Refused:    n.refused,
+	}
+	if n.cutOff() {
+		status.Leader = -1
 	}
 	if n.gate != nil {
 		status.Waiting = n.gate.waiting
@@ -211,10 +237,10 @@ func (n *Node) Status() Status {
 
 func (n *Node) majority() int { return n.cfg.Members/2 + 1 }
 
-// peers yields every member but this one.
+// peers yields every member but this one and those that are barred.
 func (n *Node) peers(yield func(int) bool) {
 	for member := range n.cfg.Members {
-		if member != n.cfg.Self && !yield(member) {
+		if member != n.cfg.Self && !n.barred(member) && !yield(member) {
 			return
 		}
 	}

@@ -198,7 +198,7 @@ func TestDistantReplicasElectAtTheFirstAttemptAfterAPartition(t *testing.T) {
 				w.isolate(m.id)
 			}
 			w.run(8 * time.Second)
-			w.cut = [5][5]bool{}
+			w.cut = [MaxMembers][MaxMembers]bool{}
 			w.run(3 * time.Second)
 			if now := w.leader().node.vote.Term; now != term+1 {
 				violated("it took %d terms", now-term)
@@ -214,7 +214,7 @@ func TestElectionFollowsSoonOnTheEndOfAPartition(t *testing.T) {
 				w.isolate(m.id)
 			}
 			w.run(8 * time.Second)
-			w.cut = [5][5]bool{}
+			w.cut = [MaxMembers][MaxMembers]bool{}
 			const limit = pingInterval + 2*turn
 			led := func() bool {
 				return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node.leading != nil })
@@ -322,7 +322,7 @@ func TestSnapshotNoticeForEntriesAlreadyHeld(t *testing.T) {
 			n.log.compaction.boundary = follower.disk.Last.Index
 			n.compact(n.cfg.LogBytes)
 		})
-		w.cut = [5][5]bool{}
+		w.cut = [MaxMembers][MaxMembers]bool{}
 		follower.step(func(n *Node) {
 			notice, _ := storage{log: leader.node.log, voters: n.voters()}.Snapshot()
 			m := &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: new(raftID(leader.id)), Term: new(n.vote.Term), Snapshot: notice}

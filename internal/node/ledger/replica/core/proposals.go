@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -8,6 +9,8 @@ import (
 
 const (
 	maxPendingBytes = 64 << 20
+	// maxWindow bounds the ids from a proposer's oldest unfinished proposal to its newest.
+	maxWindow = 1 << 20
 	// A proposal is sent again after resendAfter, and then ever less often.
 	resendAfter = 250 * time.Millisecond
 	// expireAfter ends a proposal or read that a live leader never answers, as
@@ -25,6 +28,7 @@ type proposal struct {
 	made     time.Duration
 	term     uint64 // of the last attempt, or zero
 	resendAt time.Duration
+	claimed  bool // its entry has been handed out
 }
 
 // proposals holds this node's unfinished proposals. Ids count up from one.
@@ -34,11 +38,30 @@ type proposals struct {
 	bytes    int
 }
 
+// pending returns nil for an id that is finished, or was never given out.
+func (ps *proposals) pending(id uint64) *proposal {
+	if id <= ps.finished || id-ps.finished > uint64(len(ps.window)) {
+		return nil
+	}
+	return ps.window[id-ps.finished-1]
+}
+
+// claim reports whether an entry is the one that a proposal waits for. A leader
+// may put any command under its id, and the proposer must not get that one's result.
+func (ps *proposals) claim(id uint64, command []byte) bool {
+	p := ps.pending(id)
+	if p == nil || p.claimed || !bytes.Equal(p.command, command) {
+		return false
+	}
+	p.claimed = true
+	return true
+}
+
 func (ps *proposals) remove(id uint64) {
-	slot := id - ps.finished - 1
-	if id <= ps.finished || ps.window[slot] == nil {
+	if ps.pending(id) == nil {
 		return
 	}
+	slot := id - ps.finished - 1
 	ps.bytes -= len(ps.window[slot].command) + entryOverhead
 	ps.window[slot] = nil
 	for len(ps.window) > 0 && ps.window[0] == nil {
@@ -55,7 +78,7 @@ func (n *Node) Propose(command []byte) (id uint64, err error) {
 	}
 	ps := &n.proposals
 	size := len(command) + entryOverhead
-	if ps.bytes+size > maxPendingBytes {
+	if ps.bytes+size > maxPendingBytes || len(ps.window) >= maxWindow {
 		return 0, ErrOverloaded
 	}
 	p := &proposal{id: ps.finished + uint64(len(ps.window)) + 1, command: command, made: n.now.Mono}
@@ -70,14 +93,14 @@ func (n *Node) attempt(p *proposal) {
 	term := n.lastLed
 	repeat := p.term == term && n.now.Mono >= p.resendAt
 	fresh := p.term < term && (p.term == 0 || p.term < n.applied.Term)
-	if n.leader < 0 || !repeat && !fresh {
+	if n.leader < 0 || (!repeat && !fresh) {
 		return
 	}
 	p.term = term
 	p.resendAt = n.now.Mono + resendAfter + (n.now.Mono-p.made)/2
 	message := &peerpb.Proposal{Term: term, Boot: n.boot, Id: p.id, Oldest: n.proposals.finished + 1, Command: p.command}
 	if n.leader == n.cfg.Self {
-		n.acceptProposal(message)
+		n.acceptProposal(n.cfg.Self, message)
 	} else {
 		n.send(n.leader, &peerpb.Control{Kind: &peerpb.Control_Proposal{Proposal: message}})
 	}

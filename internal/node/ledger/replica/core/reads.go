@@ -9,6 +9,8 @@ import (
 
 const (
 	maxPendingReads = 1 << 16
+	// readContextSize is that of a boot id and a round.
+	readContextSize = 16
 	// While a round is unanswered, newer reads share one that starts readGap
 	// later, so that a distant leader costs them one round trip and not two.
 	readGap   = 5 * time.Millisecond
@@ -57,7 +59,7 @@ func (n *Node) issueReads() {
 		return
 	}
 	since := n.now.Mono - r.askedAt
-	if r.asked == r.last && since < readRetry || r.asked > r.confirmed && since < readGap {
+	if (r.asked == r.last && since < readRetry) || (r.asked > r.confirmed && since < readGap) {
 		return
 	}
 	r.asked, r.askedAt = r.last, n.now.Mono
@@ -67,11 +69,14 @@ func (n *Node) issueReads() {
 }
 
 func (n *Node) confirmReads(state raft.ReadState) {
-	if len(state.RequestCtx) != 16 || binary.BigEndian.Uint64(state.RequestCtx) != n.boot {
+	if len(state.RequestCtx) != readContextSize || binary.BigEndian.Uint64(state.RequestCtx) != n.boot {
 		return
 	}
 	r := &n.reads
 	round := binary.BigEndian.Uint64(state.RequestCtx[8:])
+	if round > r.asked {
+		return // or every read to come would count as confirmed
+	}
 	for i := range r.waiting {
 		if id := r.waiting[i].id; r.confirmed < id && id <= round {
 			r.waiting[i].index = state.Index

@@ -1,14 +1,11 @@
 package core
 
-import (
-	"encoding/binary"
-	"errors"
-)
+import "encoding/binary"
 
 // A record is the data of a log entry.
 type record struct {
 	kind  byte
-	stamp int64 // the leader's estimate of ledger time, in Unix nanoseconds
+	stamp int64 // the leader's estimate of ledger time, in Unix nanoseconds; zero in a marker
 	// origin and id say who is waiting for it: for a command, the proposer's
 	// boot id and the proposal's id; for a marker, a member and its request.
 	origin, id uint64
@@ -23,8 +20,6 @@ const (
 	recordHeader = 1 + 3*8
 )
 
-var errRecord = errors.New("replica: the log holds an entry that this version cannot read")
-
 func (r record) encode() []byte {
 	data := make([]byte, 0, recordHeader+len(r.command))
 	data = append(data, r.kind)
@@ -34,9 +29,9 @@ func (r record) encode() []byte {
 	return append(data, r.command...)
 }
 
-func decodeRecord(data []byte) (record, error) {
+func decodeRecord(data []byte) (r record, ok bool) {
 	if len(data) < recordHeader || data[0] < kindTick || data[0] > kindMarker {
-		return record{}, errRecord
+		return record{}, false
 	}
 	return record{
 		kind:    data[0],
@@ -44,5 +39,5 @@ func decodeRecord(data []byte) (record, error) {
 		origin:  binary.BigEndian.Uint64(data[9:]),
 		id:      binary.BigEndian.Uint64(data[17:]),
 		command: data[recordHeader:],
-	}, nil
+	}, true
 }

@@ -13,11 +13,12 @@ type image struct {
 	entries []*raftpb.Entry // after Base
 	digest  uint64          // the application's state: a hash of all it applied
 	blobs   uint64          // a bit for each blob held
+	damaged bool            // in a place that only copying reads
 }
 
 func (im *image) write(w Write) {
 	if w.Vote != nil {
-		im.Vote, im.Blank = *w.Vote, false
+		im.Vote, im.Blank, im.Owed = *w.Vote, false, Position{}
 	}
 	if len(w.Entries) > 0 {
 		first := w.Entries[0].GetIndex()
@@ -61,8 +62,15 @@ func (d *disk) sync(version int) {
 func (d *disk) changeAndSync(edit func(*image)) { d.sync(d.change(edit)) }
 
 // Entries reads the synced version, which is all that a LogReader promises.
-func (d *disk) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+func (d *disk) Entries(lo, hi, maxBytes uint64) []*raftpb.Entry {
 	im := d.versions[0]
 	entries := im.entries[lo-im.Base.Index-1 : hi-im.Base.Index-1]
-	return slices.Clone(firstBytes(entries, maxBytes)), nil
+	return slices.Clone(firstBytes(entries, maxBytes))
+}
+
+func (d *disk) Offer(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if d.damaged {
+		return nil, errFetch
+	}
+	return d.Entries(lo, hi, maxBytes), nil
 }

@@ -21,7 +21,9 @@ type judge struct {
 	deadlines  []time.Time       // in order
 	blobs      int
 
-	reads, snapshots int
+	reads, snapshots, rebuilds int
+	// lies is set while a liar is about, which can split the history and lead any term.
+	lies bool
 }
 
 func newJudge() judge {
@@ -47,7 +49,8 @@ func (j *judge) apply(m *machine, im *image, a Apply) {
 		if e.Index <= im.Applied.Index || e.Time.UnixNano() < im.Applied.Time {
 			violated("replica %d goes back from %+v to %+v", m.id, im.Applied, e)
 		}
-		if ahead := e.Time.Sub(genesisTime.Add(m.w.now)); ahead > 0 {
+		ahead := e.Time.Sub(genesisTime.Add(m.w.now))
+		if ahead > stampSlack || (ahead > 0 && !j.lies) {
 			violated("entry %d is %v ahead of the true time", e.Index, ahead)
 		}
 		j.skipTo(m, im, e.Index-1)
@@ -79,7 +82,7 @@ func mix(digest uint64, values ...uint64) uint64 {
 }
 
 func (j *judge) record(m *machine, index, digest uint64) {
-	if first, ok := j.digests[index]; ok && first != digest {
+	if first, ok := j.digests[index]; ok && first != digest && !j.lies {
 		violated("replica %d has a different history at entry %d", m.id, index)
 	}
 	j.digests[index] = digest
@@ -90,7 +93,7 @@ func (j *judge) applyCommand(m *machine, e Entry) uint64 {
 		return 0
 	}
 	command := binary.BigEndian.Uint64(e.Command)
-	if first, ok := j.appliedAt[command]; ok && first != e.Index {
+	if first, ok := j.appliedAt[command]; ok && first != e.Index && !j.lies {
 		violated("command %d is applied at both %d and %d", command, first, e.Index)
 	}
 	j.appliedAt[command] = e.Index
@@ -107,7 +110,7 @@ func (j *judge) observe(m *machine, out Output) {
 		violated("replica %d stops: %v", m.id, out.Fatal)
 	}
 	if n.leading != nil {
-		if boot, ok := j.leaders[n.leading.term]; ok && boot != n.boot {
+		if boot, ok := j.leaders[n.leading.term]; ok && boot != n.boot && !j.lies {
 			violated("term %d has two leaders", n.leading.term)
 		} else if !ok {
 			m.w.tracef("%d leads term %d", m.id, n.leading.term)
@@ -122,7 +125,7 @@ func (j *judge) observe(m *machine, out Output) {
 			continue
 		}
 		j.reads++
-		if m.disk.Applied.Index < m.reads[read.ID] {
+		if m.disk.Applied.Index < m.reads[read.ID] && !j.lies {
 			violated("a read on replica %d sees %d, after %d was applied", m.id, m.disk.Applied.Index, m.reads[read.ID])
 		}
 	}

@@ -15,6 +15,7 @@ type machine struct {
 	backups []image
 	bad     bool // its disk was swapped, and it has not passed the gate since
 	skew    time.Duration
+	barred  []int
 	*process
 	node *Node // nil while it is down
 }
@@ -56,6 +57,8 @@ func (m *machine) boot() {
 	m.node = New(Config{
 		Self:         m.id,
 		Members:      len(w.machines),
+		Signers:      w.signers,
+		Barred:       m.barred,
 		Disk:         &m.disk,
 		Rand:         rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		Logger:       slog.New(slog.DiscardHandler),
@@ -64,7 +67,11 @@ func (m *machine) boot() {
 		CacheBytes:   4 * entryOverhead,
 		MessageBytes: 200,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
-	m.step(func(*Node) {})
+	m.step(func(n *Node) {
+		if m.disk.damaged {
+			n.Damaged()
+		}
+	})
 	for _, other := range w.machines {
 		if w.handshakes && other != m {
 			m.connect(other)
@@ -111,6 +118,23 @@ func (m *machine) swapDisk(im image) {
 
 var blankDisk = image{State: State{Blank: true}}
 
+// loseDatabase leaves what the real store keeps outside its database.
+func (m *machine) loseDatabase() {
+	m.crash()
+	old := m.disk.image
+	owed := old.Last
+	if owed.Behind(old.Owed) {
+		owed = old.Owed
+	}
+	m.swapDisk(image{State: State{Blank: old.Blank, Vote: old.Vote, Owed: owed}, blobs: old.blobs})
+}
+
+func (m *machine) damage() {
+	m.w.tracef("damage the disk of %d", m.id)
+	m.disk.changeAndSync(func(im *image) { im.damaged = true })
+	m.step((*Node).Damaged)
+}
+
 func (m *machine) resume() {
 	if m.node == nil || !m.paused {
 		return
@@ -152,6 +176,12 @@ func (m *machine) step(event func(*Node)) {
 	m.bad = m.bad && !m.open()
 	for _, message := range out.Messages {
 		w.send(message)
+	}
+	if out.Rebuild {
+		w.judge.rebuilds++
+		m.loseDatabase()
+		m.boot()
+		return
 	}
 	m.write(out.Writes)
 	m.apply(out.Applies)
@@ -222,7 +252,7 @@ func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
 	var source image
 	m.fetch(func() bool {
 		source = m.w.machines[fetch.From].disk.image
-		return m.reaches(fetch.From) && source.Applied.Index >= fetch.AtLeast
+		return m.reaches(fetch.From) && !source.damaged && fetch.Admits(source.Applied)
 	}, func(n *Node) {
 		at := source.Applied
 		m.disk.changeAndSync(func(im *image) {

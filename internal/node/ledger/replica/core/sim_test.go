@@ -2,6 +2,7 @@ package core
 
 import (
 	"flag"
+	"fmt"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,20 @@ func membersFor(seed uint64) int {
 	}
 	return 3 + 2*int(seed%2)
 }
+
+// A size is a network of so many members, of whom so many sign a checkpoint.
+type size struct{ signers, members int }
+
+func (s size) String() string { return fmt.Sprintf("%d of %d", s.signers, s.members) }
+
+func (s size) world(seed uint64) *world {
+	w := newWorld(seed, s.members)
+	w.signers = s.signers
+	return w
+}
+
+// otherSizes are those that membersFor leaves out.
+var otherSizes = []size{{2, 2}, {3, 3}, {3, 4}, {4, 5}, {4, 6}, {4, 7}, {5, 7}}
 
 // A storm is one random schedule. Each draws its own mix of faults, since a bug
 // that needs one fault several times over is rare in an even mix.
@@ -52,6 +67,9 @@ func randomSchedule(w *world) {
 		for range w.rand.IntN(3) {
 			s.faults = append(s.faults, fault)
 		}
+	}
+	if w.rot {
+		s.faults = append(s.faults, s.damage)
 	}
 	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
 	w.handshakes = w.chance(0.7)
@@ -124,13 +142,7 @@ func (s *storm) powerCut(*machine) {
 
 // spoilDisk restarts a machine with an empty or old disk, if one more is tolerated.
 func (s *storm) spoilDisk(m *machine) {
-	bad := 1
-	for _, other := range s.machines {
-		if other != m && other.bad {
-			bad++
-		}
-	}
-	if bad <= len(s.machines)/2 {
+	if s.tolerates(m) {
 		if len(m.backups) > 0 && s.chance(0.6) {
 			m.swapDisk(pick(s.world, m.backups...))
 		} else {
@@ -138,6 +150,29 @@ func (s *storm) spoilDisk(m *machine) {
 		}
 	}
 	s.restart(m)
+}
+
+// tolerates reports whether the network can bear the loss of this disk too.
+func (s *storm) tolerates(m *machine) bool {
+	bad := 1
+	for _, other := range s.machines {
+		if other != m && (other.bad || other.disk.damaged) {
+			bad++
+		}
+	}
+	return bad <= len(s.machines)/2
+}
+
+// damage spoils a database, so that it does not open or only so that it cannot be copied.
+func (s *storm) damage(m *machine) {
+	switch {
+	case !s.tolerates(m):
+	case s.chance(0.5):
+		m.loseDatabase()
+		s.restart(m)
+	default:
+		m.damage()
+	}
 }
 
 func (s *storm) pause(m *machine) {
@@ -166,7 +201,7 @@ func (s *storm) cutWhere(cut func(from, to int) bool) {
 	s.after(s.upTo(4*time.Second), func() {
 		if s.cut == made {
 			s.tracef("reconnect")
-			s.cut = [5][5]bool{}
+			s.cut = [MaxMembers][MaxMembers]bool{}
 		}
 	})
 }
@@ -196,7 +231,7 @@ func (s *storm) snapElection(*machine) {
 }
 
 func (s *storm) jumpClock(*machine) {
-	if len(s.machines) > 1 {
+	if len(s.machines) > 2 { // or the right clocks would be no majority
 		s.wrongClock.skew = pick(s.world, -time.Hour, -5*time.Second, 0, 5*time.Second, time.Hour)
 		s.tracef("the clock of %d is off by %v", s.wrongClock.id, s.wrongClock.skew)
 	}
@@ -241,6 +276,25 @@ func TestSimulation(t *testing.T) {
 	if n := runs.Load(); n >= 100 && (commands.Load() < 50*n || reads.Load() < 10*n || terms.Load() < 2*n || snapshots.Load() < n) {
 		t.Error("the schedules exercised too little to mean anything")
 	}
+}
+
+// TestSimulationOfOtherSizes adds the faults of damaged disks.
+func TestSimulationOfOtherSizes(t *testing.T) {
+	sizes := append([]size{{2, 3}, {3, 5}}, otherSizes...)
+	var rebuilds atomic.Int64
+	eachSeed(func(seed uint64) {
+		size := sizes[seed%uint64(len(sizes))]
+		w := size.world(seed)
+		w.rot = true
+		if *schedules == 1 {
+			w.trace = t.Logf
+		}
+		if err := w.play(randomSchedule); err != nil {
+			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
+		}
+		rebuilds.Add(int64(w.judge.rebuilds))
+	})
+	t.Logf("%d rebuilds", rebuilds.Load())
 }
 
 func TestSimulationReplays(t *testing.T) {

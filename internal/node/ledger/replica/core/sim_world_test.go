@@ -38,8 +38,10 @@ type world struct {
 	weather  weather
 	logBytes uint64
 	logAge   time.Duration
+	signers  int
+	rot      bool // random schedules damage disks too
 
-	cut [5][5]bool // from, to
+	cut [MaxMembers][MaxMembers]bool // from, to
 	// handshakes tells each process of its peers' as it starts, as well as polls do.
 	handshakes bool
 	// intercept sees each message as it is sent, and may take it.
@@ -177,7 +179,7 @@ func (w *world) leader() *machine {
 // a command of its own and then to hold the same, whole history.
 func (w *world) heal() {
 	w.tracef("heal")
-	w.weather, w.cut, w.intercept = calm, [5][5]bool{}, nil
+	w.weather, w.cut, w.intercept = calm, [MaxMembers][MaxMembers]bool{}, nil
 	for _, m := range w.machines {
 		m.boot()
 		m.resume()

@@ -83,7 +83,7 @@ func (l *link) run(fail func(error)) {
 		if l.n.ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, ErrSuperseded) {
+		if errors.Is(err, ErrSuperseded) && l.n.supersededAt(l.member) {
 			fail(err)
 			return
 		}

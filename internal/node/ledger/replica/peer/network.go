@@ -12,10 +12,12 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math/bits"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -32,7 +34,7 @@ const (
 )
 
 var (
-	// ErrSuperseded means that a peer has accepted a newer process as this member.
+	// ErrSuperseded means that peers have accepted a newer process as this member.
 	ErrSuperseded = errors.New("replica: another process has taken over this identity")
 	// ErrUnreachable means that there is no working connection to the peer.
 	ErrUnreachable = errors.New("the replica is unreachable")
@@ -44,6 +46,7 @@ type Config struct {
 	Self       int
 	Boot       uint64 // random for each process
 	Identities []ed25519.PublicKey
+	Barred     []int    // members that are neither called nor served
 	Configured []string // the addresses in the settings; Self's is announced
 	Saved      []string // the addresses that Save was last given, if any
 	NewClient  func(peer ed25519.PublicKey) *http.Client
@@ -67,8 +70,10 @@ type Network struct {
 	book    *book
 	links   []*link    // by member, with nil for this one
 	callers []*inbound // the same
-	mux     *http.ServeMux
-	ctx     context.Context
+	// superseded has a bit for each peer that says it has accepted a newer process.
+	superseded atomic.Uint32
+	mux        *http.ServeMux
+	ctx        context.Context
 }
 
 // New prepares a Network. Its handlers are cut short when ctx ends.
@@ -92,14 +97,25 @@ func New(ctx context.Context, cfg Config) *Network {
 }
 
 // Run keeps the streams up until New's context ends. It calls fail with
-// ErrSuperseded if a peer says that this process has been replaced.
+// ErrSuperseded if enough peers say that this process has been replaced.
 func (n *Network) Run(fail func(error)) {
 	var running sync.WaitGroup
 	for _, member := range n.Peers() {
-		running.Go(func() { n.links[member].run(fail) })
+		if !n.barred(member) {
+			running.Go(func() { n.links[member].run(fail) })
+		}
 	}
 	running.Wait()
 }
+
+// supersededAt notes a peer's word that this process has been replaced, and reports
+// whether to believe it. That takes more peers than can be lying.
+func (n *Network) supersededAt(member int) bool {
+	saying := bits.OnesCount32(n.superseded.Or(1<<member) | 1<<member)
+	return saying > len(n.links)/2
+}
+
+func (n *Network) barred(member int) bool { return slices.Contains(n.cfg.Barred, member) }
 
 // Peers lists the other members.
 func (n *Network) Peers() (peers []int) {
@@ -158,7 +174,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (n *Network) caller(r *http.Request) int {
 	proved := transport.Caller(r)
 	member := slices.IndexFunc(n.cfg.Identities, func(id ed25519.PublicKey) bool { return id.Equal(proved) })
-	if member == n.cfg.Self {
+	if member == n.cfg.Self || n.barred(member) {
 		return -1
 	}
 	return member

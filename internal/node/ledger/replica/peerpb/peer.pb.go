@@ -425,6 +425,7 @@ type Status struct {
 	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
 	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"` // never founded, and never through the gate
 	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`   // through the gate since it started
+	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`    // where its log ended before it lost its database, if it knows
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *Status) GetOpen() bool {
 		return x.Open
 	}
 	return false
+}
+
+func (x *Status) GetOwed() *Position {
+	if x != nil {
+		return x.Owed
+	}
+	return nil
 }
 
 type LogRequest struct {
@@ -813,7 +821,10 @@ func (x *Ping) GetSent() int64 {
 type Pong struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ping          *Ping                  `protobuf:"bytes,1,opt,name=ping,proto3" json:"ping,omitempty"`
-	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"` // Unix nanoseconds
+	Wall          int64                  `protobuf:"varint,2,opt,name=wall,proto3" json:"wall,omitempty"`       // Unix nanoseconds
+	Open          bool                   `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`       // through the gate
+	Damaged       bool                   `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"` // part of its disk cannot be read
+	Applied       uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +873,27 @@ func (x *Pong) GetWall() int64 {
 	return 0
 }
 
+func (x *Pong) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
+}
+
+func (x *Pong) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
+}
+
+func (x *Pong) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -888,14 +920,15 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\x9d\x01\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xd0\x01\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x121\n" +
 	"\x04last\x18\x04 \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04last\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x12\n" +
-	"\x04open\x18\x06 \x01(\bR\x04open\"2\n" +
+	"\x04open\x18\x06 \x01(\bR\x04open\x121\n" +
+	"\x04owed\x18\a \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04owed\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -917,10 +950,13 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\acommand\x18\x05 \x01(\fR\acommand\".\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"I\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\x91\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
-	"\x04wall\x18\x02 \x01(\x03R\x04wallBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
+	"\x04open\x18\x03 \x01(\bR\x04open\x12\x18\n" +
+	"\adamaged\x18\x04 \x01(\bR\adamaged\x12\x18\n" +
+	"\aapplied\x18\x05 \x01(\x04R\aappliedBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -960,15 +996,16 @@ var file_quorumglass_peer_v1_peer_proto_depIdxs = []int32{
 	11, // 7: quorumglass.peer.v1.Control.pong:type_name -> quorumglass.peer.v1.Pong
 	1,  // 8: quorumglass.peer.v1.Control.note:type_name -> quorumglass.peer.v1.Note
 	2,  // 9: quorumglass.peer.v1.Status.last:type_name -> quorumglass.peer.v1.Position
-	2,  // 10: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
-	2,  // 11: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
-	8,  // 12: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
-	10, // 13: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	2,  // 10: quorumglass.peer.v1.Status.owed:type_name -> quorumglass.peer.v1.Position
+	2,  // 11: quorumglass.peer.v1.LogChunk.last:type_name -> quorumglass.peer.v1.Position
+	2,  // 12: quorumglass.peer.v1.LogChunk.previous:type_name -> quorumglass.peer.v1.Position
+	8,  // 13: quorumglass.peer.v1.LogChunk.entries:type_name -> quorumglass.peer.v1.Entry
+	10, // 14: quorumglass.peer.v1.Pong.ping:type_name -> quorumglass.peer.v1.Ping
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_peer_v1_peer_proto_init() }

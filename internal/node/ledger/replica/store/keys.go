@@ -13,27 +13,27 @@ import (
 // A key's first byte says what it is. The order matters: a snapshot carries
 // everything from prefixProgress up, and replaces everything from prefixLog up.
 const (
-	prefixLocal    = 0x00 // the stamp, the vote and the peers' addresses
+	Local          = 0x00 // the stamp, the vote, the peers' addresses, and a key of package blob's
 	BlobIndex      = 0x01 // package blob's
 	prefixLog      = 0x02 // alone, the log's base; with an index, an entry
-	prefixProgress = 0x03
-	prefixKept     = 0x04 // with a blob's hash, its count of references
+	prefixSerial   = 0x03 // with the number of the last write
+	prefixProgress = 0x04
+	prefixKept     = 0x05 // with a blob's hash, its count of references
 	prefixEnd      = 0xff // the application's keys lie before this
 )
 
 // formatVersion is the first byte of the stamp and of a snapshot. It covers all
 // that is in the data folder: the log, the blobs and the application's keys.
-const formatVersion = 1
+const formatVersion = 2
 
 var (
-	stampKey     = []byte{prefixLocal, 's'}
-	voteKey      = []byte{prefixLocal, 'v'}
-	addressesKey = []byte{prefixLocal, 'a'}
+	stampKey     = []byte{Local, 's'}
+	voteKey      = []byte{Local, 'v'}
+	owedKey      = []byte{Local, 'o'}
+	addressesKey = []byte{Local, 'a'}
 	baseKey      = []byte{prefixLog}
 	progressKey  = []byte{prefixProgress}
 )
-
-var errCorrupt = errors.New("the store is corrupt")
 
 func entryKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{prefixLog}, index)

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,13 +19,16 @@ func (s *Store) readState() (state core.State, err error) {
 		return state, err
 	}
 	state.Blank = !voted
+	if _, err := load(s.db, owedKey, &state.Owed); err != nil {
+		return state, err
+	}
 	if _, err := load(s.db, baseKey, &state.Base); err != nil {
 		return state, err
 	}
 	if _, err := load(s.db, progressKey, &state.Applied); err != nil {
 		return state, err
 	}
-	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(state.Base.Index + 1), UpperBound: progressKey})
+	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(state.Base.Index + 1), UpperBound: []byte{prefixLog + 1}})
 	if err != nil {
 		return state, err
 	}
@@ -52,18 +57,24 @@ func (s *Store) Write(writes []core.Write) {
 	defer batch.Close()
 	for _, w := range writes {
 		if w.Vote != nil {
-			s.check(batch.Set(voteKey, encode(w.Vote), nil))
+			s.Check(batch.Set(voteKey, encode(w.Vote), nil))
+			s.Check(batch.Delete(owedKey, nil))
+			s.vote, s.owed = *w.Vote, core.Position{}
 		}
 		if len(w.Entries) > 0 {
 			s.appendEntries(batch, w.Entries)
 		}
 		if w.Base != nil {
-			s.check(batch.Set(baseKey, encode(w.Base), nil))
-			s.check(batch.DeleteRange(entryKey(0), entryKey(w.Base.Index+1), nil))
+			s.Check(batch.Set(baseKey, encode(w.Base), nil))
+			s.Check(batch.DeleteRange(entryKey(0), entryKey(w.Base.Index+1), nil))
 			s.logStart.Store(w.Base.Index + 1)
 		}
 	}
-	s.check(batch.Commit(pebble.Sync))
+	serial := s.serial.Load()
+	s.Check(errors.Join(batch.Delete(serialKey(serial), nil), batch.Set(serialKey(serial+1), nil, nil)))
+	s.Check(batch.Commit(pebble.Sync))
+	s.serial.Add(1)
+	s.promise()
 }
 
 func (s *Store) appendEntries(batch *pebble.Batch, entries []*raftpb.Entry) {
@@ -73,32 +84,50 @@ func (s *Store) appendEntries(batch *pebble.Batch, entries []*raftpb.Entry) {
 		copy(op.Key, key)
 		binary.BigEndian.PutUint64(op.Value, e.GetTerm())
 		copy(op.Value[8:], e.Data)
-		s.check(op.Finish())
+		s.Check(op.Finish())
 	}
-	last := entries[len(entries)-1].GetIndex()
-	if last < s.last {
-		s.check(batch.DeleteRange(entryKey(last+1), entryKey(s.last+1), nil))
+	last := entries[len(entries)-1]
+	if last.GetIndex() < s.last.Index {
+		s.Check(batch.DeleteRange(entryKey(last.GetIndex()+1), entryKey(s.last.Index+1), nil))
 	}
-	s.last = last
+	s.last = core.Position{Term: last.GetTerm(), Index: last.GetIndex()}
 }
 
 // Entries implements core.LogReader.
-func (s *Store) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+func (s *Store) Entries(lo, hi, maxBytes uint64) []*raftpb.Entry {
+	entries, err := s.Offer(lo, hi, maxBytes)
+	s.Check(err)
+	return entries
+}
+
+// Offer implements core.LogReader.
+func (s *Store) Offer(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.readEntries(lo, hi, maxBytes)
+	if isDamage(err) {
+		s.noteDamage(err)
+	}
+	return entries, err
+}
+
+func (s *Store) readEntries(lo, hi, maxBytes uint64) (entries []*raftpb.Entry, err error) {
 	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(lo), UpperBound: entryKey(hi)})
-	s.check(err)
+	if err != nil {
+		return nil, err
+	}
 	defer iter.Close()
-	var entries []*raftpb.Entry
 	var size uint64
 	iter.First()
 	for index := lo; index < hi; index++ {
-		s.check(iter.Error())
 		if !iter.Valid() || !bytes.Equal(iter.Key(), entryKey(index)) {
-			s.check(fmt.Errorf("%w: log entry %d is missing", errCorrupt, index))
+			return nil, cmp.Or(iter.Error(), fmt.Errorf("%w: log entry %d is missing", errCorrupt, index))
 		}
 		at, err := entryPosition(iter.Key(), iter.Value())
-		s.check(err)
+		if err != nil {
+			return nil, err
+		}
 		data := iter.Value()[8:]
-		if size += uint64(len(data)); index > lo && size > maxBytes {
+		size += uint64(len(data))
+		if index > lo && size > maxBytes {
 			break
 		}
 		entries = append(entries, &raftpb.Entry{Term: &at.Term, Index: &at.Index, Data: bytes.Clone(data)})

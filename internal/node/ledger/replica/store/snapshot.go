@@ -48,15 +48,15 @@ func (s *Store) WriteSnapshot(w io.Writer) error {
 	return errors.Join(writeField(buffered, nil), buffered.Flush())
 }
 
-// ReceiveSnapshot spools a snapshot, which must reach index atLeast, into a table
-// file beside the database.
-func (s *Store) ReceiveSnapshot(r io.Reader, atLeast uint64) (core.Progress, error) {
+// ReceiveSnapshot spools a snapshot, if admits allows its progress, into a
+// table file beside the database.
+func (s *Store) ReceiveSnapshot(r io.Reader, admits func(core.Progress) bool) (core.Progress, error) {
 	disk, name := s.cfg.Disk, s.path(incomingName)
 	file, _ := disk.Create(name, vfs.WriteCategoryUnspecified)
 	// Writing back as it goes keeps the last fsync short.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	progress, err := spool(table, bufio.NewReaderSize(r, snapshotBuffer), atLeast)
+	progress, err := s.spool(table, bufio.NewReaderSize(r, snapshotBuffer), admits)
 	if err := errors.Join(err, table.Close()); err != nil {
 		disk.Check(disk.RemoveAll(name))
 		return core.Progress{}, err
@@ -69,11 +69,13 @@ func (s *Store) ReceiveSnapshot(r io.Reader, atLeast uint64) (core.Progress, err
 func (s *Store) InstallSnapshot(received core.Progress) {
 	replaced := pebble.KeyRange{Start: []byte{prefixLog}, End: []byte{prefixEnd}}
 	_, err := s.db.IngestAndExcise(context.Background(), []string{s.path(incomingName)}, nil, nil, replaced)
-	s.check(err)
-	s.last = received.Index
+	s.Check(err)
+	s.last = received.Position
+	s.serial.Add(1)
+	s.promise()
 }
 
-func spool(table *sstable.Writer, r *bufio.Reader, atLeast uint64) (progress core.Progress, err error) {
+func (s *Store) spool(table *sstable.Writer, r *bufio.Reader, admits func(core.Progress) bool) (progress core.Progress, err error) {
 	if version, err := r.ReadByte(); err != nil || version != formatVersion {
 		return progress, fmt.Errorf("%w: it is not of format %d", errSnapshot, formatVersion)
 	}
@@ -90,10 +92,11 @@ func spool(table *sstable.Writer, r *bufio.Reader, atLeast uint64) (progress cor
 		}
 		if first {
 			n, err := binary.Decode(value, binary.BigEndian, &progress)
-			if err != nil || n != len(value) || !bytes.Equal(key, progressKey) || progress.Index < atLeast {
-				return progress, fmt.Errorf("%w: it does not reach entry %d", errSnapshot, atLeast)
+			if err != nil || n != len(value) || !bytes.Equal(key, progressKey) || !admits(progress) {
+				return progress, fmt.Errorf("%w: it is too old, or from the future", errSnapshot)
 			}
-			if err := table.Set(baseKey, encode(progress.Position)); err != nil {
+			err = errors.Join(table.Set(baseKey, encode(progress.Position)), table.Set(serialKey(s.serial.Load()+1), nil))
+			if err != nil {
 				return progress, err
 			}
 		}

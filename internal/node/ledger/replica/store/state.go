@@ -12,8 +12,8 @@ import (
 // Commit makes the application's batch visible together with its progress. It
 // does not sync: if it is lost, the entries are applied again from the log.
 func (s *Store) Commit(batch *pebble.Batch, through core.Progress) {
-	s.check(batch.Set(progressKey, encode(through), nil))
-	s.check(batch.Commit(pebble.NoSync))
+	s.Check(batch.Set(progressKey, encode(through), nil))
+	s.Check(batch.Commit(pebble.NoSync))
 }
 
 // AddReferences changes a blob's count of references in an indexed batch.
@@ -35,7 +35,7 @@ func AddReferences(batch *pebble.Batch, hash [32]byte, change int64) error {
 // Keeps reports whether a blob has a reference.
 func (s *Store) Keeps(hash [32]byte) bool {
 	found, err := load(s.db, keptKey(hash), new(int64))
-	s.check(err)
+	s.Check(err)
 	return found
 }
 
@@ -43,9 +43,9 @@ func (s *Store) Keeps(hash [32]byte) bool {
 func (s *Store) Kept() iter.Seq[[32]byte] {
 	return func(yield func([32]byte) bool) {
 		it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefixKept}, UpperBound: []byte{prefixKept + 1}})
-		s.check(err)
+		s.Check(err)
 		for it.First(); it.Valid() && yield([32]byte(it.Key()[1:])); it.Next() {
 		}
-		s.check(it.Close())
+		s.Check(it.Close())
 	}
 }

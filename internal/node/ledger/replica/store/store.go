@@ -8,13 +8,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
@@ -28,7 +27,8 @@ const (
 	lockName     = "LOCK"
 	dbName       = "db"
 	asideName    = "db.corrupt"
-	corruptName  = "CORRUPT" // left by a run that met corruption
+	corruptName  = "CORRUPT" // left by a run that gave the database up
+	promisesName = "PROMISES"
 	incomingName = "incoming.sst"
 )
 
@@ -53,7 +53,19 @@ type Store struct {
 	lock    io.Closer
 	db      *pebble.DB
 	options *pebble.Options
-	last    uint64 // the index of the log's last entry
+
+	// What the database holds, as of the last Write.
+	serial     atomic.Uint64
+	vote       core.Vote
+	last, owed core.Position
+
+	promising    sync.Mutex
+	promised     promises
+	promisesFile vfs.File
+
+	damageOnce sync.Once
+	damaged    chan struct{}
+
 	// logStart is the index below which the log has been deleted, for tableEnd.
 	logStart atomic.Uint64
 }
@@ -61,7 +73,7 @@ type Store struct {
 // Open locks a folder, making and stamping it if need be, and reads its state.
 // All of that state is durable: Pebble flushes what it recovers before it opens.
 func Open(cfg Config) (*Store, core.State, error) {
-	s := &Store{cfg: cfg}
+	s := &Store{cfg: cfg, damaged: make(chan struct{})}
 	if err := cfg.Disk.MakeDir(cfg.Dir); err != nil {
 		return nil, core.State{}, err
 	}
@@ -71,146 +83,125 @@ func Open(cfg Config) (*Store, core.State, error) {
 	}
 	s.lock = lock
 
-	state, err := s.open()
-	if cfg.Replaceable && isCorrupt(err) {
-		cfg.Logger.Error("the database is corrupt; starting blank", "kept_as", s.path(asideName), "error", err)
-		s.setAside()
-		state, err = s.open()
+	promised := s.readPromises()
+	state, err := s.open(promised)
+	if cfg.Replaceable && isDamage(err) {
+		cfg.Logger.Error("the database is damaged; starting an empty one", "kept_as", s.path(asideName), "error", err)
+		state, err = s.replace(promised.Vote, promised.Last)
 	}
 	if err != nil {
 		lock.Close()
-		if isCorrupt(err) {
+		if isDamage(err) {
 			err = fmt.Errorf("%w: %w", ErrDisk, err)
 		}
 		return nil, core.State{}, err
 	}
+	s.promise()
 	return s, state, nil
-}
-
-func isCorrupt(err error) bool {
-	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) path(name string) string { return s.cfg.Disk.PathJoin(s.cfg.Dir, name) }
 
-func (s *Store) setAside() {
+// replace begins an empty database, which knows the last one's vote and where its
+// log ended. If a crash cuts that short, the next Open does it again.
+func (s *Store) replace(vote core.Vote, owed core.Position) (core.State, error) {
 	disk := s.cfg.Disk
-	disk.Check(disk.RemoveAll(s.path(asideName)))
-	if err := disk.Rename(s.path(dbName), s.path(asideName)); !errors.Is(err, fs.ErrNotExist) {
-		disk.Check(err)
+	s.GiveUp(errCorrupt)
+	s.setAside()
+	s.damaged, s.damageOnce = make(chan struct{}), sync.Once{}
+	state, err := s.openDatabase(0)
+	if err != nil {
+		return state, err
 	}
-	disk.SyncDir(s.cfg.Dir)
+	if vote.Term != 0 {
+		batch := s.db.NewBatch()
+		defer batch.Close()
+		s.Check(errors.Join(batch.Set(voteKey, encode(vote), nil), batch.Set(owedKey, encode(owed), nil)))
+		s.Check(batch.Commit(pebble.Sync))
+		s.vote, s.owed = vote, owed
+		state = core.State{Vote: vote, Owed: owed}
+	}
+	s.promise()
+	s.renewPromises()
 	disk.Check(disk.RemoveAll(s.path(corruptName)))
 	disk.SyncDir(s.cfg.Dir)
+	return state, nil
 }
 
-func (s *Store) open() (core.State, error) {
+func (s *Store) open(promised promises) (core.State, error) {
 	if _, err := s.cfg.Disk.Stat(s.path(corruptName)); err == nil {
 		return core.State{}, fmt.Errorf("%w, as an earlier run recorded in %s", errCorrupt, s.path(corruptName))
 	}
+	state, err := s.openDatabase(promised.Serial)
+	if err == nil && state.Vote.Term < promised.Vote.Term {
+		s.db.Close()
+		err = fmt.Errorf("%w: it has lost its vote", errCorrupt)
+	}
+	return state, err
+}
+
+// openDatabase opens one that must have at least so many writes.
+func (s *Store) openDatabase(writes uint64) (core.State, error) {
 	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(incomingName)))
 	s.options = s.pebbleOptions()
-	db, err := pebble.Open(s.path(dbName), s.options)
+	s.options.ErrorIfNotExists = writes > 0 // or Pebble would delete the tables of one that has lost its marker
+	db, err := openPebble(s.path(dbName), s.options)
 	if err != nil {
 		return core.State{}, err
 	}
 	s.db = db
 	s.cfg.Disk.SyncDir(s.cfg.Dir)
-	var state core.State
-	if err = s.checkStamp(); err == nil {
-		state, err = s.readState()
-	}
+	state, err := s.load(writes)
 	if err != nil {
 		db.Close()
 	}
-	s.last = state.Last.Index
 	return state, err
 }
 
-func (s *Store) pebbleOptions() *pebble.Options {
-	options := &pebble.Options{
-		FS:                          s.cfg.Disk,
-		FormatMajorVersion:          pebble.FormatColumnarBlocks,
-		CacheSize:                   192 << 20, // the memtables are taken out of it
-		MemTableSize:                32 << 20,
-		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       100,
-		LBaseMaxBytes:               512 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Cleaner:                     deleteAll{},
-		Logger:                      pebbleLogger{s},
-		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { s.cfg.Logger.Error("database", "error", err) },
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.check(info.Details) },
-		},
+func (s *Store) load(writes uint64) (core.State, error) {
+	stamped, err := s.checkStamp(s.db)
+	if err != nil {
+		return core.State{}, err
 	}
-	options.TargetFileSizes[0] = 16 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Nearly all the bytes are ciphertexts and hashes.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, s.tableEnd(start), nil
+	serial, err := checkSerial(s.db, writes)
+	switch {
+	case err != nil:
+	case !stamped && serial > 0:
+		err = fmt.Errorf("%w: its first writes are missing", errCorrupt)
+	case !stamped:
+		err = s.db.Set(stampKey, s.stamp(), pebble.Sync)
 	}
-	options.EnsureDefaults()
-	return options
+	if err != nil {
+		return core.State{}, err
+	}
+	state, err := s.readState()
+	s.serial.Store(serial)
+	s.vote, s.last, s.owed = state.Vote, state.Last, state.Owed
+	return state, err
 }
 
-// deleteAll deletes old write-ahead logs too. Pebble would keep five to write over,
-// which is quicker but unsafe: after a crash it reads on into the old bytes, and a
-// stranger's command can hold some that pass for a record. It keeps none if its
-// cleaner archives, so this one has that mark, and the methods of one that deletes.
-type deleteAll struct {
-	pebble.DeleteCleaner
-	archives
-}
-
-type archives struct{ pebble.ArchiveCleaner }
-
-// tableEnd keeps keys with different first bytes in different files, and the
-// log's deleted start apart from its new end. Then a file of log entries
-// overlaps no other, and is dropped in time without ever being rewritten.
-func (s *Store) tableEnd(start []byte) []byte {
-	if len(start) == 0 || start[0] == prefixEnd {
-		return nil
-	}
-	if live := entryKey(s.logStart.Load()); start[0] == prefixLog && bytes.Compare(start, live) < 0 {
-		return live
-	}
-	return []byte{start[0] + 1}
-}
-
-// check stops the disk on any error, and leaves word of corruption.
-func (s *Store) check(err error) {
-	disk := s.cfg.Disk
-	if isCorrupt(err) {
-		note, _ := disk.Create(s.path(corruptName), vfs.WriteCategoryUnspecified)
-		note.Close()
-		disk.SyncDir(s.cfg.Dir)
-	}
-	disk.Check(err)
-}
+func (s *Store) stamp() []byte { return append([]byte{formatVersion}, encode(s.cfg.Stamp)...) }
 
 // checkStamp reads the version before all else: a stamp of a later format may
 // have another length, and must not be taken for corruption.
-func (s *Store) checkStamp() error {
-	want := append([]byte{formatVersion}, encode(s.cfg.Stamp)...)
-	got, closer, err := s.db.Get(stampKey)
+func (s *Store) checkStamp(db pebble.Reader) (found bool, err error) {
+	got, closer, err := db.Get(stampKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return s.db.Set(stampKey, want, pebble.Sync)
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	defer closer.Close()
-	switch {
+	switch want := s.stamp(); {
 	case len(got) > 0 && got[0] != formatVersion:
-		return fmt.Errorf("replica: %s has format %d, and this program reads format %d", s.cfg.Dir, got[0], formatVersion)
+		return true, fmt.Errorf("%w: %s has format %d, and this program reads format %d", errFormat, s.cfg.Dir, got[0], formatVersion)
 	case len(got) != len(want):
-		return fmt.Errorf("%w: the stamp has %d bytes", errCorrupt, len(got))
+		return true, fmt.Errorf("%w: the stamp has %d bytes", errCorrupt, len(got))
 	case !bytes.Equal(got, want):
 		network, identity := got[1:33], got[33:]
-		return fmt.Errorf("%w: %s is replica %x's in network %x", ErrWrongDisk, s.cfg.Dir, identity, network)
+		return true, fmt.Errorf("%w: %s is replica %x's in network %x", ErrWrongDisk, s.cfg.Dir, identity, network)
 	}
-	return nil
+	return true, nil
 }
 
 // DB is for reading, and for package blob's index.
@@ -219,30 +210,20 @@ func (s *Store) DB() *pebble.DB { return s.db }
 // Addresses returns what SaveAddresses last wrote.
 func (s *Store) Addresses() []string {
 	value, closer, err := s.db.Get(addressesKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+	if err != nil {
+		return nil // those in the settings will do for a start
 	}
-	s.check(err)
 	defer closer.Close()
 	return strings.Split(string(value), "\n")
 }
 
 // SaveAddresses records where the members are. It does not wait for the disk.
 func (s *Store) SaveAddresses(addresses []string) {
-	s.check(s.db.Set(addressesKey, []byte(strings.Join(addresses, "\n")), pebble.NoSync))
+	s.Check(s.db.Set(addressesKey, []byte(strings.Join(addresses, "\n")), pebble.NoSync))
 }
 
 // Close releases the folder.
-func (s *Store) Close() error { return errors.Join(s.db.Close(), s.lock.Close()) }
-
-type pebbleLogger struct{ s *Store }
-
-func (l pebbleLogger) Infof(format string, args ...any) {
-	l.s.cfg.Logger.Debug("database", "message", fmt.Sprintf(format, args...))
+func (s *Store) Close() error {
+	s.closePromises()
+	return errors.Join(s.db.Close(), s.lock.Close())
 }
-
-func (l pebbleLogger) Errorf(format string, args ...any) {
-	l.s.cfg.Logger.Error("database", "error", fmt.Sprintf(format, args...))
-}
-
-func (l pebbleLogger) Fatalf(format string, args ...any) { l.s.check(fmt.Errorf(format, args...)) }

@@ -53,6 +53,10 @@ func fill(s *Store, name string, through core.Position) {
 	s.Write([]core.Write{{Vote: &core.Vote{Term: 9, For: 1}}}) // syncs the Commit
 }
 
+func reaching(index uint64) func(core.Progress) bool {
+	return func(at core.Progress) bool { return at.Index >= index }
+}
+
 func snapshotOf(t testing.TB, s *Store) []byte {
 	var snapshot bytes.Buffer
 	if err := s.WriteSnapshot(&snapshot); err != nil {
@@ -86,7 +90,7 @@ func TestWritesSurviveACrash(t *testing.T) {
 	if state != want {
 		t.Errorf("got %+v, want %+v", state, want)
 	}
-	read, _ := after.Entries(8, 13, 1<<20)
+	read := after.Entries(8, 13, 1<<20)
 	var got []string
 	for _, e := range read {
 		got = append(got, string(e.Data))
@@ -120,7 +124,7 @@ func TestSnapshotInstallIsAtomic(t *testing.T) {
 	fill(s, "old", core.Position{Term: 2, Index: 60})
 	old := snapshotOf(t, s)
 	close(armed)
-	progress, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), at.Index)
+	progress, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), reaching(at.Index))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -153,26 +157,28 @@ func FuzzReceiveSnapshot(f *testing.F) {
 	fill(s, "x", core.Position{Term: 1, Index: 5})
 	whole := snapshotOf(f, s)
 	for _, cut := range []int{0, 1, 30, len(whole) - 1} {
-		if _, err := s.ReceiveSnapshot(bytes.NewReader(whole[:cut]), 0); !errors.Is(err, errSnapshot) {
+		if _, err := s.ReceiveSnapshot(bytes.NewReader(whole[:cut]), reaching(0)); !errors.Is(err, errSnapshot) {
 			f.Errorf("a snapshot cut at %d: %v", cut, err)
 		}
 	}
-	if _, err := s.ReceiveSnapshot(bytes.NewReader(whole), 6); !errors.Is(err, errSnapshot) {
+	if _, err := s.ReceiveSnapshot(bytes.NewReader(whole), reaching(6)); !errors.Is(err, errSnapshot) {
 		f.Errorf("a snapshot that is too old: %v", err)
 	}
 	f.Add(whole)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if progress, err := s.ReceiveSnapshot(bytes.NewReader(data), 3); err == nil && progress.Index < 3 {
+		if progress, err := s.ReceiveSnapshot(bytes.NewReader(data), reaching(3)); err == nil && progress.Index < 3 {
 			t.Errorf("accepted a snapshot at %d", progress.Index)
 		}
 	})
 }
 
 // Damage that opening does not notice stops the run that meets it. The next run
-// starts blank, if it has peers to recover from.
+// starts empty, knowing what it owes, if it has peers to recover from.
 func TestCorruptionFoundLater(t *testing.T) {
 	dir := t.TempDir()
-	s, _ := mustOpen(t, config(vfs.Default, dir))
+	first := config(vfs.Default, dir)
+	first.Replaceable = true
+	s, _ := mustOpen(t, first)
 	s.Write([]core.Write{{Vote: &core.Vote{Term: 1}, Entries: entries(1, 1, 10)}})
 	s.DB().Set([]byte("key"), []byte("value"), pebble.Sync)
 	if err := s.DB().Flush(); err != nil {
@@ -185,8 +191,8 @@ func TestCorruptionFoundLater(t *testing.T) {
 		table.Close()
 	}
 	err := s.cfg.Disk.Do(func() error {
-		_, err := s.Entries(1, 11, 1<<20)
-		return err
+		s.Entries(1, 11, 1<<20)
+		return nil
 	})
 	if !errors.Is(err, ErrDisk) {
 		t.Fatalf("reading a damaged table: %v", err)
@@ -204,7 +210,7 @@ func TestCorruptionFoundLater(t *testing.T) {
 	cfg.Replaceable = true
 	s, state := mustOpen(t, cfg)
 	defer s.Close()
-	if state != (core.State{Blank: true}) {
+	if state != (core.State{Vote: core.Vote{Term: 1}, Owed: core.Position{Term: 1, Index: 10}}) {
 		t.Errorf("a corrupt store opened as %+v", state)
 	}
 }
@@ -217,7 +223,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	fill(s, "a", core.Position{Term: 1, Index: 5})
 	snapshot := snapshotOf(t, s)
 	snapshot[0]++
-	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), 0); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
+	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), reaching(0)); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
 		t.Errorf("a snapshot of format %d: %v", snapshot[0], err)
 	}
 	if err := errors.Join(s.db.Set(stampKey, []byte{formatVersion + 1, 0}, pebble.Sync), s.Close()); err != nil {

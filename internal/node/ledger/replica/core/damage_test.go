@@ -1,0 +1,87 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// The copy for a new disk once ran into its source's bad block. The source blanked
+// itself, and the gate waited for ever beside a sound third copy.
+func TestADamagedSourceIsPassedOverAndThenRebuilt(t *testing.T) {
+	for _, logBytes := range []uint64{2 << 10, 1 << 20} { // a snapshot, or the log
+		scenario(t, 3, func(w *world) {
+			w.logBytes = logBytes
+			for _, m := range w.machines {
+				m.node.cfg.LogBytes = logBytes
+			}
+			for range 50 {
+				w.machines[a].commit(time.Second)
+			}
+			w.machines[b].swapDisk(blankDisk)
+			w.run(time.Second)
+			w.machines[a].damage() // the first in line, when logs are level
+			w.run(5 * time.Second)
+			if w.judge.rebuilds > 0 || !w.machines[a].commit(time.Second) {
+				violated("the damaged replica left while it was needed")
+			}
+			w.heal()
+			w.run(time.Second)
+			w.heal()
+			if w.judge.rebuilds != 1 || w.machines[a].disk.damaged {
+				violated("%d rebuilds", w.judge.rebuilds)
+			}
+		})
+	}
+}
+
+func TestDamagedReplicasRebuildInTurnAndOnlyFromASoundOne(t *testing.T) {
+	for damaged, want := range map[int]int{2: 2, 3: 0} {
+		scenario(t, 3, func(w *world) {
+			w.cut[a][c], w.cut[b][c], w.cut[c][a], w.cut[c][b] = true, true, true, true
+			w.cut[a][b] = damaged == 3
+			w.cut[b][a] = damaged == 3
+			w.run(time.Second)
+			for _, m := range w.machines[:damaged] {
+				m.damage()
+			}
+			w.run(time.Second)
+			w.cut = [MaxMembers][MaxMembers]bool{}
+			w.run(5 * time.Second)
+			w.heal()
+			if w.judge.rebuilds != want {
+				violated("%d damaged, and %d rebuilds", damaged, w.judge.rebuilds)
+			}
+		})
+	}
+}
+
+// With a's database and b's disk gone, c's copy will do only if it is known to have all
+// that they confirmed.
+func TestALostDatabaseCountsAsBlankUnlessItsPromisesAreKept(t *testing.T) {
+	for _, lagging := range []bool{false, true} {
+		for seed := range uint64(10) {
+			err := newWorld(seed, 3).play(func(w *world) {
+				s := direct(w)
+				if lagging {
+					w.isolate(c)
+				}
+				w.machines[a].commit(moment)
+				w.run(moment)
+				w.machines[a].loseDatabase()
+				w.machines[b].swapDisk(blankDisk)
+				w.cut = [MaxMembers][MaxMembers]bool{}
+				w.bootAll()
+				w.run(5 * time.Second)
+				if w.machines[a].open() == lagging || w.machines[b].open() == lagging {
+					violated("lagging is %v, and %+v", lagging, w.machines[b].node.Status())
+				}
+				if !lagging {
+					s.finish()
+				}
+			})
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+}

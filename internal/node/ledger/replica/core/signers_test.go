@@ -1,0 +1,135 @@
+package core
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// scenario is the function of that name, for a network of this size.
+func (s size) scenario(t *testing.T, script func(*world)) {
+	t.Helper()
+	for seed := range uint64(10) {
+		err := s.world(seed).play(func(w *world) {
+			w.bootAll()
+			w.run(time.Second)
+			script(w)
+		})
+		if err != nil {
+			t.Fatalf("seed %d, %v: %v", seed, s, err)
+		}
+	}
+}
+
+// past returns the machine that is so many places after another, in a ring.
+func (w *world) past(m *machine, places int) *machine {
+	return w.machines[(m.id+places)%len(w.machines)]
+}
+
+func (w *world) outageSince(entry int) (outage time.Duration) {
+	for _, e := range w.judge.entries[entry:] {
+		outage += e.Outage
+	}
+	return outage
+}
+
+// As many are down as may be, and one of the leader's links breaks. It still has
+// a majority, so raft would keep it for ever.
+func TestALeaderThatHearsTooFewHandsOver(t *testing.T) {
+	for _, size := range []size{{4, 5}, {5, 7}} {
+		size.scenario(t, func(w *world) {
+			leader := w.leader()
+			for i := range size.members - size.signers {
+				w.past(leader, 3+i).crash()
+			}
+			far, near := w.past(leader, 1), w.past(leader, 2)
+			w.cut[leader.id][far.id], w.cut[far.id][leader.id] = true, true
+			w.run(loyalty + handOverAfter + moment)
+			if now := w.leader(); now == leader || !near.commit(time.Second) {
+				violated("replica %d leads, and nothing commits", now.id)
+			}
+		})
+	}
+}
+
+// One replica of five is down, and another keeps failing at the gate, and so keeps
+// asking for markers. A majority commits those, but nothing could be cosigned.
+func TestTimeWithTooFewSignersIsAnOutage(t *testing.T) {
+	const outage = 20 * time.Second
+	size{4, 5}.scenario(t, func(w *world) {
+		leader, seen := w.leader(), len(w.judge.entries)
+		w.past(leader, 1).crash()
+		w.intercept = func(m Message) bool { return m.Control.GetLogChunk() != nil }
+		w.past(leader, 2).restartWith(blankDisk)
+		w.run(time.Second)
+		if w.past(leader, 3).commit(outage - time.Second) {
+			violated("a command was committed with three of five")
+		}
+		w.intercept = nil
+		w.run(2 * answerTimeout)
+		if !w.past(leader, 2).commit(time.Second) {
+			violated("the fourth did not get through the gate: %+v", w.past(leader, 2).node.Status())
+		}
+		if marked := w.outageSince(seen); marked < outage-time.Second {
+			violated("only %v was marked", marked)
+		}
+	})
+}
+
+// A leader once passed for serving, and kept its watches, for 2 s after its peers had gone.
+func TestAReplicaThatIsCutOffSaysSo(t *testing.T) {
+	for _, size := range []size{{2, 3}, {5, 7}} {
+		for _, victim := range []func(*world) *machine{(*world).leader, (*world).follower} {
+			size.scenario(t, func(w *world) {
+				w.run(recoveryTime)
+				m := victim(w)
+				w.isolate(m.id)
+				m.read()
+				w.run(loyalty + 2*maxStep)
+				for range 100 { // through its stepping down, too
+					status := m.node.Status()
+					if status.Leader != -1 || !errors.Is(status.Refusal, ErrNoLeader) || len(m.node.reads.waiting) > 0 {
+						violated("it says %+v", status)
+					}
+					w.run(50 * time.Millisecond)
+				}
+				w.heal()
+			})
+		}
+	}
+}
+
+// A member that is gone for good once kept the rest at the gate after a power cut.
+func TestABarredMemberIsNotWaitedFor(t *testing.T) {
+	for _, size := range []size{{2, 3}, {4, 5}, {5, 7}} {
+		size.scenario(t, func(w *world) {
+			gone := w.leader()
+			gone.commit(time.Second)
+			for _, m := range w.machines {
+				m.crash()
+			}
+			for _, m := range w.machines {
+				if m != gone {
+					m.barred = []int{gone.id}
+					m.boot()
+				}
+			}
+			w.run(time.Second)
+			if !w.past(gone, 1).commit(time.Second) {
+				violated("%+v", w.past(gone, 1).node.Status())
+			}
+		})
+	}
+}
+
+func TestABarredMemberCountsAsBlank(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		w.machines[a].crash()
+		w.machines[b].barred = []int{a}
+		w.machines[b].restartWith(blankDisk)
+		w.run(5 * time.Second)
+		if w.machines[b].open() {
+			violated("the gate opened on the word of one disk in three")
+		}
+	})
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDamaged means that the database has been given up. The next Open sets it
+// aside, and begins an empty one for the peers to refill.
+var ErrDamaged = errors.New("replica: the database is damaged, and will be copied afresh from the other replicas")
+
+var (
+	errCorrupt = errors.New("the store is corrupt")
+	errFormat  = errors.New("replica: the data folder is of another version")
+)
+
+// notDamage lists the errors that say nothing of what a database holds. Any other
+// is taken for damage: Pebble has many ways to report a bad file, and few are marked.
+var notDamage = []error{
+	ErrWrongDisk, errFormat, fs.ErrPermission,
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EROFS,
+}
+
+func isDamage(err error) bool {
+	for _, other := range notDamage {
+		if errors.Is(err, other) {
+			return false
+		}
+	}
+	return err != nil
+}
+
+// Damaged is closed once part of the database is known to be unreadable. The rest
+// stays in use, and reads of that part fail.
+func (s *Store) Damaged() <-chan struct{} { return s.damaged }
+
+func (s *Store) noteDamage(err error) {
+	s.damageOnce.Do(func() {
+		s.cfg.Logger.Error("part of the database cannot be read", "error", err)
+		close(s.damaged)
+	})
+}
+
+// Check returns only if an access to the database succeeded. It is for those
+// that the replica cannot go on without.
+func (s *Store) Check(err error) {
+	if isDamage(err) {
+		err = s.GiveUp(err)
+	}
+	s.cfg.Disk.Check(err)
+}
+
+// Blame gives the database up if it is the cause of an error of the application's.
+func (s *Store) Blame(err error) error {
+	if pebble.IsCorruptionError(err) || errors.Is(err, errCorrupt) || errors.Is(err, syscall.EIO) {
+		return s.GiveUp(err)
+	}
+	return err
+}
+
+// GiveUp leaves word for the next Open, and returns the error to stop with.
+func (s *Store) GiveUp(why error) error {
+	if !s.cfg.Replaceable {
+		return fmt.Errorf("the database is damaged, and no other replica has a copy: %w", why)
+	}
+	disk := s.cfg.Disk
+	note, _ := disk.Create(s.path(corruptName), vfs.WriteCategoryUnspecified)
+	note.Close()
+	disk.SyncDir(s.cfg.Dir)
+	return fmt.Errorf("%w: %w", ErrDamaged, why)
+}
+
+// setAside keeps the latest database to have been given up, for people to look at.
+func (s *Store) setAside() {
+	disk := s.cfg.Disk
+	if _, err := disk.Stat(s.path(dbName)); err == nil {
+		disk.Check(disk.RemoveAll(s.path(asideName)))
+		disk.Check(disk.Rename(s.path(dbName), s.path(asideName)))
+	}
+	disk.SyncDir(s.cfg.Dir)
+}
+
+// openPebble turns Pebble's panics over a bad file into errors.
+func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%w: %v", errCorrupt, r)
+		}
+	}()
+	return pebble.Open(dir, options)
+}
