@@ -61,7 +61,9 @@ func (c *Client) Leave(ctx context.Context, key ed25519.PrivateKey) error {
 // Request asks for a poll, paying its fee from key's account, and returns the
 // poll's number once the log shows the request. After an Unavailable error the
 // poll may yet exist: look for it with [Client.Jobs] before asking again.
+// What the spec leaves at zero is filled in by [WithDefaults].
 func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
+	spec = WithDefaults(c.Genesis(), spec)
 	return c.submit(ctx, key, &api.Write{Action: &api.Write_Request{Request: spec}}, c.proveJob(func(job *api.Job) bool {
 		return bytes.Equal(job.GetRequested().GetRequester(), keyfile.Public(key)) && proto.Equal(job.Spec(), spec)
 	}))

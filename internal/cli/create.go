@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,7 +51,7 @@ keys are named like the flags, which outrank them.`,
 }
 
 func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) error {
-	spec, voters, err := cr.prepare(s, flags)
+	spec, list, err := cr.prepare(s, flags)
 	if err != nil {
 		return err
 	}
@@ -62,6 +63,10 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	if err != nil {
 		return err
 	}
+	spec = client.WithDefaults(c.Genesis(), spec)
+	if expected := spec.GetRollSize() + cr.plan.Spare.Number; expected < spec.GetMinBallots() {
+		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", spec.GetMinBallots(), count(expected, "voter"))
+	}
 	s.warnIfToy(c.Genesis())
 	requestCtx, cancel := s.limit(ctx)
 	id, err := c.Request(requestCtx, key, spec)
@@ -69,13 +74,15 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	if err != nil {
 		return hintIfUnanswered(err, `the poll may exist all the same; look with "quorumglass poll list --mine" before you ask again`)
 	}
-	issued, err := cr.issuer.issue(s, c, id, 0, voters)
+	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
+	register.Voters = list.Roll
+	issued, err := cr.issuer.issue(s, c, register, 0, list)
 	if err != nil {
-		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0"`, id, id)
+		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
 	}
 	created := createdView{issuedView: issued, Closes: ledgerTime(spec.GetClosesMs())}
 	if !cr.noWait {
-		openCtx, cancel := context.WithTimeout(ctx, cr.plan.KeyWindow+s.timeout)
+		openCtx, cancel := context.WithTimeout(ctx, time.Duration(spec.GetKeygenWindowMs())*time.Millisecond+s.timeout)
 		defer cancel()
 		_, err = c.Open(openCtx, id)
 		created.Open = err == nil
@@ -86,20 +93,20 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	return err
 }
 
-func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, []voter, error) {
+func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {
 	questions, err := cr.plan.questions(flags)
 	if err != nil {
-		return nil, nil, err
+		return nil, rollView{}, err
 	}
-	voters, err := listVoters(cr.plan.Voters, cr.plan.Roll)
+	list, err := cr.plan.rollSource.load()
 	if err != nil {
-		return nil, nil, err
+		return nil, rollView{}, err
 	}
 	if err := cr.issuer.prepare(s); err != nil {
-		return nil, nil, err
+		return nil, rollView{}, err
 	}
-	spec, err := cr.plan.spec(questions, voters, keyfile.Public(cr.issuer.registrar))
-	return spec, voters, err
+	spec, err := cr.plan.spec(questions, list.Roll, keyfile.Public(cr.issuer.registrar))
+	return spec, list, err
 }
 
 type createdView struct {

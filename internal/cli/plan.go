@@ -3,14 +3,18 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
 const (
@@ -29,20 +33,35 @@ type plan struct {
 	Title         string         `yaml:"title"`
 	Questions     []questionPlan `yaml:"questions"`
 	Closes        string         `yaml:"closes"`
-	Voters        uint32         `yaml:"voters"`
-	Roll          string         `yaml:"roll"`
-	Spare         uint32         `yaml:"spare"`
-	MaxWeight     uint64         `yaml:"max-weight"`
-	MinBallots    uint32         `yaml:"min-ballots"`
-	Committee     uint32         `yaml:"committee"`
-	Threshold     uint32         `yaml:"threshold"`
-	Fee           uint64         `yaml:"fee"`
-	KeyWindow     time.Duration  `yaml:"key-window"`
-	DecryptWindow time.Duration  `yaml:"decrypt-window"`
+	rollSource    `yaml:",inline"`
+	Spare         optionalCount `yaml:"spare"`
+	MaxWeight     uint64        `yaml:"max-weight"`
+	MinBallots    uint32        `yaml:"min-ballots"`
+	Committee     uint32        `yaml:"committee"`
+	Threshold     uint32        `yaml:"threshold"`
+	Fee           uint64        `yaml:"fee"`
+	KeyWindow     time.Duration `yaml:"key-window"`
+	DecryptWindow time.Duration `yaml:"decrypt-window"`
 
 	// flagged is the one question that flags can give.
 	flagged questionPlan
 }
+
+// An optionalCount is a flag or a key for which zero is not the default.
+type optionalCount struct {
+	Number uint32
+	Given  bool
+}
+
+func (o *optionalCount) Set(text string) error {
+	number, err := strconv.ParseUint(text, 10, 31)
+	o.Number, o.Given = uint32(number), true
+	return err
+}
+
+func (o *optionalCount) UnmarshalText(text []byte) error { return o.Set(string(text)) }
+func (o *optionalCount) String() string                  { return fmt.Sprint(o.Number) }
+func (o *optionalCount) Type() string                    { return "uint32" }
 
 type questionPlan struct {
 	Text    string   `yaml:"text"`
@@ -61,16 +80,15 @@ func (p *plan) addFlags(flags *pflag.FlagSet) {
 	p.flagged.Max = flags.Uint32("max", 1, "the most options that a voter picks")
 	flags.Uint32Var(&p.flagged.Score, "score", 0, "have voters score every option from 0 to this, instead of picking")
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m, or 2030-05-01T18:00:00+02:00")
-	flags.Uint32Var(&p.Voters, "voters", 0, "how many credentials to issue, each of weight 1")
-	flags.StringVar(&p.Roll, "roll", "", "issue one for each line of this CSV `file` instead: name, and optionally weight")
-	flags.Uint32Var(&p.Spare, "spare", 0, "how many more credentials may be issued later")
-	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the credentials, with 1 for each spare)")
-	flags.Uint32Var(&p.MinBallots, "min-ballots", 3, "with fewer ballots than this the poll fails and is never decrypted")
+	p.rollSource.addFlags(flags)
+	flags.Var(&p.Spare, "spare", "how many more voters may be added later (default a tenth of the roll)")
+	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the credentials, with their mean for each spare)")
+	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default a twentieth of the roll, from 3 to 100)")
 	flags.Uint32Var(&p.Committee, "committee", defaultCommittee, "how many members")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
 	flags.Uint64Var(&p.Fee, "fee", 1000, "what the committee is paid; refunded if the poll fails")
-	flags.DurationVar(&p.KeyWindow, "key-window", time.Minute, "how long the committee has to make the key")
-	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 10*time.Minute, "how long after the close it has to decrypt")
+	flags.DurationVar(&p.KeyWindow, "key-window", 0, "how long the committee has to make the key (default 1m)")
+	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 0, "how long after the close it has to decrypt (default half the poll's length, from 10m to 12h)")
 }
 
 // load reads a plan's file, and then puts back what flags gave, as they outrank it.
@@ -158,20 +176,22 @@ func (p questionPlan) question() *api.Question {
 }
 
 // spec returns the request for a poll whose first credentials go to voters.
-func (p *plan) spec(questions []*api.Question, voters []voter, registrar []byte) (*api.JobSpec, error) {
+func (p *plan) spec(questions []*api.Question, voters roll.Roll, registrar []byte) (*api.JobSpec, error) {
 	closes, err := parseClosingTime(p.Closes)
 	if err != nil {
 		return nil, err
 	}
-	if len(voters) == 0 && p.Spare == 0 {
+	size, spare := uint32(len(voters)), p.Spare.Number
+	if !p.Spare.Given {
+		spare = client.Spare(size)
+	}
+	if size+spare == 0 {
 		return nil, usagef("the poll has no voters: give --voters or --roll")
 	}
-	if most := uint32(len(voters)) + p.Spare; most < p.MinBallots {
-		return nil, usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", p.MinBallots, count(int(most), "voter"))
-	}
-	weight := uint64(p.Spare)
-	for _, v := range voters {
-		weight += uint64(v.weight)
+	// Each spare voter has room for the roll's mean weight.
+	weight := uint64(spare)
+	if size > 0 {
+		weight = voters.Weight() + uint64(math.Ceil(float64(voters.Weight())*float64(spare)/float64(size)))
 	}
 	return &api.JobSpec{
 		Title:           cmp.Or(p.Title, questions[0].GetText()),
@@ -179,7 +199,8 @@ func (p *plan) spec(questions []*api.Question, voters []voter, registrar []byte)
 		Committee:       p.Committee,
 		Threshold:       cmp.Or(p.Threshold, majority(p.Committee)),
 		Registrar:       registrar,
-		MaxVoters:       uint32(len(voters)) + p.Spare,
+		RollSize:        size,
+		MaxVoters:       size + spare,
 		MaxWeight:       cmp.Or(p.MaxWeight, weight),
 		MinBallots:      p.MinBallots,
 		ClosesMs:        closes.UnixMilli(),

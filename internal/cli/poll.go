@@ -198,7 +198,7 @@ func describeProgress(job *api.Job) string {
 	case api.Stage_STAGE_KEYGEN:
 		return fmt.Sprintf("%d of %d dealings", len(job.GetDealings()), spec.GetThreshold())
 	case api.Stage_STAGE_VOTING:
-		return fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), spec.GetMaxVoters())
+		return fmt.Sprintf("%d of %d have voted", job.GetTurnout().GetBallots(), job.RollSize())
 	case api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_PUBLISHING:
 		return fmt.Sprintf("%d of %d shares", len(job.GetShares()), spec.GetThreshold())
 	case api.Stage_STAGE_COMPLETE:

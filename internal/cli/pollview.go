@@ -28,7 +28,7 @@ func summarize(job *api.Job) summary {
 		Title:   plain(job.Spec().GetTitle()),
 		Stage:   job.GetStage().Name(),
 		Closes:  ledgerTime(job.Spec().GetClosesMs()),
-		Voters:  job.Spec().GetMaxVoters(),
+		Voters:  job.RollSize(),
 		Ballots: job.GetTurnout().GetBallots(),
 		Weight:  job.GetTurnout().GetWeight(),
 	}
@@ -47,18 +47,20 @@ func (s summary) state() string {
 
 type pollView struct {
 	summary
-	Requester  hexBytes       `json:"requester"`
-	Registrar  hexBytes       `json:"registrar"`
-	Requested  time.Time      `json:"requested"`
-	Opened     time.Time      `json:"opened,omitzero"`
-	Ended      time.Time      `json:"ended,omitzero"`
-	Deadline   time.Time      `json:"deadline,omitzero"`
-	MinBallots uint32         `json:"min_ballots"`
-	Threshold  uint32         `json:"threshold"`
-	Fee        uint64         `json:"fee"`
-	Refund     uint64         `json:"refund"`
-	Questions  []questionView `json:"questions"`
-	Committee  []memberView   `json:"committee"`
+	Requester       hexBytes       `json:"requester"`
+	Registrar       hexBytes       `json:"registrar"`
+	Requested       time.Time      `json:"requested"`
+	Opened          time.Time      `json:"opened,omitzero"`
+	Ended           time.Time      `json:"ended,omitzero"`
+	Deadline        time.Time      `json:"deadline,omitzero"`
+	Spare           uint32         `json:"spare"`
+	MinBallots      uint32         `json:"min_ballots"`
+	DecryptWindowMs int64          `json:"decrypt_window_ms"`
+	Threshold       uint32         `json:"threshold"`
+	Fee             uint64         `json:"fee"`
+	Refund          uint64         `json:"refund"`
+	Questions       []questionView `json:"questions"`
+	Committee       []memberView   `json:"committee"`
 
 	explanation string
 }
@@ -84,20 +86,22 @@ type memberView struct {
 func newPollView(job *api.Job) pollView {
 	spec := job.Spec()
 	v := pollView{
-		summary:     summarize(job),
-		Requester:   job.GetRequested().GetRequester(),
-		Registrar:   spec.GetRegistrar(),
-		Requested:   ledgerTime(job.GetRequested().GetTimeMs()),
-		Opened:      ledgerTime(job.GetKeyed().GetTimeMs()),
-		Ended:       ledgerTime(job.GetFinal().GetTimeMs()),
-		Deadline:    ledgerTime(job.GetDeadlineMs()),
-		MinBallots:  spec.GetMinBallots(),
-		Threshold:   spec.GetThreshold(),
-		Fee:         spec.GetFee(),
-		Refund:      job.GetPayment().GetRefund(),
-		Questions:   newQuestionViews(spec),
-		Committee:   []memberView{},
-		explanation: describeProgress(job),
+		summary:         summarize(job),
+		Requester:       job.GetRequested().GetRequester(),
+		Registrar:       spec.GetRegistrar(),
+		Requested:       ledgerTime(job.GetRequested().GetTimeMs()),
+		Opened:          ledgerTime(job.GetKeyed().GetTimeMs()),
+		Ended:           ledgerTime(job.GetFinal().GetTimeMs()),
+		Deadline:        ledgerTime(job.GetDeadlineMs()),
+		Spare:           spec.GetMaxVoters() - min(job.RollSize(), spec.GetMaxVoters()),
+		DecryptWindowMs: spec.GetDecryptWindowMs(),
+		MinBallots:      spec.GetMinBallots(),
+		Threshold:       spec.GetThreshold(),
+		Fee:             spec.GetFee(),
+		Refund:          job.GetPayment().GetRefund(),
+		Questions:       newQuestionViews(spec),
+		Committee:       []memberView{},
+		explanation:     describeProgress(job),
 	}
 	if v.Failure != "" {
 		v.explanation = failureHints[job.GetFinal().GetFailure()]
@@ -153,6 +157,7 @@ func (v pollView) writeText(w io.Writer) {
 			}
 		}
 		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %d; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
+		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))
 		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
 		fmt.Fprintf(w, "Requester\t%s\n", v.Requester)
 	})

@@ -66,6 +66,7 @@ func fetchResult(ctx context.Context, s *session, c *client.Client, id uint64, w
 type resultView struct {
 	Poll      uint64           `json:"poll"`
 	Title     string           `json:"title"`
+	Voters    uint32           `json:"voters"`
 	Ballots   uint32           `json:"ballots"`
 	Weight    uint64           `json:"weight"`
 	Questions []questionResult `json:"questions"`
@@ -97,7 +98,7 @@ type scoreResult struct {
 
 func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
-	v := resultView{Poll: s.Poll, Title: s.Title, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
+	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers = result.Trusted, result.Signers
 	for i, q := range newQuestionViews(result.Job.Spec()) {
 		outcome := result.Questions[i]
@@ -144,7 +145,7 @@ func (v resultView) writeText(w io.Writer) {
 			}
 		})
 	}
-	fmt.Fprintf(w, "\n%s", count(v.Ballots, "ballot"))
+	fmt.Fprintf(w, "\n%d of %d voted (%.1f%%)", v.Ballots, v.Voters, 100*float64(v.Ballots)/float64(max(v.Voters, 1)))
 	if v.Weight != uint64(v.Ballots) {
 		fmt.Fprintf(w, ", weighing %d", v.Weight)
 	}

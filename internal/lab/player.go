@@ -119,7 +119,7 @@ func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 		Registrar:       keyfile.Public(p.registrar),
 		MaxVoters:       uint32(max(poll.Serials(), group.MinBallots)),
 		MaxWeight:       uint64(max(poll.Serials(), group.MinBallots)),
-		MinBallots:      uint32(group.MinBallots),
+		MinBallots:      uint32(max(group.MinBallots, 1)),
 		ClosesMs:        p.log.Time(poll.Closes).UnixMilli(),
 		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),
 		DecryptWindowMs: history.Duration(group.Windows.Decrypt).Milliseconds(),

@@ -120,6 +120,8 @@ export interface Receipt {
 export interface Result {
   poll: number;
   title: string;
+  /** The size of the roll, which ballots is a part of. */
+  voters: number;
   ballots: number;
   weight: number;
   questions: {

@@ -16,6 +16,12 @@ export function questionsOf(job) {
   }));
 }
 
+/** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */
+export function rollSizeOf(job) {
+  const { rollSize, maxVoters } = job.requested.spec;
+  return (job.final?.roll ?? job.roll)?.size ?? rollSize ?? maxVoters;
+}
+
 /** Lays out a complete job's counts by question, as "quorumglass results --json" does. */
 export function resultOf(job) {
   const counts = job.final.counts.map(Number);
@@ -29,7 +35,7 @@ export function resultOf(job) {
     return min === 0 && max === 1 ? { ...question, blank: weight - sum(totals) } : question;
   });
   const title = job.requested.spec.title ?? "";
-  return { poll: Number(job.id), title, ballots: job.final.turnout?.ballots ?? 0, weight, questions, trusted, signers: signersOf(job) };
+  return { poll: Number(job.id), title, voters: rollSizeOf(job), ballots: job.final.turnout?.ballots ?? 0, weight, questions, trusted, signers: signersOf(job) };
 }
 
 /** What no check of a result shows unless it reads the ballots and the dealings. */

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// WithDefaults returns a spec as [Client.Request] sends it, with safe values for
+// what was left at zero:
+//
+//   - MaxVoters is RollSize and its [Spare], and MaxWeight is then one for each.
+//   - MinBallots is a twentieth of the roll, from 3 to 100. For no minimum, give 1.
+//   - The key window is a minute.
+//   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
+//
+// Neither window is below the network's least.
+func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
+	filled := new(api.JobSpec)
+	proto.Merge(filled, spec)
+	filled.MaxVoters = cmp.Or(filled.MaxVoters, filled.RollSize+Spare(filled.RollSize))
+	filled.MaxWeight = cmp.Or(filled.MaxWeight, uint64(filled.MaxVoters))
+
+	// A gateway that drops all ballots but its target's and its accomplices' learns
+	// the target's vote. The minimum is how many accomplices that takes.
+	twentieth := (uint64(cmp.Or(filled.RollSize, filled.MaxVoters)) + 19) / 20
+	filled.MinBallots = cmp.Or(filled.MinBallots, uint32(min(max(twentieth, 3), 100)))
+
+	// A long window costs nothing unless members are down, and then it saves a
+	// poll that people spent days voting in.
+	decrypting := min(max(time.Until(time.UnixMilli(filled.ClosesMs))/2, 10*time.Minute), 12*time.Hour).Round(time.Minute)
+	filled.DecryptWindowMs = cmp.Or(filled.DecryptWindowMs, max(decrypting.Milliseconds(), g.MinWindowMs))
+	filled.KeygenWindowMs = cmp.Or(filled.KeygenWindowMs, max(time.Minute.Milliseconds(), g.MinWindowMs))
+	return filled
+}
+
+// Spare is how many voter numbers a roll has for late arrivals by default: a
+// tenth, rounded up, as far as a poll has room.
+func Spare(rollSize uint32) uint32 {
+	rollSize = min(rollSize, records.MaxVoters)
+	return min((rollSize+9)/10, records.MaxVoters-rollSize)
+}

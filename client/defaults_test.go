@@ -1,0 +1,31 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+)
+
+func TestDefaultsFollowTheRollAndTheLength(t *testing.T) {
+	for _, test := range []struct {
+		roll, numbers, minimum uint32
+		open, decrypting       time.Duration
+	}{
+		{5, 6, 3, time.Minute, 10 * time.Minute},
+		{61, 68, 4, time.Hour, 30 * time.Minute},
+		{1000, 1100, 50, 8 * time.Hour, 4 * time.Hour},
+		{50_000, 55_000, 100, 7 * 24 * time.Hour, 12 * time.Hour},
+		{1 << 20, 1 << 20, 100, 0, 10 * time.Minute},
+	} {
+		spec := client.WithDefaults(new(client.Genesis), &api.JobSpec{RollSize: test.roll, ClosesMs: time.Now().Add(test.open).UnixMilli()})
+		if spec.MaxVoters != test.numbers || spec.MinBallots != test.minimum || spec.DecryptWindowMs != test.decrypting.Milliseconds() {
+			t.Errorf("%+v: got %v", test, spec)
+		}
+	}
+	spec := client.WithDefaults(&client.Genesis{MinWindowMs: 120_000}, &api.JobSpec{MaxVoters: 1000, MinBallots: 1, DecryptWindowMs: 5})
+	if spec.MaxVoters != 1000 || spec.MinBallots != 1 || spec.DecryptWindowMs != 5 || spec.KeygenWindowMs != 120_000 {
+		t.Errorf("with values given, got %v", spec)
+	}
+}

@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A rollSource is who is to get passes: so many nameless voters, or those in a file.
+type rollSource struct {
+	Voters       uint32 `yaml:"voters"`
+	Roll         string `yaml:"roll"`
+	EmailColumn  string `yaml:"email-column"`
+	NameColumn   string `yaml:"name-column"`
+	WeightColumn string `yaml:"weight-column"`
+	GroupColumn  string `yaml:"group-column"`
+	NoHeader     bool   `yaml:"no-header"`
+}
+
+func (r *rollSource) addFlags(flags *pflag.FlagSet) {
+	flags.Uint32Var(&r.Voters, "voters", 0, "how many passes to issue, each of weight 1")
+	flags.StringVar(&r.Roll, "roll", "", `issue one for each row of this CSV `+"`file`"+` instead; see "quorumglass roll check --help"`)
+	r.addColumnFlags(flags)
+}
+
+func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&r.EmailColumn, "email-column", "", "the roll's `column` of addresses: a heading, a number from 1, or none")
+	flags.StringVar(&r.NameColumn, "name-column", "", "its `column` of names")
+	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
+	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups")
+	flags.BoolVar(&r.NoHeader, "no-header", false, "the roll's first row is a voter")
+}
+
+func (r *rollSource) load() (rollView, error) {
+	switch {
+	case r.Voters > 0 && r.Roll != "":
+		return rollView{}, usagef("give either a number of voters or a roll, not both")
+	case r.Voters > records.MaxVoters:
+		return rollView{}, usagef("a poll has at most %d voters", records.MaxVoters)
+	case r.Roll != "":
+		return r.read()
+	}
+	voters := make(roll.Roll, r.Voters)
+	for i := range voters {
+		voters[i].Weight = 1
+	}
+	return rollView{Voters: len(voters), TotalWeight: voters.Weight(), Roll: voters}, nil
+}
+
+func (r *rollSource) read() (rollView, error) {
+	data, err := os.ReadFile(r.Roll)
+	if err != nil {
+		return rollView{}, err
+	}
+	sheet, err := roll.Parse(data)
+	if err != nil {
+		return rollView{}, r.refusal(err, "")
+	}
+	layout, err := sheet.Layout(roll.Choice{Email: r.EmailColumn, Name: r.NameColumn, Weight: r.WeightColumn, Group: r.GroupColumn, NoHeader: r.NoHeader})
+	if err != nil {
+		return rollView{}, r.refusal(err, " (--email-column, --name-column, --weight-column, --group-column, --no-header)")
+	}
+	voters, err := sheet.Read(layout)
+	if err != nil {
+		return rollView{}, r.refusal(err, "")
+	}
+	if len(voters) > records.MaxVoters {
+		return rollView{}, usagef("%s has %d voters, and a poll has at most %d", r.Roll, len(voters), records.MaxVoters)
+	}
+	return newRollView(r.Roll, sheet, layout, voters), nil
+}
+
+// refusal gives the first problem and its remedy. "roll check" lists the others.
+func (r *rollSource) refusal(err error, flags string) error {
+	problems, _ := errors.AsType[roll.Problems](err)
+	return withHint(usagef("%s, %w", r.Roll, err), "%s%s", problems[0].Fix, flags)
+}
+
+type rollView struct {
+	File        string       `json:"file"`
+	Voters      int          `json:"voters"`
+	TotalWeight uint64       `json:"total_weight"`
+	Encoding    string       `json:"encoding"`
+	Separator   string       `json:"separator"`
+	Columns     roll.Layout  `json:"columns"`
+	Ignored     []string     `json:"ignored_columns"`
+	NoAddress   int          `json:"without_address"`
+	Groups      []roll.Group `json:"groups,omitempty"`
+	Roll        roll.Roll    `json:"roll"`
+}
+
+func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) rollView {
+	v := rollView{
+		File: file, Voters: len(voters), TotalWeight: voters.Weight(), Encoding: sheet.Encoding, Separator: sheet.Separator,
+		Columns: layout, Ignored: []string{}, Groups: voters.Groups(), Roll: voters,
+	}
+	for i, cell := range sheet.Rows[0].Cells {
+		if !layout.Header {
+			cell = fmt.Sprint("column ", i+1)
+		}
+		if cell != "" && !layout.Uses(i+1) {
+			v.Ignored = append(v.Ignored, cell)
+		}
+	}
+	for _, voter := range voters {
+		if voter.Email == "" {
+			v.NoAddress++
+		}
+	}
+	return v
+}
+
+func (v rollView) writeText(w io.Writer) {
+	const shown = 20
+	table(w, func(w io.Writer) {
+		fmt.Fprintln(w, "NUMBER\tROW\tNAME\tEMAIL\tWEIGHT\tGROUP")
+		for serial, voter := range v.Roll[:min(v.Voters, shown)] {
+			fmt.Fprintf(w, "%d\t%d\t%s\t%s\t%d\t%s\n", serial, voter.Row, plain(voter.Name), plain(voter.Email), voter.Weight, plain(voter.Group))
+		}
+	})
+	if v.Voters > shown {
+		fmt.Fprintf(w, "and %d more; --json lists them all\n", v.Voters-shown)
+	}
+	fmt.Fprintln(w)
+	for _, group := range v.Groups {
+		fmt.Fprintf(w, "%s: %s, weighing %d.\n", cmp.Or(plain(group.Name), "In no group"), count(group.Voters, "voter"), group.Weight)
+	}
+	v.writeSummary(w)
+}
+
+func (v rollView) writeSummary(w io.Writer) {
+	if v.Columns.Weight == 0 {
+		fmt.Fprintf(w, "%s has %s, each of weight 1.\n", v.File, count(v.Voters, "voter"))
+	} else {
+		fmt.Fprintf(w, "%s has %s, weighing %d in all.\n", v.File, count(v.Voters, "voter"), v.TotalWeight)
+	}
+	if len(v.Ignored) > 0 {
+		fmt.Fprintf(w, "Columns that are not read: %s.\n", plain(strings.Join(v.Ignored, ", ")))
+	}
+	if v.Columns.Email != 0 && v.NoAddress > 0 {
+		fmt.Fprintf(w, "Without an address: %s.\n", count(v.NoAddress, "voter"))
+	}
+	if v.Encoding == roll.Windows1252 {
+		fmt.Fprintf(w, "It was read as %s. If names look wrong, save it as \"CSV UTF-8\".\n", v.Encoding)
+	}
+}
+
+type problemsView struct {
+	File     string        `json:"file"`
+	Problems roll.Problems `json:"problems"`
+}
+
+func (v problemsView) writeText(w io.Writer) {
+	for _, problem := range v.Problems {
+		fmt.Fprintf(w, "%s: %s\n", plain(problem.String()), problem.Fix)
+	}
+}
+
+func rollCommand() *cobra.Command {
+	var source rollSource
+	check := &cobra.Command{
+		Use:   "check FILE",
+		Short: "Show the passes that a roll would get, with no network",
+		Long: `Show the passes that a roll would get, or every row that stands in the way.
+
+A roll is a CSV file with commas, semicolons or tabs. Its header names the columns
+email, name, weight and group, in any order and case; it needs one of the first two.
+Other columns are ignored, unless a flag chooses them. Without a weight column,
+every voter has weight 1.`,
+		Args: cobra.ExactArgs(1),
+	}
+	source.addColumnFlags(check.Flags())
+	return group("roll", "Check a list of voters", userCommand(check, func(_ context.Context, s *session, args []string) error {
+		source.Roll = args[0]
+		v, err := source.read()
+		if err == nil {
+			return s.print(v)
+		}
+		if problems, ok := errors.AsType[roll.Problems](err); ok && (s.json || len(problems) > 1) {
+			s.print(problemsView{source.Roll, problems}) // the error matters more than a failure to print
+		}
+		return err
+	}))
+}
