@@ -8,11 +8,13 @@ import (
 
 // The poll: one choice among four, 6 of 10, sized for 50,000 voters. belenios.sh plays the same.
 const (
-	options   = 4
 	members   = 10
 	threshold = 6
 	maxVoters = 50000
 )
+
+// options changes only while BenchmarkOptions runs.
+var options = 4
 
 var ballotCount = flag.Int("ballots", 20, "how many voters vote")
 
