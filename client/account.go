@@ -78,6 +78,14 @@ func (c *Client) Cancel(ctx context.Context, key ed25519.PrivateKey, id uint64) 
 	return err
 }
 
+// Enlarge raises a poll's roll to size voters, on the word of two gateways. Call
+// it before the close, when passes are issued with spare voter numbers: turnout
+// is shown as a part of the roll.
+func (c *Client) Enlarge(ctx context.Context, registrar ed25519.PrivateKey, id uint64, size uint32) error {
+	_, err := c.submit(ctx, registrar, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: id, RollSize: size}}}, nil)
+	return err
+}
+
 // A prover has a gateway prove that the write with this id had the outcome it claims.
 type prover func(ctx context.Context, g *gateway, id [32]byte, outcome *api.Outcome) error
 

@@ -28,18 +28,14 @@ func Example() {
 	key, err := client.LoadKey("me.key")
 	check(err)
 	id, err := c.Request(ctx, key, &api.JobSpec{
-		Title:           "Lunch",
-		Questions:       []*api.Question{{Text: "What shall we eat?", Options: []string{"Soup", "Salad"}, Min: 1, Max: 1}},
-		Committee:       11,
-		Threshold:       6,
-		Registrar:       key.Public().(ed25519.PublicKey),
-		MaxVoters:       30,
-		MaxWeight:       30,
-		MinBallots:      1,
-		ClosesMs:        time.Now().Add(time.Minute).UnixMilli(),
-		KeygenWindowMs:  30_000,
-		DecryptWindowMs: 60_000,
-		Fee:             1000,
+		Title:     "Lunch",
+		Questions: []*api.Question{{Text: "What shall we eat?", Options: []string{"Soup", "Salad"}, Min: 1, Max: 1}},
+		Committee: 11,
+		Threshold: 6,
+		Registrar: key.Public().(ed25519.PublicKey),
+		RollSize:  30,
+		ClosesMs:  time.Now().Add(time.Minute).UnixMilli(),
+		Fee:       1000,
 	})
 	check(err)
 	pass := c.Issue(key, id, 0, 1)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -55,7 +56,7 @@ func (c *Client) jobFrom(ctx context.Context, g *gateway, request *api.GetJobReq
 
 // Job returns a poll's record. Its milestones (Requested, Drawn, Keyed, Closed,
 // Final and Payment) are proven to be in the log. Its progress within a stage
-// (deadline, dealings, turnout and shares so far) is one gateway's word.
+// (deadline, dealings, roll, turnout and shares so far) is one gateway's word.
 func (c *Client) Job(ctx context.Context, id uint64) (*api.Job, error) {
 	return c.jobAtLeast(ctx, id, api.Stage_STAGE_UNSPECIFIED)
 }
@@ -76,6 +77,7 @@ func (c *Client) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*a
 func withProgress(proven, said *api.Job) *api.Job {
 	job := proto.CloneOf(proven)
 	job.Revision, job.BatchesSigned = said.GetRevision(), said.GetBatchesSigned()
+	job.Roll = cmp.Or(job.Sealed.GetRoll(), said.GetRoll())
 	if job.Stage.Final() {
 		job.BatchesSigned = job.Final.GetBatchesSigned()
 		return job

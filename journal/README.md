@@ -31,6 +31,8 @@ before this repository and is not in it.
 | [failover](failover.md) | one retry loop under every client |
 | [client-trusts-no-gateway](client-trusts-no-gateway.md) | what to believe from a gateway |
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
+| [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
+| [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
 | [what-a-check-establishes](what-a-check-establishes.md) | a false sum, and what the quick check and the audit may claim |
 | [web-pages](web-pages.md) | the voting page and the explorer |
 

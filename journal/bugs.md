@@ -85,3 +85,9 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - audit, client, cli, web: t members signed for a ballot that did not exist; `results` said "Verified", and the audit "found no fault". [Now](what-a-check-establishes.md) each says what it took on trust, and names the signers. Test: `cli`'s `falsesum.txtar`.
 - audit: it passed `LedgerUnavailable` at any time. Test: `TestAudit/ledger/outage_declared_with_the_window_still_open`.
 - audit: it could not be asked whether it held a receipt's ballot, so a receipt from another history went unseen. Test: `TestAudit/receipt`.
+- cli: [a replaced pass had weight 1](rolls.md), whatever the roll said. Test: `rolls.txtar`.
+- cli: ages became weights, a header got a vote, and a repeated address two. Tests: `roll.TestWhatSpreadsheetsWrite`, `TestNothingIsGuessed`, `rolls.txtar`.
+- cli, web: turnout counted spare passes as voters. Tests: `rolls.txtar`, and the explorer's, whose polls now have spares.
+- rules: windows of 100 ms were accepted, and failed with live members blamed. Test: `TestTheGenesisSetsTheLeastWindow`.
+- cli, client: the minimum was 3 ballots whatever the roll, and a week's poll had 10 minutes to decrypt. Tests: `TestDefaultsFollowTheRollAndTheLength`, `rolls.txtar`.
+- docs: "30 to 65 times quicker to verify" was against an old Belenios. [Against ElGamal on a curve](elgamal.md) we lead only on long ballots. Measured by `BenchmarkOptions`.

@@ -20,7 +20,7 @@ import (
 func foundCommand() *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
 	var replicas, gateways, funds, relays []string
-	var retention, awayAfter time.Duration
+	var retention, awayAfter, minWindow time.Duration
 	cmd := &cobra.Command{
 		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
 		Short: "Found a network: write its genesis file and its replicas' folders",
@@ -32,6 +32,7 @@ that would look just like the loss of everything.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
+			g.MinWindowMs = minWindow.Milliseconds()
 			if err := checkReplicas(replicas); err != nil {
 				return err
 			}
@@ -65,6 +66,7 @@ that would look just like the loss of everything.`,
 	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
 	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
 	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
+	flags.DurationVar(&minWindow, "min-window", genesis.DefaultMinWindow, "the least key or decryption window of a poll; with less, sound members get blamed")
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
 	flags.StringSliceVar(&relays, "drand", nil, "draw committees with the drand chain served at this `URL`; give several relays")
 	cmd.MarkFlagRequired("replica")

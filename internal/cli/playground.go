@@ -11,6 +11,7 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
 const (
@@ -51,12 +52,14 @@ func (d *demo) play(ctx context.Context) error {
 // 1 is the command's, and the rest go to a file.
 func (d *demo) invite(id uint64) error {
 	pass := func(serial uint32) client.Pass { return d.client.Issue(d.network.Treasury, id, serial, 1) }
-	others, err := listVoters(playVoters-2, "")
+	others, err := (&rollSource{Voters: playVoters - 2}).load()
 	if err != nil {
 		return err
 	}
 	issuer := issuer{registrar: d.network.Treasury, path: filepath.Join(d.network.Dir, "credentials.csv")}
-	if _, err := issuer.issue(d.session, d.client, id, 2, others); err != nil {
+	register := newRegister(d.network.Genesis, id, d.network.Dir)
+	register.Voters = append(roll.Roll{{Weight: 1}, {Weight: 1}}, others.Roll...)
+	if _, err := issuer.issue(d.session, d.client, register, 2, others); err != nil {
 		return err
 	}
 	binary, err := os.Executable()

@@ -58,7 +58,7 @@ func townMeeting(open time.Duration) *api.JobSpec {
 			{Text: "Which streets should close to cars?", Options: []string{"Quay Street", "Net Lane", "Mill Road"}, Min: 1, Max: 2},
 			{Text: "How were last year's changes?", Options: []string{"The ferry", "The cycle path"}, MaxScore: 4},
 		},
-		Committee: 5, Threshold: 3, MaxVoters: 40, MaxWeight: 100, MinBallots: 2, Fee: 1000,
+		Committee: 5, Threshold: 3, RollSize: 40, MaxVoters: 44, MaxWeight: 100, MinBallots: 2, Fee: 1000,
 		ClosesMs: time.Now().Add(open).UnixMilli(), KeygenWindowMs: 120_000, DecryptWindowMs: 120_000,
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -135,6 +136,8 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	}
 	args := []string{"found", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"), "--allow-private",
 		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
+	// Tests and workloads force timeouts with short windows. FoundFlags can raise this.
+	args = append(args, "--min-window", records.MinWindow.String())
 	if config.Retention != 0 {
 		args = append(args, "--retention", config.Retention.String())
 	}

@@ -51,6 +51,7 @@ func newCluster(t *testing.T, size int, amend func(*genesis.Genesis)) *cluster {
 	g := genesis.New("test", "toy")
 	g.Accounts = []genesis.Account{{Key: genesis.Hex(keyfile.Public(treasury)), Balance: treasuryFunds}}
 	g.AwayAfterMs = time.Hour.Milliseconds() // a world's members send no heartbeats
+	g.MinWindowMs = 100
 	if amend != nil {
 		amend(g)
 	}

@@ -28,6 +28,7 @@ const (
 	// MaxVoters bounds the ledger's map of who has voted to 128 KiB.
 	MaxVoters = 1 << 20
 
+	// MinWindow is below any network's own least, which its genesis sets.
 	MinWindow = 100 * time.Millisecond
 	MaxWindow = 24 * time.Hour
 	// MaxDuration is how far ahead a poll may close. Its members must stay, and

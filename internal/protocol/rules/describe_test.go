@@ -61,6 +61,8 @@ func describeEvent(event *api.Event) string {
 			serials = append(serials, entry.Serial)
 		}
 		return fmt.Sprintf("batch %d: serials %v", kind.Batch.Number, serials)
+	case *api.Event_Enlarged:
+		return fmt.Sprint("has a roll of ", kind.Enlarged.RollSize)
 	case *api.Event_Closed:
 		return fmt.Sprintf("closed with %d ballots of weight %d", kind.Closed.Turnout.Ballots, kind.Closed.Turnout.Weight)
 	case *api.Event_Final:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -22,6 +23,9 @@ func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (pla
 	case spec.ClosesMs <= now || spec.ClosesMs > now+records.MaxDuration.Milliseconds():
 		return refuse(api.Reason_REASON_INVALID_JOB, "the poll closes at %s, and must close within %d days after ledger time, %s",
 			clock(spec.ClosesMs), int(records.MaxDuration.Hours()/24), clock(now))
+	case min(spec.KeygenWindowMs, spec.DecryptWindowMs) < s.genesis.MinWindowMs:
+		return refuse(api.Reason_REASON_INVALID_JOB, "on this network the key and decryption windows must each last at least %v",
+			time.Duration(s.genesis.MinWindowMs)*time.Millisecond)
 	case len(s.open) >= maxOpenJobs:
 		return refuse(api.Reason_REASON_OVERLOADED, "%d jobs are open, which is the limit", maxOpenJobs)
 	}

@@ -33,6 +33,8 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 		return s.planShare(w.Signer, action.GiveShare)
 	case *api.Write_Heartbeat:
 		return s.planHeartbeat(w.Signer)
+	case *api.Write_Enlarge:
+		return s.planEnlarge(w.Signer, action.Enlarge, now)
 
 	// A job accepts only one of these, so they need no bound of their own.
 	case *api.Write_Publish:

@@ -1,6 +1,6 @@
 // Pieces that several of the explorer's pages use.
 
-import { nameOf } from "/module/records.js";
+import { nameOf, rollSizeOf } from "/module/records.js";
 import { h, quoted } from "../common/dom.js";
 import { hex, number } from "../common/format.js";
 import { titleOf } from "../common/words.js";
@@ -56,8 +56,10 @@ export function table(caption, columns, rows, whenEmpty) {
 
 export function pollTable(caption, jobs, whenEmpty) {
   const title = (job) => h("a.row-link", { href: `/polls/${Number(job.id)}` }, quoted(titleOf(job.id, job.requested.spec.title)));
-  const turnout = ({ turnout: { ballots = 0 } = {}, requested: { spec } }) =>
-    h("div.turnout", bar(ballots, spec.maxVoters), h("span", number(ballots), h("span.muted", ` of ${number(spec.maxVoters)}`)));
+  const turnout = (job) => {
+    const [ballots, voters] = [job.turnout?.ballots ?? 0, rollSizeOf(job)];
+    return h("div.turnout", bar(ballots, voters), h("span", number(ballots), h("span.muted", ` of ${number(voters)}`)));
+  };
   return table(caption, [
     ["No.", (job) => job.id, ".id.wide"],
     ["Poll", (job) => [title(job), h("p.narrow.muted", `${number(job.turnout?.ballots)} voted · ${deadlineOf(job)}`)]],

@@ -1,6 +1,6 @@
 // One poll's page.
 
-import { nameOf, questionsOf } from "/module/records.js";
+import { nameOf, questionsOf, rollSizeOf } from "/module/records.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { count, date, duration, hex, number, percent, timeOfDay } from "../common/format.js";
 import { explainFailure, instruction, titleOf } from "../common/words.js";
@@ -49,7 +49,7 @@ function timeline(job) {
   const answers = (given, noun) => `${given?.length ?? 0} of ${count(spec.threshold, noun)}`;
   // Each step has a milestone, a name and a note once that is reached, and a name and a note until then.
   const steps = [
-    [job.requested, "Requested", () => `for ${count(spec.maxVoters, "voter")}`],
+    [job.requested, "Requested", () => `for ${count(spec.rollSize ?? spec.maxVoters, "voter")}`],
     [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
     [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
     [job.closed, "Voting closed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(spec.closesMs)}`],
@@ -73,11 +73,13 @@ function questionsCard(job) {
   );
 }
 
-function turnoutCard({ turnout: { ballots = 0, weight, batches } = {}, requested: { spec } }) {
-  return card("Turnout", h("span.muted.small", percent(ballots, spec.maxVoters)),
+function turnoutCard(job) {
+  const { turnout: { ballots = 0, weight, batches } = {}, requested: { spec } } = job;
+  const voters = rollSizeOf(job);
+  return card("Turnout", h("span.muted.small", percent(ballots, voters)),
     h("div.stack.tight",
-      h("p", h("span.figure", number(ballots)), h("span.muted", ` of ${count(spec.maxVoters, "voter")}`)),
-      bar(ballots, spec.maxVoters),
+      h("p", h("span.figure", number(ballots)), h("span.muted", ` of ${count(voters, "voter")}`)),
+      bar(ballots, voters),
     ),
     facts(["Total weight", number(weight)], ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
   );

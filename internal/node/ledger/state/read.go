@@ -150,7 +150,7 @@ func (s *State) ListJobs(request *api.ListJobsRequest, limit, maxBytes int) (*ap
 func brief(record *api.Job) *api.Job {
 	spec := record.Spec()
 	short := &api.Job{
-		Id: record.Id, Stage: record.Stage, DeadlineMs: record.DeadlineMs, Turnout: record.Turnout,
+		Id: record.Id, Stage: record.Stage, DeadlineMs: record.DeadlineMs, Turnout: record.Turnout, Roll: record.Roll,
 		Requested: &api.Requested{Spec: &api.JobSpec{Title: spec.Title, MaxVoters: spec.MaxVoters, ClosesMs: spec.ClosesMs}},
 	}
 	if final := record.Final; final != nil {
