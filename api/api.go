@@ -85,5 +85,5 @@ func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }
 
 // RollSize returns how many voters the job's roll has, which turnout is a part of.
 func (j *Job) RollSize() uint32 {
-	return cmp.Or(j.GetRoll().GetSize(), j.Spec().GetRollSize(), j.Spec().GetMaxVoters())
+	return cmp.Or(j.GetFinal().GetRoll().GetSize(), j.GetRoll().GetSize(), j.Spec().GetRollSize(), j.Spec().GetMaxVoters())
 }

@@ -2181,6 +2181,8 @@ type Final struct {
 	// How many accepted batches each member signed, in committee order. It tells
 	// a check that reads no batch whose word it takes.
 	BatchesSigned []uint32 `protobuf:"varint,14,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
+	// The roll as it ended, which turnout is a part of.
+	Roll          *Roll `protobuf:"bytes,15,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2267,6 +2269,13 @@ func (x *Final) GetTurnout() *Turnout {
 func (x *Final) GetBatchesSigned() []uint32 {
 	if x != nil {
 		return x.BatchesSigned
+	}
+	return nil
+}
+
+func (x *Final) GetRoll() *Roll {
+	if x != nil {
+		return x.Roll
 	}
 	return nil
 }
@@ -3448,7 +3457,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"proof_hash\x18\x03 \x01(\fR\tproofHash\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\x12\x1f\n" +
 	"\vanchor_hash\x18\x05 \x01(\fR\n" +
-	"anchorHash\"\xaa\x02\n" +
+	"anchorHash\"\xd4\x02\n" +
 	"\x05Final\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x121\n" +
 	"\afailure\x18\x02 \x01(\x0e2\x17.quorumglass.v1.FailureR\afailure\x12\x16\n" +
@@ -3457,7 +3466,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\x12\x1c\n" +
 	"\tpublisher\x18\x06 \x01(\fR\tpublisher\x121\n" +
 	"\aturnout\x18\a \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
-	"\x0ebatches_signed\x18\x0e \x03(\rR\rbatchesSigned\"\x97\x01\n" +
+	"\x0ebatches_signed\x18\x0e \x03(\rR\rbatchesSigned\x12(\n" +
+	"\x04roll\x18\x0f \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"\x97\x01\n" +
 	"\aPayment\x128\n" +
 	"\apayouts\x18\x01 \x03(\v2\x1e.quorumglass.v1.Payment.PayoutR\apayouts\x12\x16\n" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
@@ -3628,28 +3638,29 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	1,  // 30: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
 	27, // 31: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
 	15, // 32: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	39, // 33: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	7,  // 34: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	9,  // 35: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	14, // 36: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	17, // 37: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	25, // 38: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	28, // 39: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	29, // 40: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	23, // 41: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	18, // 42: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	19, // 43: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	24, // 44: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	31, // 45: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	32, // 46: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	12, // 47: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	40, // 48: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	34, // 49: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	3,  // 33: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	39, // 34: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	7,  // 35: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	9,  // 36: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	14, // 37: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	17, // 38: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	25, // 39: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	28, // 40: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	29, // 41: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	23, // 42: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	18, // 43: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	19, // 44: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	24, // 45: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	31, // 46: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	32, // 47: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	12, // 48: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	40, // 49: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	34, // 50: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }

@@ -77,7 +77,7 @@ func (c *Client) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*a
 func withProgress(proven, said *api.Job) *api.Job {
 	job := proto.CloneOf(proven)
 	job.Revision, job.BatchesSigned = said.GetRevision(), said.GetBatchesSigned()
-	job.Roll = cmp.Or(job.Sealed.GetRoll(), said.GetRoll())
+	job.Roll = cmp.Or(job.Final.GetRoll(), job.Sealed.GetRoll(), said.GetRoll())
 	if job.Stage.Final() {
 		job.BatchesSigned = job.Final.GetBatchesSigned()
 		return job

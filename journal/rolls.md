@@ -21,6 +21,7 @@ flag leaves the wrong default in place. So `poll create` writes a *register*, wi
 is replaced only if the request shows that all weights are 1, or the organiser gives the row.
 
 **Turnout** is of `roll_size`, which the registrar raises when it issues spare numbers. Numbers are given out without gaps, so that size is also the next free number.
+The `Final` leaf repeats it: at first a result took it from the gateway, and the waiting client, which keeps only what is proven, showed "3 of 3" for 3 of 5.
 
 **Defaults** are filled in by `client.Request`, and not the ledger, so the log shows what was asked. A zero minimum used to mean none, which is the wrong
 thing for a forgotten field to mean; 1 now says that. The decryption window is half the poll's length, from 10 minutes to 12 hours: a week's poll should outlast a night's outage.

@@ -9,11 +9,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -66,10 +68,14 @@ func (i *issuer) issue(s *session, c *client.Client, register *register, first u
 	defer clear()
 	var text bytes.Buffer
 	rows := csv.NewWriter(&text)
-	rows.Write([]string{"serial", "name", "weight", "credential", "link", "email", "group"})
+	header := []string{"serial", "name", "weight", "credential", "link"}
+	if slices.ContainsFunc(voters, func(v roll.Voter) bool { return v.Email != "" || v.Group != "" }) {
+		header = append(header, "email", "group")
+	}
+	rows.Write(header)
 	for n, v := range voters {
 		pass := c.Issue(i.registrar, id, first+uint32(n), uint32(v.Weight))
-		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), votingLink(s.gateways[0], pass), cell(v.Email), cell(v.Group)})
+		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), votingLink(s.gateways[0], pass), cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))
 	}
 	rows.Flush()

@@ -19,7 +19,7 @@ export function questionsOf(job) {
 /** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */
 export function rollSizeOf(job) {
   const { rollSize, maxVoters } = job.requested.spec;
-  return (job.sealed?.roll ?? job.roll)?.size ?? rollSize ?? maxVoters;
+  return (job.final?.roll ?? job.roll)?.size ?? rollSize ?? maxVoters;
 }
 
 /** Lays out a complete job's counts by question, as "quorumglass results --json" does. */

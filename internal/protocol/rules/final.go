@@ -22,7 +22,7 @@ func (s *State) finish(j *openJob, stage api.Stage, final *api.Final) {
 	record := s.edit(j)
 	s.advance(j, stage, 0)
 	final.TimeMs, final.Turnout = s.step.now, record.Turnout
-	final.BatchesSigned = record.BatchesSigned
+	final.BatchesSigned, final.Roll = record.BatchesSigned, record.Roll
 	record.Final = final
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Final{Final: final}})
 	record.Payment = s.settle(record)

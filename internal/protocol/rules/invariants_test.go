@@ -71,7 +71,7 @@ func (w *world) checkJob(j, before *api.Job) {
 	var leaves []uint64
 	logged := new(api.Job)
 	for at, event := range w.log {
-		if event.Job == j.Id && event.GetBatch() == nil {
+		if event.Job == j.Id && event.GetBatch() == nil && event.GetEnlarged() == nil {
 			leaves = append(leaves, uint64(at))
 			milestone := &api.Job{
 				Requested: event.GetRequested(), Drawn: event.GetDrawn(), Keyed: event.GetKeyed(),
