@@ -25,7 +25,7 @@ const (
 type SignedWrite struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Signer []byte                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
-	// An encoded Write.
+	// A Write in its one encoding, which docs/formats.md describes.
 	Write []byte `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Ed25519 over "quorumglass write v1\n" followed by the encoded Write.
 	Signature     []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`

@@ -174,6 +174,7 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 		return nil, err
 	}
 	e.run("log", e.checkLog)
+	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
 	e.run("draw", e.checkDraw)
 	if options.Depth == Full && e.record.GetKeyed() != nil {

@@ -112,19 +112,19 @@ var byAnyone = []tampering{
 // byTheLedger is signed into the log, so only the cryptography and the rules can tell.
 var byTheLedger = []tampering{
 	{"nothing", func(*forgery) {}, nil, false},
-	{"result", changeResult, faults(audit.WrongResult), true},
-	{"share", changeShare, faults(audit.WrongShare), true},
-	{"anchored share", func(g *forgery) { g.anchored().Value[0] ^= 1 }, faults(audit.WrongShare), true},
+	{"result", changeResult, faults(audit.Unsigned, audit.WrongResult), true},
+	{"share", changeShare, faults(audit.Unsigned, audit.WrongShare), true},
+	{"anchored share", func(g *forgery) { g.anchored().Value[0] ^= 1 }, faults(audit.Unsigned, audit.WrongShare), true},
 	{"anchor with a false proof", func(g *forgery) {
 		anchor := g.files[anchorFile(g.anchored())].Data
 		anchor[len(anchor)-1] ^= 1 // the share's own proof still holds
 		g.restOn(g.anchored(), anchor)
-	}, faults(audit.WrongShare), true},
-	{"another member's anchor", func(g *forgery) { g.restOn(g.anchored(), g.unusedAnchor()) }, faults(audit.WrongShare), true},
-	{"anchored share called plain", func(g *forgery) { g.anchored().AnchorHash = nil }, faults(audit.WrongShare), true},
-	{"plain share called anchored", func(g *forgery) { g.restOn(g.job.Final.Shares[0], g.unusedAnchor()) }, faults(audit.WrongShare), true},
-	{"share counted twice", func(g *forgery) { g.job.Final.Shares[1] = g.job.Final.Shares[0] }, faults(audit.WrongResult, audit.WrongFee), true},
-	{"committee", swapMember, faults(audit.WrongCommittee), true},
+	}, faults(audit.Unsigned, audit.WrongShare), true},
+	{"another member's anchor", func(g *forgery) { g.restOn(g.anchored(), g.unusedAnchor()) }, faults(audit.Unsigned, audit.WrongShare), true},
+	{"anchored share called plain", func(g *forgery) { g.anchored().AnchorHash = nil }, faults(audit.Unsigned, audit.WrongShare), true},
+	{"plain share called anchored", func(g *forgery) { g.restOn(g.job.Final.Shares[0], g.unusedAnchor()) }, faults(audit.Unsigned, audit.WrongShare), true},
+	{"share counted twice", func(g *forgery) { g.job.Final.Shares[1] = g.job.Final.Shares[0] }, faults(audit.Unsigned, audit.WrongResult, audit.WrongFee), true},
+	{"committee", swapMember, faults(audit.Unsigned, audit.WrongCommittee), true},
 	{"beacon", func(g *forgery) { g.job.Drawn.Beacon.Signature[9] ^= 1 }, faults(audit.WrongCommittee), true},
 	{"acknowledged ballot not counted", func(g *forgery) {
 		g.setTurnout(fixtureBallots - 1)
@@ -162,7 +162,10 @@ var byTheLedger = []tampering{
 		data[len(data)-1] ^= 1 // in its proof
 		hash := sha256.Sum256(data)
 		dealing.Hash = hash[:]
-	}, faults(audit.WrongDealing), false},
+	}, faults(audit.Unsigned, audit.WrongDealing), true},
+	{"a dealing's slices", func(g *forgery) { g.job.Keyed.Dealings[0].SlicesHash[0] ^= 1 }, faults(audit.WrongDealing), false},
+	{"a member's key", func(g *forgery) { g.job.Drawn.Committee[0].Key.Epoch++ }, faults(audit.Unsigned), true},
+	{"the publisher", func(g *forgery) { g.job.Final.Publisher = keyfile.Public(g.network.Treasury) }, faults(audit.Unsigned), true},
 	{"closed early", func(g *forgery) { g.job.Closed.TimeMs = g.job.Spec().ClosesMs - 1 }, faults(audit.BrokenRule), true},
 	{"outage declared with the window still open", func(g *forgery) { g.declareOutage(-1) }, faults(audit.BrokenRule), true},
 	{"outage that blames a member", func(g *forgery) {

@@ -2,12 +2,14 @@ package audit
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // checkKey verifies the dealings, and that the poll's key is their sum.
@@ -24,7 +26,7 @@ func (e *examination) checkKey(c *check) {
 	errs := make([]error, len(named))
 	var verifying sync.WaitGroup
 	for i, dealing := range named {
-		verifying.Go(func() { errs[i] = e.job.Crypto.VerifyDealing(int(dealing.GetMember()), keys, dealings[i]) })
+		verifying.Go(func() { errs[i] = e.verifyDealing(dealing, keys, dealings[i]) })
 	}
 	verifying.Wait()
 	for i, err := range errs {
@@ -39,6 +41,18 @@ func (e *examination) checkKey(c *check) {
 		c.find(WrongKey, "the poll's key is not the sum of its dealings")
 	}
 	c.show("the key is the sum of %d proved dealings", len(dealings))
+}
+
+// verifyDealing also checks the hash by which members have proved their slices.
+func (e *examination) verifyDealing(named *api.Dealing, keys []*bfv.OperatorKey, dealing []byte) error {
+	parts, err := e.job.Crypto.Params().SplitDealing(dealing)
+	if err != nil {
+		return err
+	}
+	if !equal(sha256.Sum256(records.SliceHashes(parts.Slices)), named.GetSlicesHash()) {
+		return errors.New("the log names other slices than the dealing has")
+	}
+	return e.job.Crypto.VerifyDealing(int(named.GetMember()), keys, dealing)
 }
 
 func equal(digest bfv.Digest, claimed []byte) bool { return bytes.Equal(digest[:], claimed) }

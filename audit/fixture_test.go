@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -179,6 +180,7 @@ func (g *forgery) resign() {
 		&api.Event{Kind: &api.Event_Final{Final: g.job.Final}},
 		&api.Event{Kind: &api.Event_Payment{Payment: g.job.Payment}},
 	)
+	g.keepSignatures(events)
 	whole := g.sign(events)
 	milestones := &api.LogProof{Checkpoint: whole.Checkpoint}
 	g.job.Leaves = nil
@@ -193,6 +195,21 @@ func (g *forgery) resign() {
 	g.job.Dealings, g.job.Shares, g.job.Turnout = g.job.Keyed.Dealings, g.job.Final.Shares, g.job.Final.Turnout
 	g.writeJSON("proof.json", milestones)
 	g.writeJSON("checkpoint.json", &api.GetCheckpointResponse{Checkpoint: whole.Checkpoint})
+}
+
+// keepSignatures gives forged milestones the authors' signatures of the true ones.
+func (g *forgery) keepSignatures(events []*api.Event) {
+	proof := new(api.LogProof)
+	g.readJSON("proof.json", proof)
+	for _, leaf := range proof.Leaves {
+		original := new(api.Event)
+		must(0, proto.Unmarshal(leaf.Data, original))
+		for _, event := range events {
+			if reflect.TypeOf(event.Kind) == reflect.TypeOf(original.Kind) {
+				event.Signed = original.Signed
+			}
+		}
+	}
 }
 
 func (g *forgery) sign(events []*api.Event) *api.LogProof {

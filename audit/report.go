@@ -39,6 +39,8 @@ const (
 	WrongShare       Fault = "wrong share"
 	WrongResult      Fault = "wrong result"
 	WrongFee         Fault = "wrong fee"
+	// Unsigned is a write that the log puts in the name of someone who did not sign it.
+	Unsigned Fault = "not signed by its author"
 	// ReceiptNotCounted is a receipt that the ledger signed, for a ballot that
 	// the audited history lacks.
 	ReceiptNotCounted Fault = "receipt not counted"
@@ -52,7 +54,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, rules, draw, key, ballots, shares, result, fee or receipt.
+	// Name is log, authors, rules, draw, key, ballots, shares, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.

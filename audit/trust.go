@@ -28,7 +28,6 @@ var ledgersWord = map[api.Failure]string{
 	api.Failure_FAILURE_RANDOMNESS_TIMEOUT: "that the beacon did not come in time",
 	api.Failure_FAILURE_KEYGEN_TIMEOUT:     "that the absent members sent no dealing in time",
 	api.Failure_FAILURE_DECRYPTION_TIMEOUT: "that the absent members sent no share in time",
-	api.Failure_FAILURE_CANCELLED:          "that the organiser asked to cancel",
 	api.Failure_FAILURE_LEDGER_UNAVAILABLE: "that the ledger was down for most of the window",
 }
 

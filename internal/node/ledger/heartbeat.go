@@ -1,26 +1,21 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
-	"io"
-	"net/http"
-	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/presence"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
+// Replicas tell each other whom they have heard, and tell the leader whom they have not.
 const (
-	// presencePath is where replicas tell each other whom they have heard.
-	presencePath = "/quorumglass.presence.v1/heard"
-	newsTimeout  = time.Second
-
-	// maxAwayAtOnce keeps a Presence command well below replica.MaxCommandSize.
-	maxAwayAtOnce = 10_000
+	heardTopic   = "heard"
+	silenceTopic = "silence"
 )
 
 func (n *node) awayAfter() time.Duration {
@@ -54,81 +49,77 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 // tellPeers passes on the heartbeats that came to this replica. News that is
 // lost is not sent again: an operator is away only after several heartbeats.
 func (n *node) tellPeers(ctx context.Context) {
-	status := n.replica.Status()
-	clients := map[int]*http.Client{}
-	for i, member := range status.Members {
-		if i != status.Self {
-			clients[i] = n.dialer.Client(member.Identity)
-			defer clients[i].CloseIdleConnections()
-		}
-	}
-	var group sync.WaitGroup
-	defer group.Wait()
 	every(ctx, n.presenceInterval(), func() {
-		news := n.presence.News()
-		if len(news) == 0 {
-			return
-		}
-		members := n.replica.Status().Members
-		for i, client := range clients {
-			group.Go(func() {
-				if err := tell(ctx, client, members[i].Address, news); err != nil {
-					n.log.Debug("could not pass on heartbeats", "replica", i+1, "error", err)
-				}
-			})
+		for _, news := range n.presence.News() {
+			n.replica.Tell(heardTopic, news)
 		}
 	})
 }
 
-func tell(ctx context.Context, client *http.Client, address string, news []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, newsTimeout)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+presencePath, bytes.NewReader(news))
-	if err != nil {
-		return err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
-}
+func (n *node) hearNews(_ int, news []byte) { n.presence.HearNews(news, time.Now()) }
 
-func (n *node) hearNews(w http.ResponseWriter, r *http.Request) {
-	if !isReplica(n.genesis, transport.Caller(r)) {
-		http.Error(w, "only this network's replicas may call", http.StatusForbidden)
-		return
-	}
-	news, err := io.ReadAll(http.MaxBytesReader(w, r.Body, rpc.MaxMessageSize))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
-		return
-	}
-	n.presence.HearNews(news, time.Now())
-}
-
-// markAway has the leader log the operators that have gone silent. Silence counts
-// only while somebody was listening: the ledger must have been steady for all of
-// it, and this replica must have led for long enough to have missed no news.
+// markAway attests the silence of operators and, on the leader, logs those that k
+// replicas agree on. The leader must have led for long enough to have missed no news.
 func (n *node) markAway(ctx context.Context) {
 	followedAt := time.Now()
 	every(ctx, n.presenceInterval(), func() {
-		now := time.Now()
-		cutoff := now.Add(-n.awayAfter())
-		silent := n.presence.SilentSince(cutoff, n.state.Operators(), now)
-		if !n.leads() {
-			followedAt = now
-			return
-		}
-		if len(silent) == 0 || now.Sub(followedAt) < n.awayAfter()/2 || !n.state.Summary().SteadySince(cutoff) {
-			return
-		}
-		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
-		defer cancel()
-		presence := &rulespb.Presence{Away: silent[:min(len(silent), maxAwayAtOnce)]}
-		if _, err := n.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Presence{Presence: presence}}); err == nil {
-			n.presence.Forget(presence.Away)
-			n.log.Info("marked operators away", "count", len(presence.Away))
+		own := n.attestSilence()
+		switch status := n.replica.Status(); {
+		case status.Leader != status.Self:
+			followedAt = time.Now()
+			n.tellSilence(status.Leader, own)
+		case own != nil && time.Since(followedAt) >= n.awayAfter()/2:
+			n.proposeAway(ctx, own)
 		}
 	})
+}
+
+// attestSilence returns nil if there is nobody whose silence this replica can vouch
+// for. Silence counts only while it was listening: it must have been steady throughout.
+func (n *node) attestSilence() *rulespb.Silence {
+	now, until := time.Now(), n.replica.Now()
+	cutoff := now.Add(-n.awayAfter())
+	silent := n.presence.SilentSince(cutoff, n.state.Operators(), now)
+	if len(silent) == 0 || !n.state.Summary().SteadySince(cutoff) {
+		return nil
+	}
+	silence := &rulespb.Silence{UntilMs: until.UnixMilli(), Operators: silent[:min(len(silent), presence.MaxSilent)]}
+	silence.Attestation = n.attest(n.checker.SilenceStatement(silence))
+	return silence
+}
+
+func (n *node) tellSilence(leader int, silence *rulespb.Silence) {
+	if leader < 0 || silence == nil {
+		return
+	}
+	data, err := proto.Marshal(silence)
+	if err == nil {
+		n.replica.TellOne(leader, silenceTopic, data)
+	}
+}
+
+func (n *node) hearSilence(from int, data []byte) { n.silences.Put(from, data) }
+
+func (n *node) proposeAway(ctx context.Context, own *rulespb.Silence) {
+	silences := []*rulespb.Silence{own}
+	// Half of what the rules allow, which leaves the rest for the command's way to the log.
+	slack := (n.awayAfter() / 4).Milliseconds()
+	for from, silence := range n.silences.Take() {
+		switch {
+		case int(silence.Attestation.GetReplica()) != from+1 || !n.checker.Holds(n.checker.SilenceStatement(silence), silence.Attestation):
+			n.log.Error("refused a false attestation of silence", "sender", from+1)
+		case silence.UntilMs >= own.UntilMs-slack && silence.UntilMs <= own.UntilMs+slack:
+			silences = append(silences, silence)
+		}
+	}
+	away := rules.Attested(silences, n.genesis.Attesters())
+	if len(away) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	result, err := n.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Away{Away: &rulespb.Away{Silences: silences}}})
+	if err == nil && result.Err == nil {
+		n.log.Info("marked operators away", "count", len(away))
+	}
 }

@@ -2,8 +2,9 @@
 //
 // Any open replica takes any write. It checks the signature, asks the rules
 // whether the write is worth any more work, verifies its proof while its bulky
-// part is stored on a majority, and only then proposes it. So the apply loop
-// does no cryptography beyond adding, and a burst of proofs delays nothing else.
+// part is stored on a majority and verified by k replicas in all, and only then
+// proposes it, with their attestations. Every replica checks the signatures again
+// when it applies the command, but no proof, so a burst of those delays nothing else.
 //
 // Consensus and recovery are package replica's, the rules are package job's,
 // and package state joins the two. docs/ledger.md tells the whole.
@@ -39,6 +40,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
@@ -109,12 +111,14 @@ type node struct {
 	gate     *admission.Gate
 	pool     *workpool.Pool
 	verifier *verify.Verifier
+	checker  *authority.Checker
 	presence *presence.Tracker
 	drand    *drand.Fetcher // nil if the ledger signs its own beacons
 
 	smallBlobs *cache.Cache[replica.Hash, []byte]
 	inFlight   singleflight.Group
 	turnstile  turnstile
+	silences   presence.Silences
 	backlog    backlog.Gauge
 	spares     backlog.Bench[round]
 	lag        lag.Meter
@@ -164,6 +168,10 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
+	checker, err := authority.New(cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
 	n := &node{
 		genesis:    cfg.Genesis,
 		network:    network,
@@ -172,13 +180,14 @@ func open(life context.Context, cfg Config) (*node, error) {
 		log:        cmp.Or(cfg.Log, slog.Default()),
 		metrics:    newMetrics(),
 		life:       life,
-		state:      state.New(cfg.Genesis, secrets.log),
+		checker:    checker,
 		door:       admission.NewDoor(),
 		gate:       admission.NewGate(smallRequestBudget, largeRequestBudget),
 		pool:       workpool.New(runtime.GOMAXPROCS(0)),
 		presence:   presence.NewTracker(),
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
 	}
+	n.state = state.New(cfg.Genesis, secrets.log, checker, n.refusedCommand)
 	if cfg.Genesis.Drand != nil {
 		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
 			return nil, err
@@ -199,6 +208,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	settings.Address = cfg.Advertise
 	settings.NewClient = n.dialer.Client
 	settings.Application = n.state
+	settings.Answer = n.attestForPeer
 	settings.Logger = n.log
 	// A network with a short retention wants its disks back about as soon.
 	settings.BlobGrace = min(max(cfg.Genesis.Retention()/2, time.Minute), replica.DefaultBlobGrace)
@@ -209,6 +219,8 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if n.replica, err = replica.Open(settings); err != nil {
 		return nil, err
 	}
+	n.replica.Listen(heardTopic, n.hearNews)
+	n.replica.Listen(silenceTopic, n.hearSilence)
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
 	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
@@ -239,7 +251,6 @@ func (n *node) handler() http.Handler {
 		}
 	})
 	mux.Handle(replica.PeerPath, n.replica.Handler())
-	mux.HandleFunc("POST "+presencePath, n.hearNews)
 	return mux
 }
 

@@ -16,6 +16,8 @@ type metrics struct {
 	writes    *prometheus.CounterVec
 	durations *prometheus.HistogramVec
 	spared    prometheus.Counter
+
+	refusedCommands *prometheus.CounterVec
 }
 
 func newMetrics() *metrics {
@@ -29,6 +31,10 @@ func newMetrics() *metrics {
 			Help:    "Time from having read a write to having accepted it.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
 		}, []string{"kind"}),
+		refusedCommands: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "refused_commands_total",
+			Help: "Committed commands that were forged or unreadable, by the reason for refusing. Some replica is lying.",
+		}, []string{"reason"}),
 		spared: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "proofs_spared_total",
 			Help: "Dealings and shares that were no longer needed when their turn came.",
@@ -60,7 +66,7 @@ func actionName(w *api.Write) string {
 func (n *node) collectors() []prometheus.Collector {
 	status, summary := n.replica.Status, n.state.Summary
 	return []prometheus.Collector{
-		n.metrics.writes, n.metrics.durations, n.metrics.spared,
+		n.metrics.writes, n.metrics.durations, n.metrics.spared, n.metrics.refusedCommands,
 		boolean("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
 		boolean("leader", "Whether the replica leads.", n.leads),
 		counter("elections_total", "Leaders seen by this process, the first included.", func() uint64 { return status().Elections }),

@@ -188,10 +188,10 @@ func TestPresence(t *testing.T) {
 		t.Errorf("the log has %d changes of the silent operator's presence, want 3", got)
 	}
 	// An operator is truly unheard if the machine keeps its replica from serving for
-	// the away time, less what news takes: a tenth of it, and newsTimeout.
+	// the away time, less what news takes: a tenth of it, and up to a second on its way.
 	for i, m := range speakers {
 		stalled := max(stalls[i], c.witnesses[i].longestStall())
-		if got := changesOf(m); got != 0 && stalled < awayAfter-awayAfter/10-newsTimeout {
+		if got := changesOf(m); got != 0 && stalled < awayAfter-awayAfter/10-time.Second {
 			t.Errorf("the log has %d changes of presence of an operator that spoke to replica %d", got, i+1)
 		}
 	}

@@ -6,11 +6,10 @@ import (
 	"net/http"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -66,8 +65,7 @@ func lookUp[T any](ctx context.Context, n *node, look func() (answer T, sure boo
 
 // propose commits a verified command. The result has the rules' verdict.
 func (n *node) propose(ctx context.Context, command *rulespb.Command) (rules.Result, error) {
-	command.Edition = rules.Edition
-	data, err := proto.Marshal(command)
+	data, err := authority.Encode(command)
 	if err != nil {
 		return rules.Result{}, err
 	}
@@ -76,6 +74,12 @@ func (n *node) propose(ctx context.Context, command *rulespb.Command) (rules.Res
 		return rules.Result{}, named(err)
 	}
 	return result.(rules.Result), nil
+}
+
+// refusedCommand reports a command that its sender had no right to propose.
+func (n *node) refusedCommand(entry replica.Entry, refusal error) {
+	n.metrics.refusedCommands.WithLabelValues(api.ReasonOf(refusal).Name()).Inc()
+	n.log.Error("refused a command that no honest replica sends", "index", entry.Index, "error", refusal)
 }
 
 func (n *node) leads() bool {

@@ -293,7 +293,7 @@ func TestOnlyReplicasReachThePeerServices(t *testing.T) {
 		response.Body.Close()
 		return response.StatusCode
 	}
-	for _, path := range []string{presencePath, replica.PeerPath, replica.PeerPath + "stream"} {
+	for _, path := range []string{replica.PeerPath + "blobs", replica.PeerPath, replica.PeerPath + "stream"} {
 		for name, identity := range map[string]ed25519.PrivateKey{"nobody": nil, "an account": c.treasury} {
 			if status := post(identity, path); status != http.StatusForbidden {
 				t.Errorf("%s got status %d from %s", name, status, path)
@@ -301,7 +301,7 @@ func TestOnlyReplicasReachThePeerServices(t *testing.T) {
 		}
 	}
 	peer := must(loadSecrets(c.replicas[1].dir+"/keys", c.genesis)).identity
-	if status := post(peer, presencePath); status != http.StatusOK {
+	if status := post(peer, replica.PeerPath+"blobs"); status != http.StatusMisdirectedRequest { // it has not named its network
 		t.Errorf("a replica got status %d", status)
 	}
 }

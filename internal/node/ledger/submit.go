@@ -27,10 +27,9 @@ func (n *node) Submit(ctx context.Context, request *api.SubmitRequest) (response
 		return nil, err
 	}
 
-	id := records.WriteID(request.Write)
-	opened := &rulespb.Write{Id: id[:], Signer: request.Write.Signer, Write: w}
+	opened := openedWrite(request.Write, w)
 	// A retry joins the first attempt, which therefore outlives its own caller.
-	outcome, err, _ := n.inFlight.Do(string(id[:]), func() (any, error) {
+	outcome, err, _ := n.inFlight.Do(string(opened.Id), func() (any, error) {
 		ctx, cancel := context.WithTimeout(n.life, writeTimeout)
 		defer cancel()
 		return n.execute(ctx, opened, request.Attachment)
@@ -41,32 +40,21 @@ func (n *node) Submit(ctx context.Context, request *api.SubmitRequest) (response
 	return &api.SubmitResponse{Outcome: outcome.(*api.Outcome)}, nil
 }
 
-// epochKey returns the key that a write brings, or nil.
-func epochKey(w *api.Write) *api.EpochKey {
-	if register := w.GetRegister(); register != nil {
-		return register.Key
-	}
-	return w.GetRotate().GetKey()
+// openedWrite keeps of the signed write only the fields that other replicas know.
+func openedWrite(signed *api.SignedWrite, w *api.Write) *rulespb.Write {
+	id := records.WriteID(signed)
+	known := &api.SignedWrite{Signer: signed.Signer, Write: signed.Write, Signature: signed.Signature}
+	return &rulespb.Write{Signed: known, Id: id[:], Signer: signed.Signer, Write: w}
 }
 
 // checkAttachment ties the attachment to the signature, through its hash.
 func checkAttachment(w *api.Write, attachment []byte) error {
-	var want []byte
+	want := records.AttachmentHash(w)
+	hash := sha256.Sum256(attachment)
 	switch {
-	case w.GetDeal() != nil:
-		want = w.GetDeal().Hash
-	case w.GetSetAnchor() != nil:
-		want = w.GetSetAnchor().Hash
-	case w.GetGiveShare() != nil:
-		want = w.GetGiveShare().ProofHash
-	case epochKey(w) != nil:
-		want = epochKey(w).Hash
-	case len(attachment) > 0:
+	case want == nil && len(attachment) > 0:
 		return api.Refuse(api.Reason_REASON_MALFORMED, "this kind of write takes no attachment")
-	default:
-		return nil
-	}
-	if hash := sha256.Sum256(attachment); !bytes.Equal(hash[:], want) {
+	case want != nil && !bytes.Equal(hash[:], want):
 		return api.Refuse(api.Reason_REASON_MALFORMED, "the attachment does not have the hash that the write names")
 	}
 	return nil
@@ -82,13 +70,8 @@ func (n *node) execute(ctx context.Context, w *rulespb.Write, attachment []byte)
 	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 		return outcome, err
 	}
-	if key := epochKey(w.Write); key != nil {
-		if err := n.verifier.EpochKey(key, attachment); err != nil {
-			return nil, err
-		}
-		if _, err := n.replica.PutBlob(ctx, attachment); err != nil {
-			return nil, named(err)
-		}
+	if records.EpochKeyOf(w.Write) != nil {
+		return n.attestAndCommit(ctx, w, attachment)
 	}
 	return n.commit(ctx, w)
 }

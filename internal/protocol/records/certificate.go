@@ -7,6 +7,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 )
 
 // Certificate puts a batch and its signatures in the form that the ledger takes.
@@ -69,12 +70,31 @@ func VerifyCertificate(context *bfv.Job, job *api.Job, certificate *api.Certific
 	if err != nil {
 		return ballot.Batch{}, err
 	}
+	if err := batch.VerifyCertificate(context.Members(), context.Params().Threshold, signaturesOf(certificate)); err != nil {
+		return ballot.Batch{}, Refusal(err)
+	}
+	return batch, nil
+}
+
+// CertificateClaims is [VerifyCertificate] for a replica, which trusts its own
+// record, and verifies the signatures along with others. It returns a claim for each.
+func CertificateClaims(job *api.Job, certificate *api.Certificate) ([]signature.Claim, error) {
+	batch, err := Batch(job, certificate)
+	if err != nil {
+		return nil, err
+	}
+	members := make([]bfv.Member, len(job.Drawn.Committee))
+	for i, member := range job.Drawn.Committee {
+		members[i].Identity = member.Operator
+	}
+	claims, err := batch.Claims(members, int(job.Spec().Threshold), signaturesOf(certificate))
+	return claims, Refusal(err)
+}
+
+func signaturesOf(certificate *api.Certificate) []ballot.Signature {
 	signatures := make([]ballot.Signature, len(certificate.Signatures))
 	for i, s := range certificate.Signatures {
 		signatures[i] = ballot.Signature{Member: int(s.GetMember()), Bytes: s.GetSignature()}
 	}
-	if err := batch.VerifyCertificate(context.Members(), context.Params().Threshold, signatures); err != nil {
-		return ballot.Batch{}, Refusal(err)
-	}
-	return batch, nil
+	return signatures
 }

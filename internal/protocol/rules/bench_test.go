@@ -56,8 +56,8 @@ func (r *rush) time(kind string, command *rulespb.Command) {
 func (r *rush) play() {
 	spec := r.spec()
 	spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 10, 6, 50_000, 50_000
-	r.time("presence", presence([]string{"op1"}, nil))
-	r.time("presence", presence(nil, []string{"op1"}))
+	r.time("presence", r.away("op1"))
+	r.time("presence", r.heartbeat("op1"))
 	r.time("request-changed", r.request("alice", spec))
 	for range 299 {
 		r.time("request", r.request("alice", spec))

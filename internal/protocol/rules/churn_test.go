@@ -76,7 +76,8 @@ func playWithChurn(t *rapid.T) *world {
 		case "return":
 			p.send(p.register(name, "host:1", 10, epoch+1-p.below(2)))
 		case "presence":
-			p.send(presence([]string{name}, []string{p.someone()}))
+			p.send(p.away(name))
+			p.send(p.heartbeat(p.someone()))
 		default:
 			p.move()
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 func (s *State) planAnchor(signer []byte, set *api.SetAnchor) (plan, error) {
@@ -44,12 +45,12 @@ func judgeAnchor(record *api.Job, signer []byte, set *api.SetAnchor) (member uin
 	return member, true, nil
 }
 
-func (s *State) planShare(signer []byte, give *api.GiveShare) (plan, error) {
+func (s *State) planShare(w *rulespb.Write, give *api.GiveShare) (plan, error) {
 	j, err := s.find(give.GetJob())
 	if err != nil {
 		return plan{}, err
 	}
-	member, repeated, err := judgeShare(j.record, signer, give)
+	member, repeated, err := judgeShare(j.record, w.Signer, give)
 	switch size := j.params.ShareValueSize(); {
 	case err != nil:
 		return plan{}, err
@@ -62,7 +63,7 @@ func (s *State) planShare(signer []byte, give *api.GiveShare) (plan, error) {
 	}
 	p := done(give.Job)
 	p.commit = func() error {
-		return s.addShare(j, &api.Share{
+		return s.addShare(j, signedPart(w), &api.Share{
 			Member: member, Value: give.Value, ProofHash: give.ProofHash, AnchorHash: give.AnchorHash, TimeMs: s.step.now,
 		})
 	}
@@ -90,7 +91,7 @@ func judgeShare(record *api.Job, signer []byte, give *api.GiveShare) (member uin
 }
 
 // addShare recombines as soon as it can, so that from then on the job cannot fail.
-func (s *State) addShare(j *openJob, share *api.Share) (err error) {
+func (s *State) addShare(j *openJob, signed *api.Signed, share *api.Share) (err error) {
 	shares := append(slices.Clip(j.record.Shares), share)
 	enough := len(shares) == j.params.Threshold
 	if enough {
@@ -99,7 +100,7 @@ func (s *State) addShare(j *openJob, share *api.Share) (err error) {
 		}
 	}
 	record := s.edit(j)
-	record.Shares = shares
+	record.Shares, record.Signed = shares, append(record.Signed, signed)
 	s.changed.keep = append(s.changed.keep, hash(share.ProofHash))
 	if enough {
 		s.advance(j, api.Stage_STAGE_PUBLISHING, record.DeadlineMs)

@@ -12,8 +12,9 @@
 //		changes := state.TakeChanges() // store them atomically with those leaves
 //	}
 //
-// Commands arrive verified: signatures, proofs and beacons are the business of
-// the replica that proposes them. Any command may be applied twice.
+// Commands arrive checked by package authority, so the rules look at no write's
+// signature, certificate, attestation or beacon, and a simulation can do with
+// stand-ins for them. Any command may be applied twice.
 //
 // # Final jobs
 //

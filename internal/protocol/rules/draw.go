@@ -83,6 +83,7 @@ func (s *State) draw(j *openJob, beacon *api.Beacon) {
 		return
 	}
 	drawn := &api.Drawn{TimeMs: s.step.now, Beacon: beacon}
+	event := &api.Event{Kind: &api.Event_Drawn{Drawn: drawn}}
 	for _, identity := range identities {
 		op := copyOperator(s.Operator(identity))
 		op.Committees++
@@ -90,6 +91,7 @@ func (s *State) draw(j *openJob, beacon *api.Beacon) {
 		s.putOperator(op)
 		s.changed.keep = append(s.changed.keep, hash(op.Key.Hash))
 		drawn.Committee = append(drawn.Committee, &api.Member{Operator: identity, Address: op.Address, Key: op.Key})
+		event.Signed = append(event.Signed, op.KeySigned)
 	}
 	context, err := s.network.Bind(j.record.Requested, j.params, drawn.Committee)
 	if err != nil {
@@ -101,7 +103,7 @@ func (s *State) draw(j *openJob, beacon *api.Beacon) {
 	record := s.edit(j)
 	record.Drawn = drawn
 	record.BatchesSigned = make([]uint32, len(identities))
-	s.logMilestone(j, &api.Event{Kind: &api.Event_Drawn{Drawn: drawn}})
+	s.logMilestone(j, event)
 	spec := record.Spec()
 	s.advance(j, api.Stage_STAGE_KEYGEN, min(s.step.now+spec.KeygenWindowMs, spec.ClosesMs))
 	if !j.squeezed() {

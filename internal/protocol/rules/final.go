@@ -24,7 +24,11 @@ func (s *State) finish(j *openJob, stage api.Stage, final *api.Final) {
 	final.TimeMs, final.Turnout = s.step.now, record.Turnout
 	final.BatchesSigned, final.Roll = record.BatchesSigned, record.Roll
 	record.Final = final
-	s.logMilestone(j, &api.Event{Kind: &api.Event_Final{Final: final}})
+	signed := takeSignatures(record)
+	if len(final.Shares) == 0 {
+		signed = nil // they are of work that the leaf does not name
+	}
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Final{Final: final}, Signed: signed})
 	record.Payment = s.settle(record)
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Payment{Payment: record.Payment}})
 	s.step.mayDepart = true

@@ -22,7 +22,7 @@ func (s *State) planDeal(w *rulespb.Write, deal *api.Deal) (plan, error) {
 	if !repeated {
 		p.commit = func() error {
 			dealing := &api.Dealing{Member: member, Hash: deal.Hash, TimeMs: s.step.now, SlicesHash: w.SlicesHash}
-			return s.addDealing(j, dealing, w.KeyPart)
+			return s.addDealing(j, dealing, w)
 		}
 	}
 	return p, nil
@@ -60,8 +60,8 @@ func seatOf(record *api.Job, signer []byte) (uint32, error) {
 	return uint32(member), nil
 }
 
-func (s *State) addDealing(j *openJob, dealing *api.Dealing, keyPart []byte) error {
-	keyParts := [][]byte{keyPart}
+func (s *State) addDealing(j *openJob, dealing *api.Dealing, w *rulespb.Write) error {
+	keyParts := [][]byte{w.KeyPart}
 	if j.key != nil {
 		keyParts = append(keyParts, j.key)
 	}
@@ -71,7 +71,7 @@ func (s *State) addDealing(j *openJob, dealing *api.Dealing, keyPart []byte) err
 	}
 	j.key = sum.Bytes()
 	record := s.edit(j)
-	record.Dealings = append(record.Dealings, dealing)
+	record.Dealings, record.Signed = append(record.Dealings, dealing), append(record.Signed, signedPart(w))
 	s.changed.markJob(j, parts{key: true})
 	s.changed.keep = append(s.changed.keep, hash(dealing.Hash))
 	if len(record.Dealings) < j.params.Threshold {
@@ -80,7 +80,7 @@ func (s *State) addDealing(j *openJob, dealing *api.Dealing, keyPart []byte) err
 
 	digest := sum.Digest()
 	record.Keyed = &api.Keyed{TimeMs: s.step.now, KeyDigest: digest[:], Dealings: record.Dealings}
-	s.logMilestone(j, &api.Event{Kind: &api.Event_Keyed{Keyed: record.Keyed}})
+	s.logMilestone(j, &api.Event{Kind: &api.Event_Keyed{Keyed: record.Keyed}, Signed: takeSignatures(record)})
 	s.advance(j, api.Stage_STAGE_VOTING, record.Spec().ClosesMs)
 	j.serials = newSerialSet(record.Spec().MaxVoters)
 	j.lostMs = 0

@@ -70,6 +70,7 @@ func (s *State) edit(j *openJob) *api.Job {
 		Dealings:      slices.Clip(old.Dealings),
 		Anchors:       slices.Clip(old.Anchors),
 		Shares:        slices.Clip(old.Shares),
+		Signed:        slices.Clip(old.Signed),
 		Turnout:       old.Turnout,
 		BatchesSigned: old.BatchesSigned,
 	}

@@ -47,6 +47,9 @@ func copyOperator(op *api.Operator) *api.Operator {
 		Earned:     op.Earned,
 		Committees: op.Committees,
 		OpenJobs:   op.OpenJobs,
+
+		KeySigned:      op.KeySigned,
+		PresentSinceMs: op.PresentSinceMs,
 	}
 }
 
@@ -74,7 +77,8 @@ func (s *State) registered(identity []byte) (*api.Operator, error) {
 	return op, nil
 }
 
-func (s *State) planRegister(identity []byte, former *api.Operator, register *api.Register) (plan, error) {
+func (s *State) planRegister(w *rulespb.Write, former *api.Operator, register *api.Register) (plan, error) {
+	identity := w.Signer
 	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
 	if address := register.GetAddress(); address == "" || len(address) > maxAddress || strings.ContainsFunc(address, unprintable) {
 		return refuse(api.Reason_REASON_MALFORMED, "an address has 1 to %d printable ASCII characters and no spaces", maxAddress)
@@ -105,6 +109,7 @@ func (s *State) planRegister(identity []byte, former *api.Operator, register *ap
 		past := &api.Operator{Identity: identity, Earned: old.GetEarned(), Committees: old.GetCommittees()}
 		s.amend(past, func(op *api.Operator) {
 			op.Address, op.Stake, op.Key = register.Address, register.Stake, register.Key
+			op.KeySigned, op.PresentSinceMs = signedPart(w), s.step.now
 		})
 	}), nil
 }
@@ -140,8 +145,8 @@ func checkNextKey(op *api.Operator, next *api.EpochKey) error {
 	return nil
 }
 
-func (s *State) planRotate(identity []byte, rotate *api.Rotate) (plan, error) {
-	old, err := s.registered(identity)
+func (s *State) planRotate(w *rulespb.Write, rotate *api.Rotate) (plan, error) {
+	old, err := s.registered(w.Signer)
 	if err != nil {
 		return plan{}, err
 	}
@@ -151,7 +156,7 @@ func (s *State) planRotate(identity []byte, rotate *api.Rotate) (plan, error) {
 	return will(0, func() {
 		s.changed.keep = append(s.changed.keep, hash(rotate.Key.Hash))
 		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
-		s.amend(old, func(op *api.Operator) { op.Key = rotate.Key })
+		s.amend(old, func(op *api.Operator) { op.Key, op.KeySigned = rotate.Key, signedPart(w) })
 	}), nil
 }
 
@@ -193,35 +198,4 @@ func (s *State) mayBeDrawn(identity key) bool {
 		}
 	}
 	return false
-}
-
-// planHeartbeat has something to do only for an operator that is away.
-func (s *State) planHeartbeat(identity []byte) (plan, error) {
-	op, err := s.registered(identity)
-	switch {
-	case err != nil:
-		return plan{}, err
-	case !op.Away:
-		return done(0), nil
-	}
-	return will(0, func() { s.setAway(identity, false) }), nil
-}
-
-func (s *State) markPresence(presence *rulespb.Presence) {
-	present := make(map[string]bool)
-	for _, identity := range presence.GetPresent() {
-		present[string(identity)] = true
-		s.setAway(identity, false)
-	}
-	for _, identity := range presence.GetAway() {
-		if !present[string(identity)] {
-			s.setAway(identity, true)
-		}
-	}
-}
-
-func (s *State) setAway(identity []byte, away bool) {
-	if old := s.Operator(identity); isRegistered(old) && old.Away != away {
-		s.amend(old, func(op *api.Operator) { op.Away = away })
-	}
 }

@@ -176,7 +176,7 @@ func (p *player) accountWrite() *rulespb.Command {
 	case 5:
 		return p.heartbeat(name)
 	default:
-		return presence([]string{name, p.someone()}, []string{p.someone()})
+		return silence(p.now, []string{name, p.someone()}, []string{name, p.someone()})
 	}
 }
 
@@ -228,7 +228,7 @@ func FuzzCommand(f *testing.F) {
 	c := &commands{profile: bfv.Toy, now: epoch, writes: 1000}
 	for _, command := range []*rulespb.Command{
 		c.transfer("alice", "bob", 1), c.register("op4", "host:1", 10, 1), c.rotate("op1", 2), c.leave("op1"),
-		c.heartbeat("op1"), presence([]string{"op1"}, nil), c.request("alice", c.spec()), c.cancel("alice", 1), draw(1),
+		c.heartbeat("op1"), c.away("op1"), c.request("alice", c.spec()), c.cancel("alice", 1), draw(1),
 		c.deal(keyOf("op1"), 2, 1), c.batch(3, c.spec(), []uint64{7}, nil, []uint64{1, 2}),
 		c.anchor(keyOf("op1"), 3, 1), restingOn(anchorHash(keyOf("op1"), 4, 1), c.share(keyOf("op1"), 4, 1)),
 		c.share(keyOf("op1"), 4, 1), c.publish("op1", 4, []uint64{1, 1, 1}),

@@ -24,6 +24,15 @@ func (s *State) Job(id uint64) *api.Job {
 	return nil
 }
 
+// Find is Job with the rules' own error: NotFound, or an [*ArchivedError].
+func (s *State) Find(id uint64) (*api.Job, error) {
+	j, err := s.find(id)
+	if err != nil {
+		return nil, err
+	}
+	return j.record, nil
+}
+
 // Record returns an open job with all of its parts, freshly encoded.
 func (s *State) Record(id uint64) (Record, bool) {
 	j, ok := s.open[id]

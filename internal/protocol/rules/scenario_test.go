@@ -83,8 +83,11 @@ func (s *scenario) command() *rulespb.Command {
 		return s.leave(op)
 	case "heartbeat":
 		return s.heartbeat(op)
-	case "presence":
-		return presence(s.texts("away"), s.texts("present"))
+	case "away":
+		return s.away(s.texts("ops")...)
+	case "silence":
+		until := s.now.Add(-time.Duration(s.number("seconds_ago", 0)) * time.Second)
+		return silence(until, s.texts("first"), s.texts("second"))
 	case "request":
 		return s.request(by, s.askedFor())
 	case "cancel":

@@ -9,10 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// Edition numbers these rules in every command. A program that would apply some
-// entry differently from this one must have a later edition.
-const Edition = 0
-
 // A key names an account or an operator, and a hash a blob or a write.
 type (
 	key  = [32]byte
@@ -57,7 +53,8 @@ type Entry struct {
 	Time time.Time
 	// Outage is for how long before Time the ledger took no writes.
 	Outage time.Duration
-	// Command is nil in an entry that only moves time on.
+	// Command is nil in an entry that only moves time on, as one does whose
+	// command package authority has refused.
 	Command *rulespb.Command
 	// Former is the stored record, if any, of the operator that [FormerOf] names.
 	Former *api.Operator
@@ -128,6 +125,7 @@ func will(job uint64, effect func()) plan {
 }
 
 func (s *State) run(command *rulespb.Command, former *api.Operator) (*api.Outcome, error) {
+	before := len(s.step.events)
 	p, err := s.plan(command, former, s.step.now)
 	if p.commit != nil {
 		err = p.commit()
@@ -135,6 +133,7 @@ func (s *State) run(command *rulespb.Command, former *api.Operator) (*api.Outcom
 	if err != nil {
 		return nil, err
 	}
+	logSignature(command.GetWrite(), s.step.events[before:])
 	return p.outcome, nil
 }
 
@@ -146,8 +145,8 @@ func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) 
 		return s.planBatch(kind.Batch)
 	case *rulespb.Command_Draw:
 		return will(0, func() { s.drawAll(kind.Draw) }), nil
-	case *rulespb.Command_Presence:
-		return will(0, func() { s.markPresence(kind.Presence) }), nil
+	case *rulespb.Command_Away:
+		return s.planAway(kind.Away, now)
 	}
 	return refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
 }

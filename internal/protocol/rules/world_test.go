@@ -35,6 +35,7 @@ func hashOf(parts ...any) []byte {
 func newGenesis(profile bfv.Profile, operators int) *genesis.Genesis {
 	g := genesis.New("test", profile.String())
 	g.MinStake, g.DrawWindowMs = 5, 30_000
+	g.Replicas, g.Signers = make([]genesis.Replica, 3), 2
 	g.Accounts = []genesis.Account{{Key: keyOf("alice"), Balance: 1000}, {Key: keyOf("bob"), Balance: 50}}
 	for i := range operators {
 		g.Accounts = append(g.Accounts, genesis.Account{Key: keyOf(fmt.Sprint("op", i+1)), Balance: 100})
@@ -86,16 +87,20 @@ func (c *commands) heartbeat(operator string) *rulespb.Command {
 	return command
 }
 
-func presence(away, present []string) *rulespb.Command {
-	p := new(rulespb.Presence)
-	for _, name := range away {
-		p.Away = append(p.Away, keyOf(name))
+// silence has a replica for each list say that it has not heard those operators until then.
+func silence(until time.Time, lists ...[]string) *rulespb.Command {
+	away := new(rulespb.Away)
+	for _, names := range lists {
+		silence := &rulespb.Silence{UntilMs: until.UnixMilli()}
+		for _, name := range names {
+			silence.Operators = append(silence.Operators, keyOf(name))
+		}
+		away.Silences = append(away.Silences, silence)
 	}
-	for _, name := range present {
-		p.Present = append(p.Present, keyOf(name))
-	}
-	return &rulespb.Command{Kind: &rulespb.Command_Presence{Presence: p}}
+	return &rulespb.Command{Kind: &rulespb.Command_Away{Away: away}}
 }
+
+func (c *commands) away(names ...string) *rulespb.Command { return silence(c.now, names, names) }
 
 // spec is 2 of 3, closes in a minute, and has windows of ten seconds.
 func (c *commands) spec() *api.JobSpec {

@@ -30,7 +30,7 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 	case *api.Write_SetAnchor:
 		return s.planAnchor(w.Signer, action.SetAnchor)
 	case *api.Write_GiveShare:
-		return s.planShare(w.Signer, action.GiveShare)
+		return s.planShare(w, action.GiveShare)
 	case *api.Write_Heartbeat:
 		return s.planHeartbeat(w.Signer)
 	case *api.Write_Enlarge:
@@ -118,9 +118,9 @@ func (s *State) planAction(w *rulespb.Write, former *api.Operator, now int64) (p
 	case *api.Write_Transfer:
 		return s.planTransfer(w, action.Transfer)
 	case *api.Write_Register:
-		return s.planRegister(signer, former, action.Register)
+		return s.planRegister(w, former, action.Register)
 	case *api.Write_Rotate:
-		return s.planRotate(signer, action.Rotate)
+		return s.planRotate(w, action.Rotate)
 	case *api.Write_Leave:
 		return s.planLeave(signer, former)
 	case *api.Write_Request:

@@ -1,11 +1,12 @@
 // Package presence decides which operators have gone silent.
 //
 // A heartbeat may reach any replica, and never enters the log. Each replica
-// passes on the names it has heard, so that whichever leads, now or after an
-// election, knows of them all.
+// passes on the names it has heard, so that each knows of them all. A false name
+// can keep a dead operator in the draw, but it takes k replicas to put one out.
 package presence
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 	"sync"
@@ -13,6 +14,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 )
+
+// maxNews is the most names in one message.
+const maxNews = 10_000
 
 type identity = [ed25519.PublicKeySize]byte
 
@@ -22,6 +26,8 @@ type Tracker struct {
 	mu     sync.Mutex
 	heard  map[identity]time.Time
 	untold map[identity]struct{}
+	// since is each present operator's PresentSinceMs, as SilentSince last saw it.
+	since map[identity]int64
 }
 
 // NewTracker returns a tracker that has heard nothing.
@@ -37,15 +43,16 @@ func (t *Tracker) Hear(operator []byte, now time.Time) {
 	t.untold[identity(operator)] = struct{}{}
 }
 
-// News returns what the other replicas have yet to be told, for their HearNews.
-func (t *Tracker) News() (news []byte) {
+// News returns what the other replicas have yet to be told, in messages for their HearNews.
+func (t *Tracker) News() [][]byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	var news []byte
 	for operator := range t.untold {
 		news = append(news, operator[:]...)
 	}
 	clear(t.untold)
-	return news
+	return slices.Collect(slices.Chunk(news, maxNews*len(identity{})))
 }
 
 // HearNews notes the heartbeats that another replica has had.
@@ -53,42 +60,39 @@ func (t *Tracker) HearNews(news []byte, now time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for operator := range slices.Chunk(news, len(identity{})) {
-		if len(operator) == len(identity{}) {
+		if len(operator) < len(identity{}) {
+			continue
+		}
+		// Only known names, or a peer could fill memory. A new one counts as heard anyway.
+		if _, known := t.heard[identity(operator)]; known {
 			t.heard[identity(operator)] = now
 		}
 	}
 }
 
-// SilentSince returns those of the operators who count as present and have not
-// been heard since cutoff. One that has newly registered or returned is taken to
-// have been heard now, and one that is away or no longer listed is forgotten.
+// SilentSince returns, in order, those of the operators who count as present and
+// have not been heard since cutoff. One that has newly registered or returned is
+// taken to have been heard now, and one that is away or no longer listed is forgotten.
 func (t *Tracker) SilentSince(cutoff time.Time, operators []*api.Operator, now time.Time) (silent [][]byte) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	present := make(map[identity]time.Time, len(operators))
+	heard, since := make(map[identity]time.Time, len(operators)), make(map[identity]int64, len(operators))
 	for _, operator := range operators {
 		if operator.Away {
 			continue
 		}
-		last, known := t.heard[identity(operator.Identity)]
-		if !known {
+		id := identity(operator.Identity)
+		last, known := t.heard[id]
+		if !known || t.since[id] != operator.PresentSinceMs {
 			last = now
 		}
-		present[identity(operator.Identity)] = last
+		heard[id], since[id] = last, operator.PresentSinceMs
 		if last.Before(cutoff) {
 			silent = append(silent, operator.Identity)
 		}
 	}
-	t.heard = present
+	t.heard, t.since = heard, since
+	// Replicas that can name only the first of them must name the same.
+	slices.SortFunc(silent, bytes.Compare)
 	return silent
-}
-
-// Forget drops operators that have been marked away. One may be back before
-// SilentSince has seen it away, and before the news of its heartbeat has come.
-func (t *Tracker) Forget(operators [][]byte) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, operator := range operators {
-		delete(t.heard, identity(operator))
-	}
 }

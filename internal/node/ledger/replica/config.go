@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,9 @@ type Config struct {
 	NewClient func(peer ed25519.PublicKey) *http.Client
 	// Application is the state machine.
 	Application Application
+	// Answer, if set, answers the question that a peer has sent with a blob. It is
+	// called for many at once, and must not keep the blob. Nil declines.
+	Answer func(ctx context.Context, from int, question []byte, hash Hash, blob []byte) []byte
 
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger

@@ -113,6 +113,7 @@ func (r *Replica) open() (err error) {
 		Grace:   r.cfg.BlobGrace,
 		Open:    func() bool { return r.loop.view().Waiting == "" },
 		Barrier: r.Barrier,
+		Answer:  r.cfg.Answer,
 		Keeps:   r.store.Keeps,
 		Kept:    r.store.Kept,
 	})

@@ -170,6 +170,14 @@ func (r *Replica) Status() Status {
 // keep it, propose a command whose Apply calls Tx.KeepBlob. The caller must not
 // modify data afterward.
 func (r *Replica) PutBlob(ctx context.Context, data []byte) (Hash, error) {
+	return r.PutBlobAsking(ctx, data, Question{})
+}
+
+// A Question travels with a blob, to the Config.Answer of some of the peers.
+type Question = blob.Question
+
+// PutBlobAsking is PutBlob, and also waits for the answers to a question.
+func (r *Replica) PutBlobAsking(ctx context.Context, data []byte, question Question) (Hash, error) {
 	if len(data) > MaxBlobSize {
 		return Hash{}, ErrTooLarge
 	}
@@ -181,7 +189,7 @@ func (r *Replica) PutBlob(ctx context.Context, data []byte) (Hash, error) {
 		return Hash{}, err
 	}
 	defer leave()
-	return r.blobs.Put(ctx, data)
+	return r.blobs.Put(ctx, data, question)
 }
 
 // GetBlob reads a blob from this replica's disk or, failing that, from a peer.

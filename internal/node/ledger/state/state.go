@@ -9,7 +9,6 @@ package state
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -35,6 +35,8 @@ const longSilence = 3 * time.Second
 type State struct {
 	genesis *genesis.Genesis
 	signer  note.Signer
+	checker *authority.Checker
+	refused func(replica.Entry, error)
 	hub     *watch.Hub
 	summary atomic.Pointer[Summary]
 	undrawn chan struct{}
@@ -70,9 +72,10 @@ func (s Summary) SteadySince(t time.Time) bool {
 	return time.Since(s.appliedAt) < longSilence && !s.steadySince.After(t)
 }
 
-// New returns a state that awaits Load. The signer signs its checkpoints.
-func New(g *genesis.Genesis, signer note.Signer) *State {
-	s := &State{genesis: g, signer: signer, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
+// New returns a state that awaits Load. The signer signs its checkpoints. Refused
+// is told of each command that the checker refuses, which no honest replica proposes.
+func New(g *genesis.Genesis, signer note.Signer, checker *authority.Checker, refused func(replica.Entry, error)) *State {
+	s := &State{genesis: g, signer: signer, checker: checker, refused: refused, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
 	s.summary.Store(new(Summary))
 	return s
 }
@@ -88,18 +91,16 @@ func (s *State) Undrawn() <-chan struct{} { return s.undrawn }
 
 // Apply implements [replica.Application]. Each result is a [job.Result].
 func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
-	steps, err := decodeEntries(entries)
+	steps, err := s.decodeEntries(tx, entries)
 	if err != nil {
 		return nil, err
 	}
+	results, changes := s.run(steps)
 	for i, step := range steps {
-		if identity := rules.FormerOf(step.Command); identity != nil {
-			if steps[i].Former, err = storedOperator(tx, identity); err != nil {
-				return nil, err
-			}
+		if step.refusal != nil {
+			s.refused(entries[i], step.refusal)
 		}
 	}
-	results, changes := s.run(steps)
 
 	w := &writer{tx: tx}
 	answers := make([]any, len(results))
@@ -121,38 +122,8 @@ func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
 	return answers, w.err
 }
 
-func decodeEntries(entries []replica.Entry) ([]rules.Entry, error) {
-	steps := make([]rules.Entry, len(entries))
-	for i, entry := range entries {
-		steps[i] = rules.Entry{Revision: entry.Index, Time: entry.Time, Outage: entry.Outage}
-		if len(entry.Command) == 0 {
-			continue
-		}
-		var err error
-		if steps[i].Command, err = decode[rulespb.Command](entry.Command); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", entry.Index, err)
-		}
-		if edition := steps[i].Command.Edition; edition > rules.Edition {
-			return nil, fmt.Errorf("entry %d is of edition %d of the rules, and this program has %d: upgrade it", entry.Index, edition, rules.Edition)
-		}
-	}
-	return steps, nil
-}
-
-func (s *State) run(steps []rules.Entry) ([]rules.Result, rules.Changes) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	results := make([]rules.Result, len(steps))
-	for i, step := range steps {
-		results[i] = s.rules.Apply(step)
-		s.time = step.Time
-	}
-	s.visible = make(chan struct{})
-	return results, s.rules.TakeChanges()
-}
-
 // summarize prepares what Applied will publish.
-func (s *State) summarize(steps []rules.Entry) {
+func (s *State) summarize(steps []step) {
 	now := time.Now()
 	steady := now.Sub(s.next.appliedAt) < longSilence
 	for _, step := range steps {

@@ -25,8 +25,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Command is one entry of the replicated log. The replica that proposes it has
-// verified what its comment says; the rules check all the rest.
+// Command is one entry of the replicated log. Any replica may have made it up, so
+// each checks what its comment says (package authority), and the rules all the rest.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
@@ -34,11 +34,8 @@ type Command struct {
 	//	*Command_Write
 	//	*Command_Batch
 	//	*Command_Draw
-	//	*Command_Presence
-	Kind isCommand_Kind `protobuf_oneof:"kind"`
-	// The edition of the rules that the proposer ran; the first is 0. A replica
-	// stops at a later one than its own, rather than apply it differently.
-	Edition       uint32 `protobuf:"varint,5,opt,name=edition,proto3" json:"edition,omitempty"`
+	//	*Command_Away
+	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,20 +104,13 @@ func (x *Command) GetDraw() *Draw {
 	return nil
 }
 
-func (x *Command) GetPresence() *Presence {
+func (x *Command) GetAway() *Away {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_Presence); ok {
-			return x.Presence
+		if x, ok := x.Kind.(*Command_Away); ok {
+			return x.Away
 		}
 	}
 	return nil
-}
-
-func (x *Command) GetEdition() uint32 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
 }
 
 type isCommand_Kind interface {
@@ -139,8 +129,8 @@ type Command_Draw struct {
 	Draw *Draw `protobuf:"bytes,3,opt,name=draw,proto3,oneof"`
 }
 
-type Command_Presence struct {
-	Presence *Presence `protobuf:"bytes,4,opt,name=presence,proto3,oneof"`
+type Command_Away struct {
+	Away *Away `protobuf:"bytes,4,opt,name=away,proto3,oneof"`
 }
 
 func (*Command_Write) isCommand_Kind() {}
@@ -149,21 +139,23 @@ func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Draw) isCommand_Kind() {}
 
-func (*Command_Presence) isCommand_Kind() {}
+func (*Command_Away) isCommand_Kind() {}
 
-// Write is an opened write. Verified: its signature and network, that its
-// attachment matches the hash (and an epoch key its digest) and is durable, and
-// the proof of a dealing or share.
+// Write carries a signed write. Checked: its signature and network and, if it has
+// an attachment, k replicas' attestations.
 type Write struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The write's id, which is the same for every retry.
-	Id     []byte     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Signer []byte     `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
-	Write  *api.Write `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
-	// For a dealing: its part of the job key.
-	KeyPart []byte `protobuf:"bytes,4,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
-	// For a dealing: as in quorumglass.v1.Dealing.
-	SlicesHash    []byte `protobuf:"bytes,5,opt,name=slices_hash,json=slicesHash,proto3" json:"slices_hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Signed *api.SignedWrite       `protobuf:"bytes,6,opt,name=signed,proto3" json:"signed,omitempty"`
+	// What the state takes from a dealing: its part of the job key, and the hash of
+	// its slices, as in quorumglass.v1.Dealing.
+	KeyPart      []byte         `protobuf:"bytes,4,opt,name=key_part,json=keyPart,proto3" json:"key_part,omitempty"`
+	SlicesHash   []byte         `protobuf:"bytes,5,opt,name=slices_hash,json=slicesHash,proto3" json:"slices_hash,omitempty"`
+	Attestations []*Attestation `protobuf:"bytes,7,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	// These are not sent. Each replica works them out from the signed write.
+	// The id is the same for every retry.
+	Id            []byte     `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Signer        []byte     `protobuf:"bytes,2,opt,name=signer,proto3" json:"signer,omitempty"`
+	Write         *api.Write `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +190,34 @@ func (*Write) Descriptor() ([]byte, []int) {
 	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *Write) GetSigned() *api.SignedWrite {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
+func (x *Write) GetKeyPart() []byte {
+	if x != nil {
+		return x.KeyPart
+	}
+	return nil
+}
+
+func (x *Write) GetSlicesHash() []byte {
+	if x != nil {
+		return x.SlicesHash
+	}
+	return nil
+}
+
+func (x *Write) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
 func (x *Write) GetId() []byte {
 	if x != nil {
 		return x.Id
@@ -219,21 +239,61 @@ func (x *Write) GetWrite() *api.Write {
 	return nil
 }
 
-func (x *Write) GetKeyPart() []byte {
+// Attestation is one replica's signature of a statement in docs/formats.md.
+type Attestation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered from 1.
+	Replica       uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
 	if x != nil {
-		return x.KeyPart
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Attestation) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Attestation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
 
-func (x *Write) GetSlicesHash() []byte {
-	if x != nil {
-		return x.SlicesHash
-	}
-	return nil
-}
-
-// Batch acknowledges ballots. Verified: the certificate's signatures, and that
+// Batch acknowledges ballots. Checked: the certificate's signatures, and that
 // the sum matches its digest.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +306,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +318,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[2]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +331,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{2}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Batch) GetJob() uint64 {
@@ -295,8 +355,8 @@ func (x *Batch) GetSum() []byte {
 	return nil
 }
 
-// Draw gives jobs their randomness. Verified: each beacon. A job that awaits
-// none is passed over.
+// Draw gives jobs their randomness. Checked: each beacon. A job that awaits none
+// is passed over.
 type Draw struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Draw_Entry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -306,7 +366,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +378,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[3]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +391,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -341,31 +401,30 @@ func (x *Draw) GetEntries() []*Draw_Entry {
 	return nil
 }
 
-// Presence marks operators away or present. Those that are so already, or are
-// not registered, are passed over.
-type Presence struct {
+// Away marks the operators that k of its silences name. Checked: that each silence
+// is attested by another replica.
+type Away struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Away          [][]byte               `protobuf:"bytes,1,rep,name=away,proto3" json:"away,omitempty"`
-	Present       [][]byte               `protobuf:"bytes,2,rep,name=present,proto3" json:"present,omitempty"`
+	Silences      []*Silence             `protobuf:"bytes,1,rep,name=silences,proto3" json:"silences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Presence) Reset() {
-	*x = Presence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+func (x *Away) Reset() {
+	*x = Away{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Presence) String() string {
+func (x *Away) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Presence) ProtoMessage() {}
+func (*Away) ProtoMessage() {}
 
-func (x *Presence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+func (x *Away) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,21 +435,76 @@ func (x *Presence) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Presence.ProtoReflect.Descriptor instead.
-func (*Presence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+// Deprecated: Use Away.ProtoReflect.Descriptor instead.
+func (*Away) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Presence) GetAway() [][]byte {
+func (x *Away) GetSilences() []*Silence {
 	if x != nil {
-		return x.Away
+		return x.Silences
 	}
 	return nil
 }
 
-func (x *Presence) GetPresent() [][]byte {
+// Silence is a replica's word that it has been listening throughout the away time,
+// and has heard nothing of some operators.
+type Silence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UntilMs       int64                  `protobuf:"varint,1,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Operators     [][]byte               `protobuf:"bytes,2,rep,name=operators,proto3" json:"operators,omitempty"`
+	Attestation   *Attestation           `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Silence) Reset() {
+	*x = Silence{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Silence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Silence) ProtoMessage() {}
+
+func (x *Silence) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
 	if x != nil {
-		return x.Present
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Silence.ProtoReflect.Descriptor instead.
+func (*Silence) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Silence) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Silence) GetOperators() [][]byte {
+	if x != nil {
+		return x.Operators
+	}
+	return nil
+}
+
+func (x *Silence) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
 	}
 	return nil
 }
@@ -409,7 +523,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +535,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +548,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -480,7 +594,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +606,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +619,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetId() []byte {
@@ -553,7 +667,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +679,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +692,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{3, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -606,7 +720,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +732,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +745,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -652,21 +766,25 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x85\x02\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xdf\x01\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
-	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x12<\n" +
-	"\bpresence\x18\x04 \x01(\v2\x1e.quorumglass.rules.v1.PresenceH\x00R\bpresence\x12\x18\n" +
-	"\aedition\x18\x05 \x01(\rR\aeditionB\x06\n" +
-	"\x04kind\"\x98\x01\n" +
-	"\x05Write\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06signer\x18\x02 \x01(\fR\x06signer\x12+\n" +
-	"\x05write\x18\x03 \x01(\v2\x15.quorumglass.v1.WriteR\x05write\x12\x19\n" +
+	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x120\n" +
+	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04awayB\x06\n" +
+	"\x04kind\"\x94\x02\n" +
+	"\x05Write\x123\n" +
+	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
 	"\bkey_part\x18\x04 \x01(\fR\akeyPart\x12\x1f\n" +
 	"\vslices_hash\x18\x05 \x01(\fR\n" +
-	"slicesHash\"j\n" +
+	"slicesHash\x12E\n" +
+	"\fattestations\x18\a \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06signer\x18\x02 \x01(\fR\x06signer\x12+\n" +
+	"\x05write\x18\x03 \x01(\v2\x15.quorumglass.v1.WriteR\x05write\"E\n" +
+	"\vAttestation\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"j\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
@@ -675,10 +793,13 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2 .quorumglass.rules.v1.Draw.EntryR\aentries\x1aI\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12.\n" +
-	"\x06beacon\x18\x02 \x01(\v2\x16.quorumglass.v1.BeaconR\x06beacon\"8\n" +
-	"\bPresence\x12\x12\n" +
-	"\x04away\x18\x01 \x03(\fR\x04away\x12\x18\n" +
-	"\apresent\x18\x02 \x03(\fR\apresent\"\xb3\x01\n" +
+	"\x06beacon\x18\x02 \x01(\v2\x16.quorumglass.v1.BeaconR\x06beacon\"A\n" +
+	"\x04Away\x129\n" +
+	"\bsilences\x18\x01 \x03(\v2\x1d.quorumglass.rules.v1.SilenceR\bsilences\"\x87\x01\n" +
+	"\aSilence\x12\x19\n" +
+	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1c\n" +
+	"\toperators\x18\x02 \x03(\fR\toperators\x12C\n" +
+	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xb3\x01\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
@@ -707,40 +828,47 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),         // 0: quorumglass.rules.v1.Command
 	(*Write)(nil),           // 1: quorumglass.rules.v1.Write
-	(*Batch)(nil),           // 2: quorumglass.rules.v1.Batch
-	(*Draw)(nil),            // 3: quorumglass.rules.v1.Draw
-	(*Presence)(nil),        // 4: quorumglass.rules.v1.Presence
-	(*Counters)(nil),        // 5: quorumglass.rules.v1.Counters
-	(*Answer)(nil),          // 6: quorumglass.rules.v1.Answer
-	(*Draw_Entry)(nil),      // 7: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),   // 8: quorumglass.rules.v1.Counters.Loss
-	(*api.Write)(nil),       // 9: quorumglass.v1.Write
-	(*api.Certificate)(nil), // 10: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),     // 11: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),     // 12: quorumglass.v1.Refusal
-	(*api.Beacon)(nil),      // 13: quorumglass.v1.Beacon
+	(*Attestation)(nil),     // 2: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),           // 3: quorumglass.rules.v1.Batch
+	(*Draw)(nil),            // 4: quorumglass.rules.v1.Draw
+	(*Away)(nil),            // 5: quorumglass.rules.v1.Away
+	(*Silence)(nil),         // 6: quorumglass.rules.v1.Silence
+	(*Counters)(nil),        // 7: quorumglass.rules.v1.Counters
+	(*Answer)(nil),          // 8: quorumglass.rules.v1.Answer
+	(*Draw_Entry)(nil),      // 9: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),   // 10: quorumglass.rules.v1.Counters.Loss
+	(*api.SignedWrite)(nil), // 11: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),       // 12: quorumglass.v1.Write
+	(*api.Certificate)(nil), // 13: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),     // 14: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),     // 15: quorumglass.v1.Refusal
+	(*api.Beacon)(nil),      // 16: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
-	2,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
-	3,  // 2: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	4,  // 3: quorumglass.rules.v1.Command.presence:type_name -> quorumglass.rules.v1.Presence
-	9,  // 4: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	10, // 5: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	7,  // 6: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	8,  // 7: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	11, // 8: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	12, // 9: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	13, // 10: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
+	4,  // 2: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	5,  // 3: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	11, // 4: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	2,  // 5: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	12, // 6: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	13, // 7: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	9,  // 8: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	6,  // 9: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	2,  // 10: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	10, // 11: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	14, // 12: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	15, // 13: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	16, // 14: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -752,7 +880,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Write)(nil),
 		(*Command_Batch)(nil),
 		(*Command_Draw)(nil),
-		(*Command_Presence)(nil),
+		(*Command_Away)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -760,7 +888,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

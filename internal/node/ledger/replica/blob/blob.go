@@ -53,6 +53,8 @@ type Config struct {
 	// Keeps and Kept say which blobs the replicated state refers to.
 	Keeps func(Hash) bool
 	Kept  func() iter.Seq[Hash]
+	// Answer, if set, answers a peer's [Question], or declines with nil.
+	Answer func(ctx context.Context, from int, question []byte, hash Hash, blob []byte) []byte
 }
 
 // A Store is one replica's part in keeping blobs.
@@ -65,6 +67,10 @@ type Store struct {
 	lastSlow sync.Map // member → when a fetch last gave up waiting for it
 	pending  atomic.Int64
 	repairs  repairs
+	// pondering counts the bytes of peers' blobs whose questions await an answer.
+	pondering atomic.Int64
+	// listening has a place, for each member, for each push whose answers are awaited.
+	listening map[int]chan struct{}
 }
 
 // Open reads the folder and adds the Store's requests to the Network.
@@ -74,6 +80,10 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{cfg: cfg, files: files, peers: cfg.Network.Peers()}
+	s.listening = map[int]chan struct{}{}
+	for _, member := range s.peers {
+		s.listening[member] = make(chan struct{}, maxListening)
+	}
 	s.spreader = newSpreader(s.peers, s.push)
 	s.Rescan()
 	cfg.Network.Handle("POST", "blobs", s.servePush)
@@ -96,7 +106,8 @@ func (s *Store) Run(ctx context.Context) {
 
 // Put returns once data is durable here and on a majority. The other replicas
 // are not waited for, and in a burst not even sent it: they fetch it afterwards.
-func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
+// It also waits for as many answers as the question wants.
+func (s *Store) Put(ctx context.Context, data []byte, question Question) (Hash, error) {
 	size := int64(len(data) + putOverhead)
 	defer s.pending.Add(-size)
 	if s.pending.Add(size) > maxPendingBytes {
@@ -113,7 +124,7 @@ func (s *Store) Put(ctx context.Context, data []byte) (Hash, error) {
 	if err != nil {
 		return Hash{}, err
 	}
-	if err := s.spreader.spread(ctx, hash, data, !s.burst.bursting(time.Now())); err != nil {
+	if err := s.spreader.spread(ctx, hash, data, !s.burst.bursting(time.Now()), question); err != nil {
 		return Hash{}, err
 	}
 	forDisk, cancel = context.WithTimeoutCause(ctx, putTimeout, core.ErrNoLeader)

@@ -21,20 +21,37 @@ const (
 
 // A put is a blob on its way to the peers. Its counts are under the spreader's lock.
 type put struct {
-	hash       Hash
-	data       []byte
-	replicated chan struct{}
+	hash Hash
+	data []byte
+	// done gets the outcome, and left is closed when nobody waits for it any more.
+	done chan error
+	left chan struct{}
 
-	needed  int  // acknowledgements to go
-	offers  int  // how many more peers may take it
-	takenBy uint // a bit for each member that has it, or is being sent it
-	settled bool // nobody waits for it any more
+	needed   int  // acknowledgements to go
+	offers   int  // how many more peers may take it
+	takenBy  uint // a bit for each member that has it, or is being sent it
+	storedBy uint // and for each that has it
+	settled  bool // left is closed
+	asking
+}
+
+func (p *put) finish(err error) {
+	select {
+	case p.done <- err:
+	default:
+	}
+}
+
+func (p *put) finishIfDone() {
+	if p.needed <= 0 && p.wanted <= 0 {
+		p.finish(nil)
+	}
 }
 
 // A spreader gets each blob to enough peers. It offers it to all, and the first
 // with a push to spare take it, so a peer is sent only as much as it keeps up with.
 type spreader struct {
-	send  func(ctx context.Context, member int, batch []*put) error
+	send  func(ctx context.Context, member int, batch []*parcel) error
 	lanes []*lane
 
 	mu   sync.Mutex
@@ -51,7 +68,7 @@ type lane struct {
 	failing bool          // its latest push to end did not succeed
 }
 
-func newSpreader(members []int, send func(context.Context, int, []*put) error) *spreader {
+func newSpreader(members []int, send func(context.Context, int, []*parcel) error) *spreader {
 	s := &spreader{send: send}
 	for _, member := range members {
 		s.lanes = append(s.lanes, &lane{member: member, offered: make(chan struct{}, 1)})
@@ -76,16 +93,20 @@ func (s *spreader) run(ctx context.Context) {
 }
 
 // spread returns once the peers that make a majority with this replica have a
-// blob. The rest are sent it if toAll is set and they are free to take it by then.
+// blob, and its question is answered. The rest are sent it if toAll is set and they
+// are free to take it by then.
 //
 // It gives up only on peers that fail. If it gave up on slow ones, a burst that
 // they need longer for would be sent again and again, and never be confirmed.
-func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll bool) error {
+func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll bool, question Question) error {
 	majority := (len(s.lanes) + 1) / 2
 	if majority == 0 {
 		return nil
 	}
-	p := &put{hash: hash, data: data, replicated: make(chan struct{}), needed: majority, offers: majority}
+	p := &put{hash: hash, data: data, done: make(chan error, 1), left: make(chan struct{}), needed: majority, offers: majority}
+	if question.Want > 0 {
+		p.asking = asking{Question: question, wanted: question.Want, asks: question.Want + question.Spares}
+	}
 	if toAll {
 		p.offers = len(s.lanes)
 	}
@@ -101,12 +122,12 @@ func (s *spreader) spread(ctx context.Context, hash Hash, data []byte, toAll boo
 	defer s.settle(p)
 	for {
 		select {
-		case <-p.replicated:
-			return nil
+		case err := <-p.done:
+			return err
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-time.After(putTimeout):
-			if s.working() < majority {
+			if s.working() < max(majority, question.Want) {
 				return core.ErrNoLeader
 			}
 		}
@@ -131,6 +152,7 @@ func (s *spreader) settle(p *put) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p.settled = true
+	close(p.left)
 	for _, l := range s.lanes {
 		for len(l.queue) > 0 && l.queue[0].settled {
 			l.pop()
@@ -146,16 +168,27 @@ func (l *lane) pop() *put {
 }
 
 // take begins a push, unless nothing is on offer.
-func (s *spreader) take(l *lane) (batch []*put) {
+func (s *spreader) take(l *lane) (batch []*parcel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	bit := uint(1) << l.member
 	for size := 0; size < pushBytes && len(l.queue) > 0; {
-		if p := l.pop(); !p.settled && p.offers > 0 && p.takenBy&(1<<l.member) == 0 {
-			p.offers--
-			p.takenBy |= 1 << l.member
-			batch = append(batch, p)
-			size += len(p.data) + putOverhead
+		p := &parcel{put: l.pop(), member: l.member}
+		p.copy = p.offers > 0 && p.takenBy&bit == 0
+		p.ask = p.asks > 0 && p.askedOf&bit == 0
+		if p.settled || !(p.copy || p.ask) {
+			continue
 		}
+		if p.copy {
+			p.offers--
+		}
+		if p.ask {
+			p.asks--
+			p.askedOf |= bit
+		}
+		p.takenBy |= bit
+		batch = append(batch, p)
+		size += len(p.data) + putOverhead
 	}
 	if len(l.queue) > 0 {
 		sleep.Wake(l.offered)
@@ -164,7 +197,7 @@ func (s *spreader) take(l *lane) (batch []*put) {
 }
 
 // push sends a batch, and offers it again if that is overdue or fails.
-func (s *spreader) push(ctx context.Context, l *lane, batch []*put) error {
+func (s *spreader) push(ctx context.Context, l *lane, batch []*parcel) error {
 	began := time.Now()
 	overdue := time.AfterFunc(s.patience(), func() { s.offerAgain(batch, 1) })
 	err := s.send(ctx, l.member, batch)
@@ -177,6 +210,9 @@ func (s *spreader) push(ctx context.Context, l *lane, batch []*put) error {
 	l.failing = true
 	for _, p := range batch {
 		p.takenBy &^= 1 << l.member
+		if p.ask {
+			p.askedOf &^= 1 << l.member
+		}
 	}
 	s.mu.Unlock()
 	if offered {
@@ -197,27 +233,42 @@ func (s *spreader) patience() time.Duration {
 	return max(patience, minPatience)
 }
 
-func (s *spreader) acknowledge(l *lane, batch []*put, took time.Duration) {
+func (s *spreader) acknowledge(l *lane, batch []*parcel, took time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l.failing = false
 	l.usual += (took - l.usual) / 4
 	for _, p := range batch {
-		if p.needed--; p.needed == 0 {
-			close(p.replicated)
+		if p.storedBy&(1<<l.member) == 0 {
+			p.storedBy |= 1 << l.member
+			p.needed--
+		}
+		p.finishIfDone()
+		if p.ask {
+			s.awaitAnswer(p)
 		}
 	}
 }
 
-// offerAgain puts blobs at the head of every queue, for so many more peers to take.
-func (s *spreader) offerAgain(batch []*put, more int) {
+// offerAgain lets so many more peers take the blobs, and others be asked their questions.
+func (s *spreader) offerAgain(batch []*parcel, more int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, p := range batch {
+		if p.copy {
+			p.offers += more
+		}
+		p.replace()
+	}
+	s.requeue(batch)
+}
+
+// requeue puts blobs at the head of every queue. The caller holds the lock.
+func (s *spreader) requeue(batch []*parcel) {
 	var awaited []*put
 	for _, p := range batch {
 		if !p.settled {
-			p.offers += more
-			awaited = append(awaited, p)
+			awaited = append(awaited, p.put)
 		}
 	}
 	for _, l := range s.lanes {

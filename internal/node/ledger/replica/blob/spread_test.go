@@ -42,7 +42,7 @@ func startSpreading(t *testing.T, peers ...fakePeer) *spreading {
 	return s
 }
 
-func (s *spreading) receive(ctx context.Context, member int, batch []*put) error {
+func (s *spreading) receive(ctx context.Context, member int, batch []*parcel) error {
 	s.mu.Lock()
 	peer := s.peers[member]
 	s.mu.Unlock()
@@ -74,7 +74,7 @@ func (s *spreading) burst(t *testing.T, count int, toAll bool) (longest time.Dur
 			hash, began := Hash{byte(i), byte(i >> 8)}, time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), putTimeout)
 			defer cancel()
-			err := s.spread(ctx, hash, data, toAll)
+			err := s.spread(ctx, hash, data, toAll, Question{})
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if holders := bits.OnesCount(s.holders[hash]); err != nil || holders < len(s.peers)/2 {
@@ -166,7 +166,7 @@ func TestAPutOutwaitsSlowPeersButNotFailingOnes(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			err := startSpreading(t, test.peers...).spread(t.Context(), Hash{}, nil, true)
+			err := startSpreading(t, test.peers...).spread(t.Context(), Hash{}, nil, true, Question{})
 			if took := time.Since(began); err != test.want || took != test.after {
 				t.Errorf("with the peers %v it returned %v after %v", test.peers, err, took)
 			}

@@ -84,7 +84,7 @@ func (in *inbound) leave(stream io.Closer) bool {
 }
 
 func (n *Network) serveStream(w http.ResponseWriter, r *http.Request) {
-	from, boot, addresses := n.caller(r), r.Header.Get(bootHeader), r.Header.Values(addressesHeader)
+	from, boot, addresses := n.Caller(r), r.Header.Get(bootHeader), r.Header.Values(addressesHeader)
 	in := n.callers[from]
 	process, err := bootOf(r.Header)
 	if err != nil || len(addresses) != len(n.links) {

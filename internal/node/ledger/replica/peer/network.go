@@ -144,7 +144,7 @@ func (n *Network) Handle(method, name string, handler http.HandlerFunc) {
 
 // ServeHTTP serves the other members of this network, and nobody else.
 func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if n.caller(r) < 0 {
+	if n.Caller(r) < 0 {
 		http.Error(w, "only the network's other replicas may call here", http.StatusForbidden)
 		return
 	}
@@ -170,8 +170,8 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	n.mux.ServeHTTP(w, r.WithContext(ctx))
 }
 
-// caller returns the peer that sent r, or -1.
-func (n *Network) caller(r *http.Request) int {
+// Caller returns the peer that sent r, or -1.
+func (n *Network) Caller(r *http.Request) int {
 	proved := transport.Caller(r)
 	member := slices.IndexFunc(n.cfg.Identities, func(id ed25519.PublicKey) bool { return id.Equal(proved) })
 	if member == n.cfg.Self || n.barred(member) {

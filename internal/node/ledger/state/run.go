@@ -1,0 +1,92 @@
+package state
+
+import (
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A step is an entry on its way to the rules. If its command is refused, it goes
+// on without: its time and its outage count all the same.
+type step struct {
+	rules.Entry
+	// judged is set once the command has passed, or been refused for good.
+	judged  bool
+	refusal error
+}
+
+func (s *State) decodeEntries(tx *replica.Tx, entries []replica.Entry) (steps []step, err error) {
+	steps = make([]step, len(entries))
+	for i, entry := range entries {
+		step := &steps[i]
+		step.Entry = rules.Entry{Revision: entry.Index, Time: entry.Time, Outage: entry.Outage}
+		if len(entry.Command) > 0 {
+			step.Command, step.refusal = s.checker.Decode(entry.Command)
+		}
+		step.judged = step.Command == nil
+		identity := rules.FormerOf(step.Command)
+		if identity == nil {
+			continue
+		}
+		step.Former, err = storedOperator(tx, identity)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return steps, nil
+}
+
+// run applies a group of steps, whose signatures it verifies together and without the lock.
+//
+// Replicas group entries differently, and must agree. A command that passes ahead
+// of its turn would pass at its turn too. One that fails is judged again at its
+// turn, and only that verdict counts: it may need what an earlier step brings.
+func (s *State) run(steps []step) ([]rules.Result, rules.Changes) {
+	results := make([]rules.Result, 0, len(steps))
+	visible := make(chan struct{})
+	for {
+		s.judge(steps[len(results):])
+		s.mu.Lock()
+		s.visible = visible
+		for len(results) < len(steps) && steps[len(results)].judged {
+			results = append(results, s.apply(steps[len(results)]))
+		}
+		if len(results) == len(steps) {
+			defer s.mu.Unlock()
+			return results, s.rules.TakeChanges()
+		}
+		s.mu.Unlock()
+	}
+}
+
+// judge settles the first step, and those of the rest that pass. It only reads the
+// rules, which nobody else changes.
+func (s *State) judge(steps []step) {
+	var asked []*step
+	var commands []*rulespb.Command
+	for i := range steps {
+		step := &steps[i]
+		// A plain forgery waits for its turn, or each would be verified again for every other.
+		hopeful := step.refusal == nil || authority.Early(step.refusal)
+		if !step.judged && (hopeful || i == 0) {
+			asked, commands = append(asked, step), append(commands, step.Command)
+		}
+	}
+	for i, refusal := range s.checker.Check(commands, s.rules) {
+		asked[i].refusal, asked[i].judged = refusal, refusal == nil
+	}
+	steps[0].judged = true
+}
+
+func (s *State) apply(step step) rules.Result {
+	if step.refusal != nil {
+		step.Command = nil
+	}
+	result := s.rules.Apply(step.Entry)
+	if step.refusal != nil {
+		result.Err = step.refusal
+	}
+	s.time = step.Time
+	return result
+}

@@ -1,0 +1,122 @@
+// Package authority decides whether a command has the word of those who may give
+// it: a write its author's, a batch its committee's, a draw the beacon's, and
+// what only a replica can see, that of k replicas. No command is valid because
+// the leader sent it, so every replica asks before it applies one.
+//
+// The verdicts are pure, and rest only on the genesis and on what never changes
+// in a job's record once it is set. So a command that has passed once would pass
+// at any later time. Whether it is then still in time, or affordable, is for
+// package rules to say.
+package authority
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A Checker is safe for concurrent use.
+type Checker struct {
+	genesis *genesis.Genesis
+	network [32]byte
+	beacons *beacon.Source
+}
+
+// New returns the checker of a network's commands.
+func New(g *genesis.Genesis) (*Checker, error) {
+	beacons, err := beacon.NewSource(g)
+	if err != nil {
+		return nil, err
+	}
+	return &Checker{genesis: g, network: g.ID(), beacons: beacons}, nil
+}
+
+// Encode returns a command as it goes into the replicated log. Of a write it
+// leaves out what [Checker.Decode] works out again.
+func Encode(command *rulespb.Command) ([]byte, error) {
+	if w := command.GetWrite(); w != nil {
+		sent := &rulespb.Write{Signed: w.Signed, KeyPart: w.KeyPart, SlicesHash: w.SlicesHash, Attestations: w.Attestations}
+		command = &rulespb.Command{Kind: &rulespb.Command_Write{Write: sent}}
+	}
+	return proto.Marshal(command)
+}
+
+// Decode reads a command, and checks no signature. It refuses a field that it
+// does not know: no signature would cover it, yet it could end up in a leaf.
+func (c *Checker) Decode(data []byte) (*rulespb.Command, error) {
+	command := new(rulespb.Command)
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, command)
+	// The library's errors differ on purpose from build to build, so none is passed on.
+	if err != nil || proto.Size(command) != len(data) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the command cannot be read, or has a field that this ledger does not know")
+	}
+	w := command.GetWrite()
+	if w == nil {
+		return command, nil
+	}
+	if w.Write, err = records.DecodeWrite(w.Signed, c.network); err != nil {
+		return nil, err
+	}
+	id := records.WriteID(w.Signed)
+	w.Id, w.Signer = id[:], w.Signed.Signer
+	return command, nil
+}
+
+// Jobs finds the jobs that commands name. A *rules.State is one.
+type Jobs interface {
+	// Find returns an open job, or an error as the rules would give it.
+	Find(id uint64) (*api.Job, error)
+}
+
+// Check returns, for each decoded command, nil or its refusal. A refusal for which
+// [Early] holds may not be given once the jobs have gone further.
+func (c *Checker) Check(commands []*rulespb.Command, jobs Jobs) []error {
+	refusals := make([]error, len(commands))
+	// A processor takes enough commands for their signatures to be cheaper together.
+	share := max(8, (len(commands)+runtime.GOMAXPROCS(0)-1)/runtime.GOMAXPROCS(0))
+	var checking sync.WaitGroup
+	for from := share; from < len(commands); from += share {
+		to := min(from+share, len(commands))
+		checking.Go(func() { c.checkTogether(commands[from:to], jobs, refusals[from:to]) })
+	}
+	c.checkTogether(commands[:min(share, len(commands))], jobs, refusals)
+	checking.Wait()
+	return refusals
+}
+
+// Early reports whether a command was refused for naming a job that does not yet
+// exist, or has yet to get what the command would be checked against.
+func Early(refusal error) bool {
+	reason := api.ReasonOf(refusal)
+	return reason == api.Reason_REASON_NOT_FOUND || reason == api.Reason_REASON_TOO_EARLY
+}
+
+func (c *Checker) checkTogether(commands []*rulespb.Command, jobs Jobs, refusals []error) {
+	demands := make([][]demand, len(commands))
+	var claims []signature.Claim
+	for i, command := range commands {
+		demands[i], refusals[i] = c.demandsOf(command, jobs)
+		for _, d := range demands[i] {
+			claims = append(claims, d.claim)
+		}
+	}
+	if len(claims) == 0 {
+		return
+	}
+	held := signature.WhichHold(claims)
+	for i, own := range demands {
+		if first := slices.Index(held[:len(own)], false); first >= 0 {
+			refusals[i] = own[first].refusal()
+		}
+		held = held[len(own):]
+	}
+}

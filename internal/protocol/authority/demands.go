@@ -1,0 +1,147 @@
+package authority
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A demand is a signature that a command needs.
+type demand struct {
+	claim  signature.Claim
+	reason api.Reason
+	// signer and number say whose it is, for the refusal.
+	signer string
+	number uint32
+}
+
+func (d demand) refusal() error {
+	if d.number == 0 {
+		return api.Refuse(d.reason, "%s did not sign this", d.signer)
+	}
+	return api.Refuse(d.reason, "%s %d did not sign this", d.signer, d.number)
+}
+
+// demandsOf checks all of a command but its Ed25519 signatures, which it returns.
+// Each kind of command needs its case here, or is refused.
+func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, error) {
+	switch kind := command.GetKind().(type) {
+	case *rulespb.Command_Write:
+		return c.demandsOfWrite(kind.Write, jobs)
+	case *rulespb.Command_Batch:
+		return demandsOfBatch(kind.Batch, jobs)
+	case *rulespb.Command_Draw:
+		return nil, c.checkDraw(kind.Draw, jobs)
+	case *rulespb.Command_Away:
+		return c.demandsOfAway(kind.Away)
+	}
+	return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
+}
+
+// findOpen returns nil and nil for a job that is final. There is nothing to check
+// a command against then, and no need: the rules let nothing change such a job.
+func findOpen(jobs Jobs, id uint64) (*api.Job, error) {
+	job, err := jobs.Find(id)
+	if _, final := errors.AsType[*rules.ArchivedError](err); final {
+		return nil, nil
+	}
+	return job, err
+}
+
+func (c *Checker) demandsOfWrite(w *rulespb.Write, jobs Jobs) ([]demand, error) {
+	author := demand{claim: records.WriteClaim(w.Signed), reason: api.Reason_REASON_BAD_SIGNATURE, signer: "the write's author"}
+	if records.AttachmentHash(w.Write) == nil {
+		return []demand{author}, nil
+	}
+	var job *api.Job
+	if id, named := records.ContributionJob(w.Write); named {
+		var err error
+		job, err = findOpen(jobs, id)
+		switch {
+		case err != nil:
+			return nil, err
+		case job == nil:
+			return []demand{author}, nil
+		}
+	}
+	statement, err := c.Statement(w, job)
+	if err != nil {
+		return nil, err
+	}
+	attesters, err := c.demandsOfReplicas(w.Attestations, func(int) Statement { return statement })
+	if err != nil {
+		return nil, err
+	}
+	return append([]demand{author}, attesters...), nil
+}
+
+func (c *Checker) demandsOfAway(away *rulespb.Away) ([]demand, error) {
+	silences := away.GetSilences()
+	attestations := make([]*rulespb.Attestation, len(silences))
+	for i, silence := range silences {
+		attestations[i] = silence.GetAttestation()
+	}
+	return c.demandsOfReplicas(attestations, func(i int) Statement { return c.SilenceStatement(silences[i]) })
+}
+
+// demandsOfReplicas wants k attestations or more, each by another replica.
+func (c *Checker) demandsOfReplicas(attestations []*rulespb.Attestation, statement func(i int) Statement) ([]demand, error) {
+	const reason = api.Reason_REASON_BAD_SIGNATURE
+	if k := c.genesis.Attesters(); len(attestations) < k {
+		return nil, api.Refuse(reason, "%d replicas attest this, and it takes %d", len(attestations), k)
+	}
+	var demands []demand
+	seen := make([]bool, len(c.genesis.Replicas))
+	for i, attestation := range attestations {
+		number := attestation.GetReplica()
+		if number < 1 || number > uint32(len(seen)) || seen[number-1] {
+			return nil, api.Refuse(reason, "replica %d does not exist, or attests this twice", number)
+		}
+		seen[number-1] = true
+		demands = append(demands, demand{claim: c.claimOf(statement(i), attestation), reason: reason, signer: "replica", number: number})
+	}
+	return demands, nil
+}
+
+func demandsOfBatch(batch *rulespb.Batch, jobs Jobs) ([]demand, error) {
+	job, err := findOpen(jobs, batch.GetJob())
+	if job == nil {
+		return nil, err
+	}
+	claims, err := records.CertificateClaims(job, batch.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	const reason = api.Reason_REASON_BAD_CERTIFICATE
+	if digest := bfv.CiphertextDigest(batch.Sum); !bytes.Equal(digest[:], batch.Certificate.SumDigest) {
+		return nil, api.Refuse(reason, "the sum is not the one that the certificate names")
+	}
+	demands := make([]demand, len(claims))
+	for i, claim := range claims {
+		demands[i] = demand{claim: claim, reason: reason, signer: "member", number: batch.Certificate.Signatures[i].Member}
+	}
+	return demands, nil
+}
+
+func (c *Checker) checkDraw(draw *rulespb.Draw, jobs Jobs) error {
+	seen := map[uint64]bool{} // a beacon takes milliseconds to verify
+	for _, entry := range draw.GetEntries() {
+		job, err := findOpen(jobs, entry.GetJob())
+		switch {
+		case err != nil:
+			return err
+		case seen[entry.GetJob()]:
+			return api.Refuse(api.Reason_REASON_MALFORMED, "the draw names job %d twice", entry.GetJob())
+		case job != nil && c.beacons.Verify(job.Requested, entry.Beacon) != nil:
+			return api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "this is not the beacon of job %d", job.Id)
+		}
+		seen[entry.GetJob()] = true
+	}
+	return nil
+}

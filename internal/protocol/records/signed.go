@@ -1,0 +1,41 @@
+package records
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Abridge returns a signed write as a leaf keeps it. Of a request, a dealing, a
+// share or a result, the leaf has the author and the action already.
+func Abridge(signer []byte, w *api.Write, signature []byte) *api.Signed {
+	signed := &api.Signed{Nonce: w.GetNonce(), ExpiresMs: w.GetExpiresMs(), Signature: signature}
+	switch w.GetAction().(type) {
+	case *api.Write_Request, *api.Write_Deal, *api.Write_GiveShare, *api.Write_Publish:
+	default:
+		// The write was decoded from these very bytes, so it can be encoded.
+		signed.Action, _ = encodeWrite(nil, &api.Write{Action: w.GetAction()})
+		signed.Signer = signer
+	}
+	return signed
+}
+
+// ActionOf returns the action that a leaf keeps with a signature, as a Write with nothing else set.
+func ActionOf(signed *api.Signed) (*api.Write, error) {
+	w := new(api.Write)
+	if proto.Unmarshal(signed.GetAction(), w) != nil || w.Action == nil {
+		return nil, malformed("the signature comes with no action that can be read")
+	}
+	return w, nil
+}
+
+// CheckSigned reports, with nil, that the signer did sign w's action for this network.
+func CheckSigned(network [32]byte, signer []byte, w *api.Write, signed *api.Signed) error {
+	whole := &api.Write{Network: network[:], Nonce: signed.GetNonce(), ExpiresMs: signed.GetExpiresMs(), Action: w.GetAction()}
+	encoded, err := encodeWrite(nil, whole)
+	if err != nil {
+		return err
+	}
+	_, err = OpenWrite(&api.SignedWrite{Signer: signer, Write: encoded, Signature: signed.GetSignature()}, network)
+	return err
+}
