@@ -177,8 +177,10 @@ type Job struct {
 	BatchesSigned []uint32  `protobuf:"varint,15,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
 	Anchors       []*Anchor `protobuf:"bytes,16,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	// A milestone, between keyed and closed.
-	Sealed        *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Roll          *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
+	Sealed *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Roll   *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
+	// The signatures of the dealings or shares that await their leaf.
+	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +337,13 @@ func (x *Job) GetSealed() *Sealed {
 func (x *Job) GetRoll() *Roll {
 	if x != nil {
 		return x.Roll
+	}
+	return nil
+}
+
+func (x *Job) GetSigned() []*Signed {
+	if x != nil {
+		return x.Signed
 	}
 	return nil
 }
@@ -2352,7 +2361,9 @@ type Event struct {
 	//	*Event_LeftInLine
 	//	*Event_Transferred
 	//	*Event_Operator
-	Kind          isEvent_Kind `protobuf_oneof:"kind"`
+	Kind isEvent_Kind `protobuf_oneof:"kind"`
+	// The writes behind this leaf. docs/formats.md says which kind of leaf has which.
+	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2518,6 +2529,13 @@ func (x *Event) GetOperator() *Operator {
 	return nil
 }
 
+func (x *Event) GetSigned() []*Signed {
+	if x != nil {
+		return x.Signed
+	}
+	return nil
+}
+
 type isEvent_Kind interface {
 	isEvent_Kind()
 }
@@ -2601,6 +2619,85 @@ func (*Event_Transferred) isEvent_Kind() {}
 
 func (*Event_Operator) isEvent_Kind() {}
 
+// Signed is a signed write, less the network's id and what its leaf already says.
+type Signed struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nonce     []byte                 `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	ExpiresMs int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	Signature []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// These two are left out of a request, a dealing, a share and a result. The
+	// action is an encoded Write with nothing else set.
+	Signer        []byte `protobuf:"bytes,4,opt,name=signer,proto3" json:"signer,omitempty"`
+	Action        []byte `protobuf:"bytes,5,opt,name=action,proto3" json:"action,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signed) Reset() {
+	*x = Signed{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signed) ProtoMessage() {}
+
+func (x *Signed) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signed.ProtoReflect.Descriptor instead.
+func (*Signed) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Signed) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Signed) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *Signed) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *Signed) GetSigner() []byte {
+	if x != nil {
+		return x.Signer
+	}
+	return nil
+}
+
+func (x *Signed) GetAction() []byte {
+	if x != nil {
+		return x.Action
+	}
+	return nil
+}
+
 type Transferred struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	From   []byte                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
@@ -2615,7 +2712,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2724,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2737,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -2680,18 +2777,22 @@ type Operator struct {
 	Away     bool                   `protobuf:"varint,5,opt,name=away,proto3" json:"away,omitempty"`
 	// A leaving operator is in no new registry. Once no job can name it, it has
 	// left, and its stake is back in its account.
-	Leaving       bool   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Left          bool   `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
-	Earned        uint64 `protobuf:"varint,8,opt,name=earned,proto3" json:"earned,omitempty"`
-	Committees    uint64 `protobuf:"varint,9,opt,name=committees,proto3" json:"committees,omitempty"`
-	OpenJobs      uint32 `protobuf:"varint,10,opt,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving    bool   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Left       bool   `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
+	Earned     uint64 `protobuf:"varint,8,opt,name=earned,proto3" json:"earned,omitempty"`
+	Committees uint64 `protobuf:"varint,9,opt,name=committees,proto3" json:"committees,omitempty"`
+	OpenJobs   uint32 `protobuf:"varint,10,opt,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty"`
+	// The write that brought the key, which each draw copies into its leaf.
+	KeySigned *Signed `protobuf:"bytes,30,opt,name=key_signed,json=keySigned,proto3" json:"key_signed,omitempty"`
+	// When it registered, or last came back from being away.
+	PresentSinceMs int64 `protobuf:"varint,31,opt,name=present_since_ms,json=presentSinceMs,proto3" json:"present_since_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2804,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2817,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -2789,6 +2890,20 @@ func (x *Operator) GetOpenJobs() uint32 {
 	return 0
 }
 
+func (x *Operator) GetKeySigned() *Signed {
+	if x != nil {
+		return x.KeySigned
+	}
+	return nil
+}
+
+func (x *Operator) GetPresentSinceMs() int64 {
+	if x != nil {
+		return x.PresentSinceMs
+	}
+	return 0
+}
+
 // LogHead is the size and root hash of the log.
 type LogHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2800,7 +2915,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2927,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2940,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -2854,7 +2969,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2981,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2994,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -2911,7 +3026,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3038,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3051,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -2978,7 +3093,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3105,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3157,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3169,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3230,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3242,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3282,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3294,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3337,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3349,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3362,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -3275,7 +3390,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\x84\x06\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xb4\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -3296,7 +3411,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x0ebatches_signed\x18\x0f \x03(\rR\rbatchesSigned\x120\n" +
 	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\x12.\n" +
 	"\x06sealed\x18\x11 \x01(\v2\x16.quorumglass.v1.SealedR\x06sealed\x12(\n" +
-	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\"4\n" +
+	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
+	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\"4\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\"G\n" +
@@ -3473,7 +3589,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xd7\x05\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x87\x06\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -3490,13 +3606,21 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"leftInLine\x12?\n" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
-	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperatorB\x06\n" +
-	"\x04kind\"d\n" +
+	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperator\x12.\n" +
+	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signedB\x06\n" +
+	"\x04kind\"\x8b\x01\n" +
+	"\x06Signed\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06signer\x18\x04 \x01(\fR\x06signer\x12\x16\n" +
+	"\x06action\x18\x05 \x01(\fR\x06action\"d\n" +
 	"\vTransferred\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\x99\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xfa\x02\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -3510,7 +3634,10 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"committees\x18\t \x01(\x04R\n" +
 	"committees\x12\x1b\n" +
 	"\topen_jobs\x18\n" +
-	" \x01(\rR\bopenJobs\"1\n" +
+	" \x01(\rR\bopenJobs\x125\n" +
+	"\n" +
+	"key_signed\x18\x1e \x01(\v2\x16.quorumglass.v1.SignedR\tkeySigned\x12(\n" +
+	"\x10present_since_ms\x18\x1f \x01(\x03R\x0epresentSinceMs\"1\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\"\xa7\x01\n" +
@@ -3560,7 +3687,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -3593,16 +3720,17 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Final)(nil),                 // 28: quorumglass.v1.Final
 	(*Payment)(nil),               // 29: quorumglass.v1.Payment
 	(*Event)(nil),                 // 30: quorumglass.v1.Event
-	(*Transferred)(nil),           // 31: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 32: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 33: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 34: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 35: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 36: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 37: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 38: quorumglass.v1.Certificate.Signature
-	(*Payment_Payout)(nil),        // 39: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 40: quorumglass.v1.LogProof.Leaf
+	(*Signed)(nil),                // 31: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 32: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 33: quorumglass.v1.Operator
+	(*LogHead)(nil),               // 34: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 35: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 36: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 37: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 38: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 39: quorumglass.v1.Certificate.Signature
+	(*Payment_Payout)(nil),        // 40: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 41: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -3618,49 +3746,52 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	26, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
 	23, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	3,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	6,  // 13: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	4,  // 14: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	5,  // 15: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	4,  // 16: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	36, // 17: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	10, // 18: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	11, // 19: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	12, // 20: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	13, // 21: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	37, // 22: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	38, // 23: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	16, // 24: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	20, // 25: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	21, // 26: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	22, // 27: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	3,  // 28: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
-	15, // 29: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	1,  // 30: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	27, // 31: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	15, // 32: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	3,  // 33: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	39, // 34: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	7,  // 35: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	9,  // 36: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	14, // 37: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	17, // 38: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	25, // 39: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	28, // 40: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	29, // 41: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	23, // 42: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	18, // 43: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	19, // 44: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	24, // 45: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	31, // 46: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	32, // 47: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	12, // 48: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	40, // 49: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	34, // 50: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	31, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	6,  // 14: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	4,  // 15: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	5,  // 16: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	4,  // 17: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	37, // 18: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	10, // 19: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	11, // 20: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	12, // 21: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	13, // 22: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	38, // 23: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	39, // 24: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	16, // 25: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	20, // 26: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	21, // 27: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	22, // 28: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	3,  // 29: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
+	15, // 30: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	1,  // 31: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	27, // 32: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	15, // 33: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	3,  // 34: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	40, // 35: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	7,  // 36: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	9,  // 37: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	14, // 38: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	17, // 39: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	25, // 40: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	28, // 41: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	29, // 42: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	23, // 43: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	18, // 44: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	19, // 45: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	24, // 46: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	32, // 47: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	33, // 48: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	31, // 49: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	12, // 50: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	31, // 51: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	41, // 52: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	35, // 53: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -3689,7 +3820,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ import (
 // declareOutage has the ledger fail the poll, this long after its decryption window ended.
 func (g *forgery) declareOutage(afterMs int64) {
 	spec, final := g.job.Spec(), g.job.Final
-	final.Failure, final.Counts, final.Shares = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil, nil
+	final.Failure, final.Counts, final.Shares, final.Publisher = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil, nil, nil
 	final.TimeMs = spec.ClosesMs + spec.DecryptWindowMs + afterMs
 	g.job.Stage, g.job.Payment = api.Stage_STAGE_FAILED, &api.Payment{Refund: spec.Fee}
 }

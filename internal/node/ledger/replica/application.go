@@ -59,6 +59,9 @@ type Entry struct {
 	// tick, which only moves time on. An idle ledger has four ticks a second, and
 	// one follows every command within 10 ms.
 	Command []byte
+	// Sender is the place in Members of the replica that proposed the command. That
+	// is only the leader's word: it is fit for a log line, and for no decision.
+	Sender int
 }
 
 // A Hash names a blob: it is the SHA-256 of the blob's bytes.

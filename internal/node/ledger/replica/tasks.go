@@ -27,7 +27,7 @@ func (l *loop) apply(applies []core.Apply) event {
 	var proposals []uint64
 	for _, a := range applies {
 		for _, e := range a.Entries {
-			entries = append(entries, Entry{Index: e.Index, Time: e.Time, Outage: e.Outage, Command: e.Command})
+			entries = append(entries, Entry{Index: e.Index, Time: e.Time, Outage: e.Outage, Command: e.Command, Sender: e.Sender})
 			proposals = append(proposals, e.Proposal)
 		}
 	}

@@ -106,7 +106,7 @@ func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
 func (n *Node) entryOf(index uint64, r record) Entry {
 	previous := n.handed.Time
 	n.handed.Time = max(previous, r.stamp)
-	entry := Entry{Index: index, Time: time.Unix(0, n.handed.Time), Command: r.command}
+	entry := Entry{Index: index, Time: time.Unix(0, n.handed.Time), Command: r.command, Sender: int(r.sender)}
 	if gap := time.Duration(n.handed.Time - previous); previous != 0 && gap >= minOutage {
 		entry.Outage = gap
 	}

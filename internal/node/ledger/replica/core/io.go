@@ -96,6 +96,7 @@ type Entry struct {
 	Time     time.Time
 	Outage   time.Duration
 	Command  []byte
+	Sender   int    // of the command, on the leader's word
 	Proposal uint64 // its id, if it was proposed by this Node, and otherwise zero
 }
 

@@ -99,7 +99,7 @@ func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 	if p.GetId() < from.oldest || from.taken[p.GetId()] {
 		return
 	}
-	if l.enqueue(record{kind: kindCommand, origin: p.GetBoot(), id: p.GetId(), command: p.GetCommand()}) {
+	if l.enqueue(record{kind: kindCommand, origin: p.GetBoot(), id: p.GetId(), sender: byte(member), command: p.GetCommand()}) {
 		from.taken[p.GetId()] = true
 	}
 }

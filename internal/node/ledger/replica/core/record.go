@@ -9,7 +9,9 @@ type record struct {
 	// origin and id say who is waiting for it: for a command, the proposer's
 	// boot id and the proposal's id; for a marker, a member and its request.
 	origin, id uint64
-	command    []byte
+	// sender is the member from which the leader says that it took the command.
+	sender  byte
+	command []byte
 }
 
 const (
@@ -17,7 +19,7 @@ const (
 	kindCommand
 	kindMarker
 
-	recordHeader = 1 + 3*8
+	recordHeader = 1 + 3*8 + 1
 )
 
 func (r record) encode() []byte {
@@ -26,6 +28,7 @@ func (r record) encode() []byte {
 	data = binary.BigEndian.AppendUint64(data, uint64(r.stamp))
 	data = binary.BigEndian.AppendUint64(data, r.origin)
 	data = binary.BigEndian.AppendUint64(data, r.id)
+	data = append(data, r.sender)
 	return append(data, r.command...)
 }
 
@@ -38,6 +41,7 @@ func decodeRecord(data []byte) (r record, ok bool) {
 		stamp:   int64(binary.BigEndian.Uint64(data[1:])),
 		origin:  binary.BigEndian.Uint64(data[9:]),
 		id:      binary.BigEndian.Uint64(data[17:]),
+		sender:  data[25],
 		command: data[recordHeader:],
 	}, true
 }
