@@ -182,7 +182,9 @@ func (x *GetBallotsResponse) GetBallots() [][]byte {
 }
 
 type GetGenesisRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Leave out the opening accounts. The text's SHA-256 is then the network's id.
+	Brief         bool `protobuf:"varint,1,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +217,13 @@ func (x *GetGenesisRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetGenesisRequest.ProtoReflect.Descriptor instead.
 func (*GetGenesisRequest) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetGenesisRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
+	}
+	return false
 }
 
 type GetGenesisResponse struct {
@@ -468,8 +477,9 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\".\n" +
 	"\x12GetBallotsResponse\x12\x18\n" +
-	"\aballots\x18\x01 \x03(\fR\aballots\"\x13\n" +
-	"\x11GetGenesisRequest\".\n" +
+	"\aballots\x18\x01 \x03(\fR\aballots\")\n" +
+	"\x11GetGenesisRequest\x12\x14\n" +
+	"\x05brief\x18\x01 \x01(\bR\x05brief\".\n" +
 	"\x12GetGenesisResponse\x12\x18\n" +
 	"\agenesis\x18\x01 \x01(\tR\agenesis\"<\n" +
 	"\x0eCertifyRequest\x12\x10\n" +

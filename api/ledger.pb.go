@@ -1027,7 +1027,10 @@ type WatchJobsRequest struct {
 	WithTotal bool `protobuf:"varint,5,opt,name=with_total,json=withTotal,proto3" json:"with_total,omitempty"`
 	// The longest silence, from 200 ms to 30 s; zero means 2 s. An empty response
 	// fills it, so that a reader can tell a quiet replica from a paused one.
-	KeepaliveMs   uint32 `protobuf:"varint,6,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
+	KeepaliveMs uint32 `protobuf:"varint,6,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
+	// Attach to each job the proof of its milestones. The stream then waits for
+	// the replicas' signatures, which saves its reader asking for them.
+	WithProof     bool `protobuf:"varint,7,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1105,13 @@ func (x *WatchJobsRequest) GetKeepaliveMs() uint32 {
 		return x.KeepaliveMs
 	}
 	return 0
+}
+
+func (x *WatchJobsRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
 }
 
 type WatchJobsResponse struct {
@@ -1795,7 +1805,10 @@ func (x *DealtSlice) GetHashes() []byte {
 type GetCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, also prove that the log of this size is a prefix of today's.
-	SinceSize     uint64 `protobuf:"varint,1,opt,name=since_size,json=sinceSize,proto3" json:"since_size,omitempty"`
+	SinceSize uint64 `protobuf:"varint,1,opt,name=since_size,json=sinceSize,proto3" json:"since_size,omitempty"`
+	// If set, prove it a prefix of the log of this size instead, for which the
+	// caller has a checkpoint.
+	UntilSize     uint64 `protobuf:"varint,2,opt,name=until_size,json=untilSize,proto3" json:"until_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1837,11 +1850,21 @@ func (x *GetCheckpointRequest) GetSinceSize() uint64 {
 	return 0
 }
 
+func (x *GetCheckpointRequest) GetUntilSize() uint64 {
+	if x != nil {
+		return x.UntilSize
+	}
+	return 0
+}
+
 type GetCheckpointResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Empty if since_size is zero or beyond the end of the log.
-	Consistency   [][]byte `protobuf:"bytes,2,rep,name=consistency,proto3" json:"consistency,omitempty"`
+	Consistency [][]byte `protobuf:"bytes,2,rep,name=consistency,proto3" json:"consistency,omitempty"`
+	// The root that this log had at since_size, if it has that many leaves. One
+	// that differs from a signed root, under a proof that holds, shows a fork.
+	SinceRoot     []byte `protobuf:"bytes,3,opt,name=since_root,json=sinceRoot,proto3" json:"since_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1909,13 @@ func (x *GetCheckpointResponse) GetCheckpoint() string {
 func (x *GetCheckpointResponse) GetConsistency() [][]byte {
 	if x != nil {
 		return x.Consistency
+	}
+	return nil
+}
+
+func (x *GetCheckpointResponse) GetSinceRoot() []byte {
+	if x != nil {
+		return x.SinceRoot
 	}
 	return nil
 }
@@ -1987,9 +2017,11 @@ func (x *GetLeavesResponse) GetProof() *LogProof {
 }
 
 type WatchJobsResponse_Update struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	Total         []byte                 `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	Total []byte                 `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"`
+	// As in GetJobResponse.
+	Proof         *LogProof `protobuf:"bytes,3,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2066,13 @@ func (x *WatchJobsResponse_Update) GetJob() *Job {
 func (x *WatchJobsResponse_Update) GetTotal() []byte {
 	if x != nil {
 		return x.Total
+	}
+	return nil
+}
+
+func (x *WatchJobsResponse_Update) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
 	}
 	return nil
 }
@@ -2112,7 +2151,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05brief\x18\x06 \x01(\bR\x05brief\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xc1\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe0\x01\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -2120,17 +2159,20 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x06detail\x18\x04 \x01(\bR\x06detail\x12\x1d\n" +
 	"\n" +
 	"with_total\x18\x05 \x01(\bR\twithTotal\x12!\n" +
-	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\"\xb2\x02\n" +
+	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\a \x01(\bR\twithProof\"\xe2\x02\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06synced\x18\x03 \x01(\bR\x06synced\x12+\n" +
 	"\x04head\x18\x04 \x01(\v2\x17.quorumglass.v1.LogHeadR\x04head\x12\x17\n" +
 	"\atime_ms\x18\x05 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aswamped\x18\x06 \x01(\bR\aswamped\x1aE\n" +
+	"\aswamped\x18\x06 \x01(\bR\aswamped\x1au\n" +
 	"\x06Update\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\fR\x05total\"\x87\x01\n" +
+	"\x05total\x18\x02 \x01(\fR\x05total\x12.\n" +
+	"\x05proof\x18\x03 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x87\x01\n" +
 	"\x10AwaitNeedRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05stage\x18\x02 \x01(\x0e2\x15.quorumglass.v1.StageR\x05stage\x12\x16\n" +
@@ -2167,15 +2209,19 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DealtSlice\x12\x14\n" +
 	"\x05slice\x18\x01 \x01(\fR\x05slice\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"5\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"T\n" +
 	"\x14GetCheckpointRequest\x12\x1d\n" +
 	"\n" +
-	"since_size\x18\x01 \x01(\x04R\tsinceSize\"Y\n" +
+	"since_size\x18\x01 \x01(\x04R\tsinceSize\x12\x1d\n" +
+	"\n" +
+	"until_size\x18\x02 \x01(\x04R\tuntilSize\"x\n" +
 	"\x15GetCheckpointResponse\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
 	"checkpoint\x12 \n" +
-	"\vconsistency\x18\x02 \x03(\fR\vconsistency\"<\n" +
+	"\vconsistency\x18\x02 \x03(\fR\vconsistency\x12\x1d\n" +
+	"\n" +
+	"since_root\x18\x03 \x01(\fR\tsinceRoot\"<\n" +
 	"\x10GetLeavesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
@@ -2282,43 +2328,44 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	28, // 17: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
 	37, // 18: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
 	41, // 19: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	0,  // 20: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 21: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	4,  // 22: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	6,  // 23: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	8,  // 24: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	10, // 25: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	12, // 26: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	14, // 27: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	16, // 28: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	18, // 29: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	20, // 30: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	22, // 31: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	24, // 32: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	26, // 33: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	29, // 34: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	31, // 35: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 36: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	3,  // 37: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	5,  // 38: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	7,  // 39: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	9,  // 40: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	11, // 41: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	13, // 42: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	15, // 43: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	17, // 44: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	19, // 45: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	21, // 46: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	23, // 47: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	25, // 48: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	27, // 49: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	30, // 50: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	32, // 51: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	36, // [36:52] is the sub-list for method output_type
-	20, // [20:36] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	37, // 20: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 21: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 22: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	4,  // 23: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	6,  // 24: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	8,  // 25: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	10, // 26: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	12, // 27: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	14, // 28: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	16, // 29: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	18, // 30: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	20, // 31: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	22, // 32: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	24, // 33: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	26, // 34: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	29, // 35: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	31, // 36: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 37: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	3,  // 38: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	5,  // 39: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	7,  // 40: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	9,  // 41: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	11, // 42: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	13, // 43: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	15, // 44: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	17, // 45: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	19, // 46: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	21, // 47: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	23, // 48: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	25, // 49: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	27, // 50: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	30, // 51: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	32, // 52: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	37, // [37:53] is the sub-list for method output_type
+	21, // [21:37] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }

@@ -2960,7 +2960,7 @@ func (x *LogHead) GetRoot() []byte {
 // LogProof shows, with nothing but the genesis file, that events are in the log.
 type LogProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A signed checkpoint in the C2SP format.
+	// A checkpoint with Q replicas' signatures, as docs/formats.md gives it.
 	Checkpoint    string           `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Leaves        []*LogProof_Leaf `protobuf:"bytes,2,rep,name=leaves,proto3" json:"leaves,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3012,8 +3012,8 @@ func (x *LogProof) GetLeaves() []*LogProof_Leaf {
 }
 
 // Receipt shows that a ballot was counted. Its proof has one leaf, the ballot's
-// batch, under the checkpoint that ends with that leaf, so a ballot has only
-// one receipt however often and wherever it is asked for.
+// batch. That leaf is the same however often and wherever the receipt is asked
+// for. Its checkpoint and path may differ, so compare receipts by their leaves.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -64,9 +64,13 @@ func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*R
 		// The log does not name the slices, so gateways may have made them up.
 		// Blame nobody until they have been summed again from the dealings.
 		source.depth = Full
-		return examine(ctx, c.Genesis(), source, options)
+		report, err = examine(ctx, c.Genesis(), source, options)
 	}
-	return report, err
+	if err != nil {
+		return nil, err
+	}
+	source.reportFork(ctx, report, options.Receipt)
+	return report, nil
 }
 
 // Archive audits an exported poll: a [*zip.Reader], or the folder into which the
@@ -174,6 +178,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 		return nil, err
 	}
 	e.run("log", e.checkLog)
+	if network.Fork() != nil {
+		return e.report, nil // nothing signed can be believed, so there is no more to check
+	}
 	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
 	e.run("draw", e.checkDraw)

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -102,6 +103,9 @@ var byAnyone = []tampering{
 		proof.Leaves[1].Path[0][0] ^= 1
 		g.writeJSON("proof.json", proof)
 	}, faults(audit.NotInLog), true},
+	{"a signature too few", func(g *forgery) { g.changeCheckpoint(checkpointtest.DropSigner) }, faults(audit.NotInLog), true},
+	{"one signer twice", func(g *forgery) { g.changeCheckpoint(checkpointtest.RepeatSigner) }, faults(audit.NotInLog), true},
+	{"fork with its proof", (*forgery).fork, faults(audit.Forked), true},
 	{"log forked", func(g *forgery) {
 		later := g.files["checkpoint.json"].Data
 		g.resign()

@@ -9,13 +9,10 @@ import (
 	"path"
 	"path/filepath"
 	"reflect"
-	"strings"
 	"testing"
 	"testing/fstest"
 	"time"
 
-	"golang.org/x/mod/sumdb/note"
-	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +21,9 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -68,7 +68,7 @@ const (
 
 func newFixture(t *testing.T) *fixture {
 	ctx := t.Context()
-	f := &fixture{network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(5)})}
+	f := &fixture{network: devnettest.Start(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})}
 	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
 	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, fixtureVoting)))
 	f.poll = must(f.client.Open(ctx, f.id))
@@ -213,37 +213,39 @@ func (g *forgery) keepSignatures(events []*api.Event) {
 }
 
 func (g *forgery) sign(events []*api.Event) *api.LogProof {
-	var stored []tlog.Hash
-	reader := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
-		for _, index := range indexes {
-			hashes = append(hashes, stored[index])
-		}
-		return hashes, nil
-	})
-	proof, size := new(api.LogProof), int64(len(events))
+	var log checkpointtest.Log
+	var indexes []uint64
 	for i, event := range events {
 		event.Job = g.id
-		data := must(proto.Marshal(event))
-		stored = append(stored, must(tlog.StoredHashes(int64(i), data, reader))...)
-		proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: uint64(i), Data: data})
+		log.Append(must(proto.Marshal(event)))
+		indexes = append(indexes, uint64(i))
 	}
-	for i, leaf := range proof.Leaves {
-		for _, hash := range must(tlog.ProveRecord(size, int64(i), reader)) {
-			leaf.Path = append(leaf.Path, hash[:])
-		}
-	}
-	signer := logSigner{
-		must(note.NewVerifier(g.network.Genesis.LogKey)),
-		must(keyfile.Read(filepath.Join(g.network.Ledgers[0].KeysDir, "log.key"))),
-	}
-	text := strings.Join([]string{signer.Name(), fmt.Sprint(size), must(tlog.TreeHash(size, reader)).String(), ""}, "\n")
-	proof.Checkpoint = string(must(note.Sign(&note.Note{Text: text}, signer)))
-	return proof
+	return log.Prove(g.cosign(log.Head()), indexes...)
 }
 
-type logSigner struct {
-	note.Verifier
-	key ed25519.PrivateKey
+// changeCheckpoint edits the checkpoint under which the milestones are proved.
+func (g *forgery) changeCheckpoint(change func(string) string) {
+	proof := new(api.LogProof)
+	g.readJSON("proof.json", proof)
+	proof.Checkpoint = change(proof.Checkpoint)
+	g.writeJSON("proof.json", proof)
 }
 
-func (s logSigner) Sign(message []byte) ([]byte, error) { return ed25519.Sign(s.key, message), nil }
+// fork has the replicas sign a longer log that does not begin with the poll's.
+func (g *forgery) fork() {
+	proof := new(api.LogProof)
+	g.readJSON("proof.json", proof)
+	size := must(must(evidence.NewNetwork(g.network.Genesis)).Checkpoint(proof.Checkpoint)).N
+	var other checkpointtest.Log
+	other.Append(make([][]byte, size+5)...)
+	g.writeJSON("checkpoint.json", other.Since(g.cosign(other.Head()), size))
+}
+
+// cosign signs a head with every replica's real key.
+func (g *forgery) cosign(head checkpoint.Head) string {
+	var keys []ed25519.PrivateKey
+	for _, node := range g.network.Ledgers {
+		keys = append(keys, must(keyfile.Read(filepath.Join(node.KeysDir, "identity.key"))))
+	}
+	return checkpointtest.Sign(g.network.Genesis, head, keys...)
+}

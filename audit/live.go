@@ -95,6 +95,9 @@ func (s *liveSource) addCheckpoint(ctx context.Context, files folder) error {
 	latest, err := fetch(ctx, s.timeout, func(ctx context.Context) (*api.GetCheckpointResponse, error) {
 		return s.client.Checkpoint(ctx, s.proven.Proof.GetCheckpoint())
 	})
+	if fork := s.client.Fork(); fork != nil && fork.Earlier == s.proven.Proof.GetCheckpoint() {
+		latest = fork.Later // so that the archive holds the evidence
+	}
 	if latest == nil {
 		files.put(checkpointFile, nil)
 		return err

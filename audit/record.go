@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -97,7 +98,7 @@ func (e *examination) checkLog(c *check) {
 	}
 	logged, err := e.network.Record(e.record.GetId(), proof)
 	if err != nil {
-		c.find(NotInLog, "%v", err)
+		c.find(logFault(err), "%v", err)
 		return
 	}
 	if !proto.Equal(logged, e.record) {
@@ -111,9 +112,17 @@ func (e *examination) checkLog(c *check) {
 		err = e.network.CheckExtension(proof.GetCheckpoint(), latest)
 	}
 	if err != nil {
-		c.find(NotInLog, "%v", err)
+		c.find(logFault(err), "%v", err)
 	}
-	c.show("the poll's %d milestones are in the signed log", len(logged.GetLeaves()))
+	c.show("the poll's %d milestones are in the log, which at least %d of the %d replicas have signed",
+		len(logged.GetLeaves()), e.genesis.Signers, len(e.genesis.Replicas))
+}
+
+func logFault(err error) Fault {
+	if errors.Is(err, evidence.ErrFork) {
+		return Forked
+	}
+	return NotInLog
 }
 
 // checkRules checks what the ledger decided by counting and by its clock.

@@ -24,7 +24,9 @@ const (
 type Fault string
 
 const (
-	NotInLog       Fault = "not in the log"
+	NotInLog Fault = "not in the log"
+	// Forked is proof that replicas have signed two histories. It names them.
+	Forked         Fault = "forked log"
 	BrokenRule     Fault = "broken rule"
 	WrongCommittee Fault = "wrong committee"
 	WrongKey       Fault = "wrong key"

@@ -108,7 +108,10 @@ func (c *Client) proveTransfer(ctx context.Context, g *gateway, id [32]byte, out
 		return err
 	}
 	events, err := c.network.Events(response.Proof)
-	if err != nil || len(events) != 1 || !bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:]) {
+	if err != nil {
+		return falseAnswer(err)
+	}
+	if len(events) != 1 || !bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:]) {
 		return errNotLogged
 	}
 	return nil

@@ -37,10 +37,11 @@ const (
 // Either they all lie, or the genesis file is that of another network.
 var ErrFalseAnswer = errors.New("false answer")
 
-// falseAnswer marks an error as a gateway's fault. A nil error stays nil.
+// falseAnswer marks an error as a gateway's fault. A nil error stays nil, and a
+// fork stays the replicas' fault.
 func falseAnswer(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, ErrFork) {
+		return err
 	}
 	return fmt.Errorf("%w: %w", ErrFalseAnswer, err)
 }

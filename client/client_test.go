@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -113,7 +114,7 @@ func (w *world) caught(t *testing.T, lie lie, do func(*client.Client) error) {
 }
 
 func TestClient(t *testing.T) {
-	w := &world{Network: devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})}
+	w := &world{Network: devnettest.Start(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(3)})}
 	w.honest = w.GatewayURLs()[0]
 	w.client = w.via(w.honest)
 	for name, test := range map[string]func(*testing.T){
@@ -166,6 +167,8 @@ func (w *world) testOpen(t *testing.T) {
 		"another poll's key event": func(r *api.GetJobResponse) {
 			r.Proof.Leaves[2], r.Key = w.raw(ctx, other.Job.Id).Proof.Leaves[2], other.Key
 		},
+		"a signature too few": func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.DropSigner(r.Proof.Checkpoint) },
+		"one signer twice":    func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.RepeatSigner(r.Proof.Checkpoint) },
 		"changed checkpoint": func(r *api.GetJobResponse) {
 			r.Proof.Checkpoint = strings.Replace(r.Proof.Checkpoint, "\n", "\n1", 1)
 		},
@@ -207,7 +210,7 @@ func (w *world) testCast(t *testing.T) {
 	casts := func(c *client.Client) {
 		data := fresh()
 		receipt, digest := must(c.Cast(ctx, data)), client.BallotDigest(data)
-		if !slices.Equal(receipt.BallotDigest, digest[:]) || !proto.Equal(receipt, must(w.client.Cast(ctx, data))) {
+		if !slices.Equal(receipt.BallotDigest, digest[:]) || !proto.Equal(receipt.ByLeaf(), must(w.client.Cast(ctx, data)).ByLeaf()) {
 			t.Errorf("serial %d got another receipt than its own", serial)
 		}
 	}

@@ -72,22 +72,6 @@ func (c *Client) checkRecord(id uint64, record *Record) error {
 	return nil
 }
 
-// Checkpoint fetches the log's latest checkpoint, with the proof that the log
-// has only grown since an earlier one.
-func (c *Client) Checkpoint(ctx context.Context, earlier string) (*api.GetCheckpointResponse, error) {
-	tree, err := c.network.Checkpoint(earlier)
-	if err != nil {
-		return nil, err
-	}
-	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.GetCheckpointResponse, error) {
-		response, err := g.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(tree.N)})
-		if err != nil {
-			return nil, err
-		}
-		return response, falseAnswer(c.network.CheckExtension(earlier, response))
-	})
-}
-
 // Blob fetches the operator key, dealing, share proof or registry with a hash.
 func (c *Client) Blob(ctx context.Context, hash []byte) ([]byte, error) {
 	return read(ctx, c, func(ctx context.Context, g *gateway) ([]byte, error) {

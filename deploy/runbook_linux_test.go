@@ -152,7 +152,7 @@ func (s *site) totalOutage() {
 func (s *site) checkLogs() {
 	for _, m := range s.machines() {
 		log := read(m.path("log"))
-		for _, name := range []string{"identity.key", "log.key", "beacon.key"} {
+		for _, name := range []string{"identity.key", "beacon.key"} {
 			key, err := keyfile.Read(m.path("keys/" + name))
 			if err != nil {
 				continue // not every kind of node has it

@@ -98,6 +98,8 @@ func judge(err error) verdict {
 		v.Error, v.Code = "interrupted", exitInterrupted
 	case is[usageError](err):
 		v.Code = exitUsage
+	case errors.Is(err, client.ErrFork):
+		v.Code, v.Hint = exitCheckFailed, "keep both checkpoints, publish them, and tell the other replicas' keepers"
 	case is[checkError](err):
 		v.Code = exitCheckFailed
 	case errors.Is(err, client.ErrFalseAnswer):

@@ -103,7 +103,7 @@ func newRoot() *cobra.Command {
 	addSection(root, "Try it:", demoCommand(), devnetCommand())
 	addSection(root, "Run a poll:", rollCommand(), pollCommand(), resultsCommand(), oddsCommand())
 	addSection(root, "Vote:", voteCommand(), receiptCommand(), ballotCommand())
-	addSection(root, "Audit:", auditCommand(), exportCommand())
+	addSection(root, "Audit:", auditCommand(), exportCommand(), checkpointCommand())
 	addSection(root, "Keys and money:", genesisCommand(), keyCommand(), balanceCommand(), transferCommand())
 	addSection(root, "Run a network:", foundCommand(), ledgerCommand(), withOperatorTools(operatorCommand()), gatewayCommand(), doctorCommand())
 	return root

@@ -14,6 +14,10 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
@@ -58,11 +62,12 @@ func TestScripts(t *testing.T) {
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){
-					"exits":   exits,
-					"capture": capture,
-					"column":  column,
-					"replace": replace,
-					"begins":  begins,
+					"exits":     exits,
+					"capture":   capture,
+					"column":    column,
+					"replace":   replace,
+					"begins":    begins,
+					"same-leaf": sameLeaf,
 					"certify-false-sum": func(ts *testscript.TestScript, _ bool, args []string) {
 						ts.Check(certifyFalseSum(t.Context(), network, args))
 					},
@@ -85,6 +90,16 @@ func certifyFalseSum(ctx context.Context, network *devnet.Network, args []string
 		numbers[i], _ = strconv.Atoi(arg)
 	}
 	return devnettest.CertifyFalseSum(ctx, network, uint64(numbers[0]), uint32(numbers[1]), numbers[2:])
+}
+
+// same-leaf FILE FILE checks that two receipts differ at most in their checkpoints and paths.
+func sameLeaf(ts *testscript.TestScript, _ bool, args []string) {
+	a, b := new(api.Receipt), new(api.Receipt)
+	ts.Check(protojson.Unmarshal([]byte(ts.ReadFile(args[0])), a))
+	ts.Check(protojson.Unmarshal([]byte(ts.ReadFile(args[1])), b))
+	if !proto.Equal(a.ByLeaf(), b.ByLeaf()) {
+		ts.Fatalf("the receipts are of different leaves")
+	}
 }
 
 // exits CODE COMMAND... runs a command that must end with a certain code.

@@ -40,7 +40,7 @@ type network struct {
 func startNetwork(t testing.TB, profile string, operators int) *network {
 	must(t, buildWasm())
 	n := &network{binary: devnettest.Binary(t)}
-	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Gateways: 1, Stakes: devnet.EqualStakes(operators)})
+	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(operators)})
 	n.gateway = n.GatewayURLs()[0]
 	var err error
 	n.client, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 )
 
 func (page *tab) awaitRefusal(heading string) {
@@ -87,6 +88,9 @@ func (w *world) lyingGateway(t *testing.T) {
 		"other questions": func(r *api.GetJobResponse) {
 			r.Proof.Leaves[0].Data = bytes.Replace(r.Proof.Leaves[0].Data, []byte("A sauna"), []byte("A tower"), 1)
 		},
+		"a signature too few": func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.DropSigner(r.Proof.Checkpoint) },
+		"one signer twice":    func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.RepeatSigner(r.Proof.Checkpoint) },
+		"a forged signature":  func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.ForgeSigner(r.Proof.Checkpoint) },
 	} {
 		t.Log(name)
 		line := newWire(t, w.gateway)

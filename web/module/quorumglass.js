@@ -26,7 +26,7 @@ export async function connect({ gateways, networkId, genesis, trustGateway, ...o
     return network;
   };
   try {
-    const fetchGenesis = async (call) => trust((await call("GetGenesis")).genesis ?? "");
+    const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true })).genesis ?? "");
     return new Network(await (genesis ? trust(genesis) : askAny(gateways, fetchGenesis, options)), gateways, engine);
   } catch (error) {
     engine.stop("could not connect");

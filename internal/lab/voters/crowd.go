@@ -185,7 +185,7 @@ func (c *Crowd) cast(ctx context.Context, b *booth, number int, data []byte) {
 	cast.Answered = c.Log.Now()
 	switch reason := api.ReasonOf(err); {
 	case err == nil:
-		cast.Receipt = history.Fingerprint(receipt)
+		cast.Receipt = history.Fingerprint(receipt.ByLeaf())
 	case reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED:
 		cast.Error = err.Error()
 	default:

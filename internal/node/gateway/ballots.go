@@ -54,6 +54,9 @@ func (c *committee) piece(ctx context.Context, s *seat, request *api.GetPieceReq
 }
 
 // GetGenesis implements GatewayService.
-func (g *gateway) GetGenesis(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
+func (g *gateway) GetGenesis(_ context.Context, request *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
+	if request.Brief {
+		return &api.GetGenesisResponse{Genesis: string(g.genesis.Brief())}, nil
+	}
 	return &api.GetGenesisResponse{Genesis: string(g.genesis.Marshal())}, nil
 }

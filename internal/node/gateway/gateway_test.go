@@ -93,7 +93,7 @@ func TestRefusalsAndResending(t *testing.T) {
 	f.must(err)
 	resend := func() {
 		for gateway := range f.gateways {
-			if again, err := f.cast(gateway, first); !proto.Equal(again, receipt) {
+			if again, err := f.cast(gateway, first); !proto.Equal(again.ByLeaf(), receipt.ByLeaf()) {
 				t.Errorf("gateway %d gave another receipt for the same ballot (%v)", gateway, err)
 			}
 		}

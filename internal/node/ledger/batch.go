@@ -31,7 +31,7 @@ func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest)
 	if err != nil {
 		return nil, err
 	}
-	proof, err := n.state.Prove(leaf)
+	proof, err := n.prove(ctx, leaf)
 	return &api.SubmitBatchResponse{Proof: proof}, err
 }
 

@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"golang.org/x/mod/sumdb/note"
-
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -27,15 +25,17 @@ func Found(dir string, g *genesis.Genesis, addresses []string) error {
 	if _, err := os.Stat(genesisPath); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s is in the way: a network is founded only once", genesisPath)
 	}
-	logKey, beaconKey := newKey(), newKey()
-	if err := nameSharedKeys(g, logKey, beaconKey); err != nil {
+	beaconKey := newKey()
+	signer, err := beacon.NewKey(beaconKey.Seed())
+	if err != nil {
 		return err
 	}
-	identities := make([]ed25519.PrivateKey, len(addresses))
+	g.BeaconKey = signer.Public()
+	identities, keepers := make([]ed25519.PrivateKey, len(addresses)), make([]ed25519.PrivateKey, len(addresses))
 	g.Replicas = make([]genesis.Replica, len(addresses))
 	for i, address := range addresses {
-		identities[i] = newKey()
-		g.Replicas[i] = genesis.Replica{Key: genesis.Hex(keyfile.Public(identities[i])), Address: address}
+		identities[i], keepers[i] = newKey(), newKey()
+		g.Replicas[i] = genesis.Replica{Key: genesis.Hex(keyfile.Public(identities[i])), Keeper: genesis.Hex(keyfile.Public(keepers[i])), Address: address}
 	}
 	g.Signers = cmp.Or(g.Signers, genesis.Majority(len(addresses)))
 	if err := g.Check(); err != nil {
@@ -46,7 +46,7 @@ func Found(dir string, g *genesis.Genesis, addresses []string) error {
 	}
 
 	for i, identity := range identities {
-		keys := map[string]ed25519.PrivateKey{identityFile: identity, logKeyFile: logKey, beaconKeyFile: beaconKey}
+		keys := map[string]ed25519.PrivateKey{identityFile: identity, beaconKeyFile: beaconKey, "../keeper.key": keepers[i]}
 		if err := foundReplica(filepath.Join(dir, fmt.Sprintf("replica-%d", i+1)), g, keys); err != nil {
 			return err
 		}
@@ -59,18 +59,6 @@ func newKey() ed25519.PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
 	rand.Read(seed)
 	return ed25519.NewKeyFromSeed(seed)
-}
-
-func nameSharedKeys(g *genesis.Genesis, logKey, beaconKey ed25519.PrivateKey) error {
-	signer, err := beacon.NewKey(beaconKey.Seed())
-	if err != nil {
-		return err
-	}
-	g.BeaconKey = signer.Public()
-	// An origin must be unique and have no spaces, which rules out the network's name.
-	origin := fmt.Sprintf("quorumglass/%x", keyfile.Public(logKey)[:8])
-	g.LogKey, err = note.NewEd25519VerifierKey(origin, keyfile.Public(logKey))
-	return err
 }
 
 func foundReplica(dir string, g *genesis.Genesis, keys map[string]ed25519.PrivateKey) error {

@@ -13,6 +13,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/drand"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -63,7 +65,7 @@ const HeapCeiling = 1000 << 20
 // Config describes one replica.
 type Config struct {
 	Genesis *genesis.Genesis
-	// KeysDir holds the replica's secrets, as Found wrote them. It cannot be
+	// KeysDir holds the replica's secrets and its floor. It cannot be
 	// recovered from the other replicas; DataDir can.
 	KeysDir string
 	DataDir string
@@ -122,6 +124,12 @@ type node struct {
 	backlog    backlog.Gauge
 	spares     backlog.Bench[round]
 	lag        lag.Meter
+
+	cosigning *cosigning
+	// jobProofs are kept under the index of their last leaf.
+	jobProofs   *cache.Cache[uint64, *api.LogProof]
+	refusalLogs refusalLogs
+
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
 }
@@ -146,6 +154,7 @@ func Run(ctx context.Context, cfg Config) error {
 	server := transport.NewServer(n.handler(), n.secrets.identity)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	group.Go(func() error { return n.replica.Run(ctx) })
+	group.Go(func() error { return n.cosign(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
 	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
 		group.Go(func() error {
@@ -159,6 +168,9 @@ func Run(ctx context.Context, cfg Config) error {
 func open(life context.Context, cfg Config) (*node, error) {
 	if given, want := len(cfg.Ledgers), len(cfg.Genesis.Replicas); given != 0 && given != want {
 		return nil, fmt.Errorf("%d addresses are given for %d replicas", given, want)
+	}
+	if !cfg.Genesis.HasAccounts() {
+		return nil, errors.New("this copy of the genesis leaves out the opening accounts, which a replica needs")
 	}
 	network, err := records.NewNetwork(cfg.Genesis)
 	if err != nil {
@@ -186,8 +198,9 @@ func open(life context.Context, cfg Config) (*node, error) {
 		pool:       workpool.New(runtime.GOMAXPROCS(0)),
 		presence:   presence.NewTracker(),
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
+		jobProofs:  cache.New[uint64, *api.LogProof](jobProofBudget),
 	}
-	n.state = state.New(cfg.Genesis, secrets.log, checker, n.refusedCommand)
+	n.state = state.New(cfg.Genesis, checker, n.refusedCommand)
 	if cfg.Genesis.Drand != nil {
 		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
 			return nil, err
@@ -219,12 +232,22 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if n.replica, err = replica.Open(settings); err != nil {
 		return nil, err
 	}
+	if err := n.openCosigning(cfg.KeysDir); err != nil {
+		return nil, errors.Join(err, n.closeUnused())
+	}
 	n.replica.Listen(heardTopic, n.hearNews)
 	n.replica.Listen(silenceTopic, n.hearSilence)
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
 	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
 	return n, nil
+}
+
+// closeUnused closes a replica that was opened and will not run.
+func (n *node) closeUnused() error {
+	ended, end := context.WithCancel(n.life)
+	end()
+	return n.replica.Run(ended)
 }
 
 func (n *node) handler() http.Handler {

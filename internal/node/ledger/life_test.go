@@ -50,10 +50,11 @@ func TestAJobsLife(t *testing.T) {
 		c.settle()
 		for i := range c.replicas {
 			c.checkExtends(i, early)
-			wantEqual(t, "the job", must(c.client.GetJob(c.at(i), &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithTotal: true})), final)
-			wantEqual(t, "a batch sent again after the end", must(c.client.SubmitBatch(c.at(i), first)).Proof, firstProof)
+			wantEqual(t, "the job", c.jobByLeaf(must(c.client.GetJob(c.at(i), &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithTotal: true}))), c.jobByLeaf(final))
+			wantEqual(t, "a batch sent again after the end", c.byLeaf(must(c.client.SubmitBatch(c.at(i), first)).Proof), c.byLeaf(firstProof))
 			receipt := must(c.client.GetReceipt(c.at(i), &api.GetReceiptRequest{Job: p.job.Id, Serial: 8})).Receipt
-			wantEqual(t, "a receipt", receipt, &api.Receipt{Job: p.job.Id, Serial: 8, BallotDigest: first.Certificate.Entries[1].BallotDigest, Proof: firstProof})
+			receipt.Proof = c.byLeaf(receipt.Proof)
+			wantEqual(t, "a receipt", receipt, &api.Receipt{Job: p.job.Id, Serial: 8, BallotDigest: first.Certificate.Entries[1].BallotDigest, Proof: c.byLeaf(firstProof)})
 			for _, hash := range rules.Blobs(final.Job) {
 				if blob := must(c.client.GetBlobs(c.at(i), &api.GetBlobsRequest{Hashes: [][]byte{hash[:]}})).Blobs[0]; !bytes.Equal(hashOf(blob), hash[:]) {
 					t.Errorf("replica %d gave another blob for %x", i+1, hash)
@@ -86,7 +87,7 @@ func checkFinal(t *testing.T, c *cluster, final *api.GetJobResponse) {
 		{Kind: &api.Event_Payment{Payment: record.Payment}},
 	}
 	events := c.events(final.Proof)
-	if len(events) != len(milestones) || c.tree(final.Proof.Checkpoint).N != int64(slices.Max(record.Leaves))+1 {
+	if len(events) != len(milestones) {
 		t.Fatalf("the proof has %d leaves under %q", len(events), final.Proof.Checkpoint)
 	}
 	for i, want := range milestones {

@@ -17,7 +17,9 @@ type metrics struct {
 	durations *prometheus.HistogramVec
 	spared    prometheus.Counter
 
-	refusedCommands *prometheus.CounterVec
+	refusedCommands         *prometheus.CounterVec
+	floorSyncs, cosignWaits prometheus.Histogram
+	peerRefusals            *prometheus.CounterVec
 }
 
 func newMetrics() *metrics {
@@ -39,6 +41,20 @@ func newMetrics() *metrics {
 			Name: metricPrefix + "proofs_spared_total",
 			Help: "Dealings and shares that were no longer needed when their turn came.",
 		}),
+		floorSyncs: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "floor_sync_seconds",
+			Help:    "Time to sync the floor, which every new signature waits for.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 4, 6),
+		}),
+		cosignWaits: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "cosign_wait_seconds",
+			Help:    "Time that a proof waited for Q signatures, if it had to.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
+		}),
+		peerRefusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "replica_faults_total",
+			Help: "Messages that no honest replica sends, by their sender and kind.",
+		}, []string{"replica", "kind"}),
 	}
 }
 
@@ -67,6 +83,8 @@ func (n *node) collectors() []prometheus.Collector {
 	status, summary := n.replica.Status, n.state.Summary
 	return []prometheus.Collector{
 		n.metrics.writes, n.metrics.durations, n.metrics.spared, n.metrics.refusedCommands,
+		n.metrics.floorSyncs, n.metrics.cosignWaits, n.metrics.peerRefusals,
+		gauge("cosigned_leaves", "The size of the latest checkpoint that has Q signatures.", func() uint64 { return n.cosigning.latest.Load().Size }),
 		boolean("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
 		boolean("leader", "Whether the replica leads.", n.leads),
 		counter("elections_total", "Leaders seen by this process, the first included.", func() uint64 { return status().Elections }),

@@ -47,7 +47,7 @@ func TestFoundingAndKeys(t *testing.T) {
 	if err := run(filepath.Join(otherDir, "replica-1", "data")); !errors.Is(err, replica.ErrWrongDisk) {
 		t.Errorf("another network's disk: %v", err)
 	}
-	for _, name := range []string{beaconKeyFile, logKeyFile, identityFile} {
+	for _, name := range []string{beaconKeyFile, identityFile} {
 		if err := os.Rename(filepath.Join(otherDir, "replica-1", "keys", name), filepath.Join(keys, name)); err != nil {
 			t.Fatal(err)
 		}
@@ -105,9 +105,9 @@ func TestCatchingUpFromASnapshot(t *testing.T) {
 	c.settle()
 
 	job := &api.GetJobRequest{Id: p.job.Id, WithProof: true, WithKey: true, WithSerials: true}
-	wantEqual(t, "an old batch's proof", must(only(c.world, 2, c.client.SubmitBatch, first)).Proof, proof)
+	wantEqual(t, "an old batch's proof", c.byLeaf(must(only(c.world, 2, c.client.SubmitBatch, first)).Proof), c.byLeaf(proof))
 	c.events(must(only(c.world, 2, c.client.SubmitBatch, p.batch(first.Sum, 500))).Proof)
-	wantEqual(t, "the job", must(only(c.world, 2, c.client.GetJob, job)), must(c.client.GetJob(c.at(0), job)))
+	wantEqual(t, "the job", c.jobByLeaf(must(only(c.world, 2, c.client.GetJob, job))), c.jobByLeaf(must(c.client.GetJob(c.at(0), job))))
 }
 
 func TestWithoutAQuorum(t *testing.T) {

@@ -128,7 +128,7 @@ func (n *node) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.Get
 	record, err := n.jobAtLeast(ctx, request.Id, request.AtLeast)
 	response := &api.GetJobResponse{Job: record}
 	if err == nil && request.WithProof {
-		response.Proof, err = n.state.Prove(record.Leaves...)
+		response.Proof, err = n.proveJob(ctx, record)
 	}
 	if err == nil && request.WithKey {
 		response.Key, err = n.state.Key(record)
@@ -159,7 +159,11 @@ func (n *node) ListBatches(ctx context.Context, request *api.ListBatchesRequest)
 		if _, err := n.state.Job(request.Job); err != nil {
 			return nil, err
 		}
-		return n.state.ListBatches(request, pageLimit(request.Limit, maxBatchesPage))
+		list, leaves, err := n.state.ListBatches(request, pageLimit(request.Limit, maxBatchesPage))
+		if err == nil && request.WithProof {
+			list.Proof, err = n.prove(ctx, leaves...)
+		}
+		return list, err
 	})
 }
 
@@ -180,7 +184,7 @@ func (n *node) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (
 			receipt.BallotDigest = entry.BallotDigest
 		}
 	}
-	receipt.Proof, err = n.state.Prove(counted.Leaf)
+	receipt.Proof, err = n.prove(ctx, counted.Leaf)
 	return &api.GetReceiptResponse{Receipt: receipt}, err
 }
 
@@ -188,12 +192,20 @@ func (n *node) GetCheckpoint(ctx context.Context, request *api.GetCheckpointRequ
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	return n.state.Checkpoint(request.SinceSize)
+	cosigned, err := n.presentCheckpoint(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return n.state.Checkpoint(cosigned, request)
 }
 
 func (n *node) GetLeaves(ctx context.Context, request *api.GetLeavesRequest) (*api.GetLeavesResponse, error) {
 	return page(ctx, n, func() (*api.GetLeavesResponse, error) {
-		proof, err := n.state.Leaves(request.From, pageLimit(request.Limit, maxLeavesPage), pageBytes)
+		cosigned, err := n.presentCheckpoint(ctx)
+		if err != nil {
+			return nil, err
+		}
+		proof, err := n.state.Leaves(cosigned, request.From, pageLimit(request.Limit, maxLeavesPage), pageBytes)
 		return &api.GetLeavesResponse{Proof: proof}, err
 	})
 }

@@ -102,7 +102,7 @@ func (s *watchStream) follow(ctx context.Context) error {
 	if s.caughtUp {
 		s.sent = min(s.sent, position.Revision) // a lying gateway may have told the reader of more
 	}
-	if err := s.begin(filter, open); err != nil {
+	if err := s.begin(ctx, filter, open); err != nil {
 		return err
 	}
 	for {
@@ -110,7 +110,7 @@ func (s *watchStream) follow(ctx context.Context) error {
 		if updates, s.position, err = watcher.Next(ctx, s.keepalive); err != nil {
 			return err
 		}
-		if err := s.send(updates); err != nil {
+		if err := s.send(ctx, updates); err != nil {
 			return err
 		}
 	}
@@ -135,7 +135,7 @@ type watchStream struct {
 
 // begin sends the jobs that the reader has missed: the final ones from the disk,
 // and then the open ones.
-func (s *watchStream) begin(filter watch.Filter, open []watch.Update) error {
+func (s *watchStream) begin(ctx context.Context, filter watch.Filter, open []watch.Update) error {
 	after := s.sent
 	ids := slices.Clone(filter.IDs)
 	if after > 0 && (filter.All() || len(filter.Operator) > 0) {
@@ -155,21 +155,21 @@ func (s *watchStream) begin(filter watch.Filter, open []watch.Update) error {
 		}
 		// One that became final after the position is on its way through the hub.
 		if record.Stage.Final() && after < record.Revision && record.Revision <= s.position.Revision {
-			if err := s.add(watch.Update{Job: record}); err != nil {
+			if err := s.add(ctx, watch.Update{Job: record}); err != nil {
 				return err
 			}
 		}
 	}
-	return s.send(open)
+	return s.send(ctx, open)
 }
 
 // send sends the last updates before the position.
-func (s *watchStream) send(updates []watch.Update) error {
+func (s *watchStream) send(ctx context.Context, updates []watch.Update) error {
 	for _, update := range updates {
 		if update.Job.Revision <= s.sent {
 			continue // the reader has had it, perhaps from a replica that was further on
 		}
-		if err := s.add(update); err != nil {
+		if err := s.add(ctx, update); err != nil {
 			return err
 		}
 	}
@@ -177,7 +177,7 @@ func (s *watchStream) send(updates []watch.Update) error {
 	return s.flush()
 }
 
-func (s *watchStream) add(update watch.Update) error {
+func (s *watchStream) add(ctx context.Context, update watch.Update) error {
 	if s.chunkSize >= watchChunk {
 		if err := s.flush(); err != nil {
 			return err
@@ -186,6 +186,13 @@ func (s *watchStream) add(update watch.Update) error {
 	message := &api.WatchJobsResponse_Update{Job: update.Job}
 	if s.request.WithTotal {
 		message.Total = update.Total
+	}
+	if s.request.WithProof {
+		var err error
+		message.Proof, err = s.node.proveJob(ctx, update.Job)
+		if err != nil {
+			return err
+		}
 	}
 	s.chunk = append(s.chunk, message)
 	s.chunkSize += proto.Size(message)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 	"golang.org/x/sync/errgroup"
@@ -341,14 +342,38 @@ func (p *play) cancel(signer ed25519.PrivateKey) *api.SubmitRequest {
 	return p.signed(signer, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: p.job.Id}}}, nil)
 }
 
-// tree opens a checkpoint with nothing but the genesis and the C2SP format.
+// tree opens a checkpoint with nothing but the genesis and the C2SP formats.
 func (w *world) tree(checkpoint string) tlog.Tree {
-	verifier := must(note.NewVerifier(w.genesis.LogKey))
-	lines := strings.Split(must(note.Open([]byte(checkpoint), note.VerifierList(verifier))).Text, "\n")
-	if lines[0] != verifier.Name() {
-		panic("the checkpoint's origin is " + lines[0])
+	var verifiers []note.Verifier
+	for i, replica := range w.genesis.Replicas {
+		key := must(note.NewEd25519VerifierKey(fmt.Sprint("replica-", i+1), ed25519.PublicKey(replica.Key)))
+		verifiers = append(verifiers, must(cosignature.NewVerifierForCosignatureV1(key)))
+	}
+	opened := must(note.Open([]byte(checkpoint), note.VerifierList(verifiers...)))
+	lines := strings.Split(opened.Text, "\n")
+	if lines[0] != fmt.Sprintf("quorumglass/%x", w.genesis.ID()) || len(opened.Sigs) < w.genesis.Signers {
+		panic("this is not a whole checkpoint of the network: " + checkpoint)
 	}
 	return tlog.Tree{N: must(strconv.ParseInt(lines[1], 10, 64)), Hash: must(tlog.ParseHash(lines[2]))}
+}
+
+// byLeaf checks a proof, and returns only what must be the same in every copy of it.
+func (w *world) byLeaf(proof *api.LogProof) *api.LogProof {
+	w.t.Helper()
+	w.events(proof)
+	bare := new(api.LogProof)
+	for _, leaf := range proof.Leaves {
+		bare.Leaves = append(bare.Leaves, &api.LogProof_Leaf{Index: leaf.Index, Data: leaf.Data})
+	}
+	return bare
+}
+
+// jobByLeaf is byLeaf for the proof in a response.
+func (w *world) jobByLeaf(response *api.GetJobResponse) *api.GetJobResponse {
+	w.t.Helper()
+	bare := proto.CloneOf(response)
+	bare.Proof = w.byLeaf(response.Proof)
+	return bare
 }
 
 func treeHashes(path [][]byte) (hashes []tlog.Hash) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
@@ -88,10 +89,16 @@ func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 	n.restart(func(node *devnet.Node) {
 		n.wipe(node)
 		n.check(os.CopyFS(node.DataDir, os.DirFS(backup)))
+		n.check(os.Remove(filepath.Join(node.KeysDir, "floor"))) // or it would sign no second history
 	}, n.Ledgers...)
 	n.expectExit(awake, "contradicts")
 
 	// A longer log is no better than a shorter one.
+	// The first client may have seen both histories, and would then believe neither.
+	unaware, err := client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})
+	n.check(err)
+	n.client = unaware
+	t.Cleanup(unaware.Close)
 	for range 10 {
 		n.check(n.client.Transfer(n.ctx, n.Treasury, []byte(awake.Identity), 1))
 	}

@@ -1,17 +1,16 @@
 package evidence
 
 import (
-	"crypto/rand"
+	"crypto/ed25519"
 	"errors"
 	"os/exec"
 	"strings"
 	"testing"
 
-	"golang.org/x/mod/sumdb/note"
-	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -25,60 +24,43 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func newLog(origin string) (*Network, func(text string) string) {
-	secret, public, err := note.GenerateKey(rand.Reader, origin)
-	g := genesis.New("test", "toy")
-	g.LogKey = must(public, err)
-	return must(NewNetwork(g)), func(text string) string {
-		return string(must(note.Sign(&note.Note{Text: text}, must(note.NewSigner(secret)))))
-	}
+// A ledger is a network of five replicas, four of which must sign.
+type ledger struct {
+	*Network
+	genesis *genesis.Genesis
+	keys    []ed25519.PrivateKey
 }
 
-func TestCheckpoint(t *testing.T) {
-	network, sign := newLog("log")
-	_, impostor := newLog("log")
-	root := tlog.RecordHash(nil).String()
-	if tree, err := network.Checkpoint(sign("log\n7\n" + root + "\nan extension\n")); err != nil || tree.N != 7 {
-		t.Errorf("got %v, %v", tree, err)
-	}
-	for name, signed := range map[string]string{
-		"empty":          "",
-		"another key":    impostor("log\n7\n" + root + "\n"),
-		"another origin": sign("other\n7\n" + root + "\n"),
-		"no root":        sign("log\n7\n"),
-		"short root":     sign("log\n7\nAAAA\n"),
-		"negative size":  sign("log\n-7\n" + root + "\n"),
-	} {
-		if _, err := network.Checkpoint(signed); !errors.Is(err, ErrNotInLog) {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
+func newLedger() *ledger {
+	g := genesis.New("test", "toy")
+	keys := checkpointtest.Enrol(g, 4, 5)
+	return &ledger{must(NewNetwork(g)), g, keys}
 }
 
 // soleReceipt returns a receipt from a log of one leaf.
-func soleReceipt(sign func(string) string) *api.Receipt {
+func soleReceipt(l *ledger) *api.Receipt {
 	entries := []*api.Certificate_Entry{{Serial: 1, BallotDigest: []byte("one")}, {Serial: 2, BallotDigest: []byte("two")}}
-	leaf := must(proto.Marshal(&api.Event{Job: 9, Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: &api.Certificate{Entries: entries}}}}))
-	return &api.Receipt{Job: 9, Serial: 2, BallotDigest: []byte("two"), Proof: &api.LogProof{
-		Checkpoint: sign("log\n1\n" + tlog.RecordHash(leaf).String() + "\n"),
-		Leaves:     []*api.LogProof_Leaf{{Data: leaf}},
-	}}
+	var log checkpointtest.Log
+	log.Append(must(proto.Marshal(&api.Event{Job: 9, Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: &api.Certificate{Entries: entries}}}})))
+	return &api.Receipt{Job: 9, Serial: 2, BallotDigest: []byte("two"), Proof: log.Prove(checkpointtest.Sign(l.genesis, log.Head(), l.keys[:4]...), 0)}
 }
 
 func TestReceipt(t *testing.T) {
-	network, sign := newLog("log")
-	must(network.Receipt(soleReceipt(sign)))
+	network := newLedger()
+	must(network.Receipt(soleReceipt(network)))
 	for name, change := range map[string]func(*api.Receipt){
 		"another job":            func(r *api.Receipt) { r.Job++ },
 		"a neighbour's serial":   func(r *api.Receipt) { r.Serial = 1 },
 		"a neighbour's ballot":   func(r *api.Receipt) { r.BallotDigest = []byte("one") },
 		"no leaf":                func(r *api.Receipt) { r.Proof.Leaves = nil },
+		"a signature too few":    func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.DropSigner(r.Proof.Checkpoint) },
+		"one signer twice":       func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.RepeatSigner(r.Proof.Checkpoint) },
 		"no proof":               func(r *api.Receipt) { r.Proof = nil },
 		"a changed leaf":         func(r *api.Receipt) { r.Proof.Leaves[0].Data = append(r.Proof.Leaves[0].Data, 8, 9) },
 		"an index beyond int64":  func(r *api.Receipt) { r.Proof.Leaves[0].Index = 1 << 63 },
 		"a path with short hash": func(r *api.Receipt) { r.Proof.Leaves[0].Path = [][]byte{{1}} },
 	} {
-		receipt := soleReceipt(sign)
+		receipt := soleReceipt(network)
 		if change(receipt); first(network.Receipt(receipt)) != nil {
 			t.Errorf("a receipt with %s passes", name)
 		}
@@ -89,8 +71,8 @@ func first[T any](value T, _ error) T { return value }
 
 // FuzzReceipt looks for a receipt that passes and is for no ballot in the log.
 func FuzzReceipt(f *testing.F) {
-	network, sign := newLog("log")
-	f.Add(must(proto.Marshal(soleReceipt(sign))))
+	network := newLedger()
+	f.Add(must(proto.Marshal(soleReceipt(network))))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		receipt := new(api.Receipt)
 		if proto.Unmarshal(data, receipt) != nil {

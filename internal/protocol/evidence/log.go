@@ -1,23 +1,22 @@
 // Package evidence checks what a network says against its genesis file alone:
-// that events are in the signed log, that a job is what its events make it,
-// that a ballot was counted, and that a result decrypts the committed total.
+// that events are in the log that Q replicas have signed, that a job is what
+// its events make it, that a ballot was counted, and that a result decrypts the
+// committed total.
 //
 // It does no networking, so the voting page runs it as WebAssembly.
 package evidence
 
 import (
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
-	"strings"
+	"sync/atomic"
 
-	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -40,10 +39,13 @@ var (
 	ErrWrongResult = errors.New("wrong result")
 )
 
-// A Network holds what the checks need from a genesis file.
+// A Network holds what the checks need from a genesis file. It is safe for
+// concurrent use. Once it has met a fork, it refuses every proof with that [ForkError].
 type Network struct {
 	records.Network
-	logKey note.Verifier
+	format *checkpoint.Format
+	recent recent
+	fork   atomic.Pointer[ForkError]
 }
 
 // NewNetwork prepares to check the claims of the network that g founded.
@@ -52,52 +54,11 @@ func NewNetwork(g *genesis.Genesis) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	logKey, err := note.NewVerifier(g.LogKey)
+	format, err := checkpoint.NewFormat(network.ID, g.Roster())
 	if err != nil {
-		return nil, fmt.Errorf("the genesis file's log key: %w", err)
+		return nil, err
 	}
-	return &Network{Network: network, logKey: logKey}, nil
-}
-
-// Checkpoint returns the size and root of the log that a checkpoint signs.
-func (n *Network) Checkpoint(signed string) (tlog.Tree, error) {
-	opened, err := note.Open([]byte(signed), note.VerifierList(n.logKey))
-	if err != nil {
-		return tlog.Tree{}, fmt.Errorf("%w: the checkpoint is not signed by the genesis file's log key", ErrNotInLog)
-	}
-	lines := strings.Split(opened.Text, "\n")
-	if len(lines) < 4 || lines[0] != n.logKey.Name() {
-		return tlog.Tree{}, fmt.Errorf("%w: the note is not a checkpoint of %s", ErrNotInLog, n.logKey.Name())
-	}
-	size, sizeErr := strconv.ParseInt(lines[1], 10, 64)
-	root, rootErr := base64.StdEncoding.DecodeString(lines[2])
-	if sizeErr != nil || rootErr != nil || size < 0 || len(root) != tlog.HashSize {
-		return tlog.Tree{}, fmt.Errorf("%w: the checkpoint is malformed", ErrNotInLog)
-	}
-	return tlog.Tree{N: size, Hash: tlog.Hash(root)}, nil
-}
-
-// CheckExtension checks that the log only grew between two checkpoints.
-func (n *Network) CheckExtension(earlier string, later *api.GetCheckpointResponse) error {
-	old, err := n.Checkpoint(earlier)
-	if err != nil {
-		return err
-	}
-	_, err = n.Extends(old, later)
-	return err
-}
-
-// Extends returns the tree of a later checkpoint, if its log begins with old's.
-func (n *Network) Extends(old tlog.Tree, later *api.GetCheckpointResponse) (tlog.Tree, error) {
-	tree, err := n.Checkpoint(later.GetCheckpoint())
-	if err != nil || old.N == 0 {
-		return tree, err
-	}
-	path, ok := hashes(later.GetConsistency())
-	if !ok || tlog.CheckTree(path, tree.N, tree.Hash, old.N, old.Hash) != nil {
-		return tlog.Tree{}, fmt.Errorf("%w: the log of %d events does not begin with the log of %d", ErrNotInLog, tree.N, old.N)
-	}
-	return tree, nil
+	return &Network{Network: network, format: format}, nil
 }
 
 // An Event is a leaf of the log and its position.

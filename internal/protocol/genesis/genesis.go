@@ -6,7 +6,6 @@ package genesis
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -49,13 +48,13 @@ type Genesis struct {
 	Gateways []Gateway `json:"gateways"`
 	// AllowPrivate lets members dial gateways at loopback and private addresses.
 	AllowPrivate bool `json:"allow_private"`
-	// LogKey verifies checkpoints. It is in the form of package sumdb/note, and
-	// its name is the log's origin.
-	LogKey string `json:"log_key"`
 	// BeaconKey verifies the ledger's own beacon, used unless Drand is set.
-	BeaconKey Hex       `json:"beacon_key"`
-	Drand     *Drand    `json:"drand,omitempty"`
-	Accounts  []Account `json:"accounts"`
+	BeaconKey Hex    `json:"beacon_key"`
+	Drand     *Drand `json:"drand,omitempty"`
+	// Accounts are the opening balances. The network's id covers only their hash,
+	// so a copy may leave them out. Marshal fills AccountsHash in.
+	Accounts     []Account `json:"accounts,omitempty"`
+	AccountsHash Hex       `json:"accounts_hash"`
 
 	// DrawCharge is burnt by every request, so that committees are not free to shop for.
 	DrawCharge   uint64 `json:"draw_charge"`
@@ -69,9 +68,12 @@ type Genesis struct {
 	RetentionMs int64 `json:"retention_ms"`
 }
 
-// Replica is a ledger replica's identity, and the address at which it began.
+// Replica is a ledger replica's keys, and the address at which it began.
 type Replica struct {
-	Key     Hex    `json:"key"`
+	// Key is the replica's identity, with which it signs.
+	Key Hex `json:"key"`
+	// Keeper is the offline key of whoever runs it.
+	Keeper  Hex    `json:"keeper"`
 	Address string `json:"address"`
 }
 
@@ -151,16 +153,14 @@ func Parse(data []byte) (*Genesis, error) {
 
 // Marshal returns the text of the genesis file.
 func (g *Genesis) Marshal() []byte {
-	data, err := json.MarshalIndent(g, "", "  ")
+	hashed := *g
+	hashed.AccountsHash = g.accountsHash()
+	data, err := json.MarshalIndent(hashed, "", "  ")
 	if err != nil {
 		panic(err) // every field can be encoded
 	}
 	return append(data, '\n')
 }
-
-// ID returns the network's id: the SHA-256 of the file as Marshal writes it, so
-// that reformatting a copy does no harm. It encodes the whole file; keep the result.
-func (g *Genesis) ID() [32]byte { return sha256.Sum256(g.Marshal()) }
 
 // Retention returns RetentionMs as a duration.
 func (g *Genesis) Retention() time.Duration { return time.Duration(g.RetentionMs) * time.Millisecond }
@@ -183,8 +183,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("it has %d replicas, not 1 to %d", n, MaxReplicas)
 	case g.Signers < Majority(n) || g.Signers > n:
 		return fmt.Errorf("%d replicas need %d to %d signers, not %d", n, Majority(n), n, g.Signers)
-	case g.LogKey == "" || len(g.BeaconKey) == 0:
-		return errors.New("it lacks the log key or the beacon key")
+	case len(g.BeaconKey) == 0:
+		return errors.New("it lacks the beacon key")
 	case g.MinStake == 0 || g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
 		return errors.New("the least stake, the draw window, the away time and the retention must be positive")
 	case g.Drand != nil && (g.Drand.Period <= 0 || len(g.Drand.URLs) == 0):
@@ -192,8 +192,8 @@ func (g *Genesis) Check() error {
 	}
 	replicas := keySet{}
 	for i, replica := range g.Replicas {
-		if !replicas.add(replica.Key) || replica.Address == "" {
-			return fmt.Errorf("replica %d needs an address and a key of its own", i+1)
+		if !replicas.add(replica.Key) || !replicas.add(replica.Keeper) || replica.Address == "" {
+			return fmt.Errorf("replica %d needs an address, a key of its own and a keeper's key of its own", i+1)
 		}
 	}
 	if err := CheckGateways(g.Gateways); err != nil {
@@ -211,7 +211,7 @@ func (g *Genesis) Check() error {
 		}
 		supply += account.Balance
 	}
-	return nil
+	return g.checkID()
 }
 
 type keySet map[string]bool

@@ -2,8 +2,10 @@ package genesis
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 )
 
@@ -11,8 +13,12 @@ func example() *Genesis {
 	key := func(b byte) Hex { return bytes.Repeat([]byte{b}, 32) }
 	g := New("example", "standard")
 	g.DrawWindowMs = 30_000 // a default may change
-	g.LogKey, g.BeaconKey = "example+00000000+AAAA", key(9)
-	g.Replicas = []Replica{{key(1), "a:1"}, {key(2), "b:1"}, {key(3), "c:1"}}
+	g.BeaconKey = key(9)
+	g.Replicas = []Replica{
+		{Key: key(1), Keeper: key(11), Address: "a:1"},
+		{Key: key(2), Keeper: key(12), Address: "b:1"},
+		{Key: key(3), Keeper: key(13), Address: "c:1"},
+	}
 	g.Signers = 2
 	g.Gateways = []Gateway{{key(6), "https://g", "g:1"}}
 	g.Accounts = []Account{{key(4), 10}, {key(5), 20}}
@@ -25,9 +31,27 @@ func TestIDIsPinned(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const want = "a0e48d9bc59eabecfe98b218a11027adc2fd1b7d699d647d4354b428e7b20784"
+	const want = "e0a00902df936dba0e4e32b94a746b3fa45c494f0118afe4200ab2651566af15"
 	if got := fmt.Sprintf("%x", g.ID()); got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestABriefCopyHasTheSameID(t *testing.T) {
+	whole := example()
+	whole.Name = `<Ünion> & "Co"`
+	brief, err := Parse(whole.Brief())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if id := sha256.Sum256(whole.Brief()); id != whole.ID() || id != brief.ID() || brief.HasAccounts() || !whole.HasAccounts() {
+		t.Errorf("%s has the id %x, and the whole file %x", whole.Brief(), brief.ID(), whole.ID())
+	}
+	if text := string(brief.Brief()); !strings.HasPrefix(text, `{"accounts_hash":"`) || !strings.Contains(text, `"<Ünion> & \"Co\""`) {
+		t.Errorf("%s is not in the canonical form", text)
+	}
+	if _, err := Parse(bytes.Replace(whole.Marshal(), []byte(`"balance": 10`), []byte(`"balance": 11`), 1)); err == nil {
+		t.Error("a balance was changed under the same hash")
 	}
 }
 
@@ -41,6 +65,9 @@ func TestRefused(t *testing.T) {
 		"script for a URL": func(g *Genesis) { g.Gateways[0].URL = "javascript:alert(1)" },
 		"no member port":   func(g *Genesis) { g.Gateways[0].Address = "g" },
 		"repeated replica": func(g *Genesis) { g.Replicas[1].Key = g.Replicas[0].Key },
+		"one keeper twice": func(g *Genesis) { g.Replicas[1].Keeper = g.Replicas[0].Keeper },
+		"a huge number":    func(g *Genesis) { g.MinStake = 1 << 53 },
+		"a line separator": func(g *Genesis) { g.Name = "a\u2028b" },
 		"repeated account": func(g *Genesis) { g.Accounts[1].Key = g.Accounts[0].Key },
 		"overflowing sum":  func(g *Genesis) { g.Accounts[1].Balance = math.MaxInt64 },
 	} {

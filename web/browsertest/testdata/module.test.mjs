@@ -16,14 +16,21 @@ test("only the named network is believed", async () => {
   await assert.rejects(connect({ gateways: [gateway] }), TypeError);
 });
 
+// Copies of a receipt may differ in their checkpoints and paths, and in nothing else.
+function byLeaf(receipt) {
+  const file = JSON.parse(receipt.file);
+  return { ...receipt, file: { ...file, proof: file.proof.leaves.map(({ index, data }) => ({ index, data })) } };
+}
+
 test("a ballot counts once, and its receipt checks offline", async () => {
   assert.equal(await network.findReceipt(poll.id, 0), null);
   const ballot = await poll.makeBallot(passes[0], answers);
   const receipt = await network.cast(ballot.seal());
   assert.equal(receipt.fingerprint, ballot.fingerprint);
-  assert.deepEqual(await network.cast(ballot.seal()), receipt);
-  assert.deepEqual(await network.findReceipt(poll.id, 0), receipt);
-  await assert.rejects(network.cast((await poll.makeBallot(passes[0], answers)).seal()), { reason: "AlreadyVoted", receipt });
+  assert.deepEqual(byLeaf(await network.cast(ballot.seal())), byLeaf(receipt));
+  assert.deepEqual(byLeaf(await network.findReceipt(poll.id, 0)), byLeaf(receipt));
+  const refusal = await network.cast((await poll.makeBallot(passes[0], answers)).seal()).catch((error) => error);
+  assert.deepEqual([refusal.reason, byLeaf(refusal.receipt)], ["AlreadyVoted", byLeaf(receipt)]);
 
   const offline = await connect({ gateways: [unreachable], genesis });
   assert.deepEqual(await offline.checkReceipt(receipt.file), receipt);

@@ -1,9 +1,8 @@
 // Package merklelog keeps the ledger's RFC 6962 log in Pebble, and proves what
-// is in it under checkpoints in the C2SP format.
+// is in it.
 //
-// A leaf and its hashes never change once written, and Ed25519 is
-// deterministic. So a proof depends only on the leaves and the size that it is
-// asked for, and is the same on every replica and at every later time.
+// A leaf and its hashes never change once written. So a proof depends only on the
+// leaves and the size that it is asked for, and is the same on every replica.
 package merklelog
 
 import (
@@ -93,6 +92,12 @@ func (a *Appender) Append(w pebble.Writer, data []byte) error {
 
 // Head returns the log's present size and root hash.
 func (a *Appender) Head() *api.LogHead {
+	tree := a.Tree()
+	return &api.LogHead{Size: a.size, Root: tree.Hash[:]}
+}
+
+// Tree is Head in package tlog's terms.
+func (a *Appender) Tree() tlog.Tree {
 	root := emptyRoot
 	for i, subtree := range slices.Backward(a.edge) {
 		if i == len(a.edge)-1 {
@@ -101,7 +106,7 @@ func (a *Appender) Head() *api.LogHead {
 			root = tlog.NodeHash(subtree, root)
 		}
 	}
-	return &api.LogHead{Size: a.size, Root: root[:]}
+	return tlog.Tree{N: int64(a.size), Hash: root}
 }
 
 // Leaf returns the data of one leaf.

@@ -2,9 +2,7 @@ package merklelog
 
 import (
 	"bytes"
-	"crypto/rand"
 	"crypto/sha256"
-	"encoding/base64"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -12,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 )
 
@@ -46,11 +43,6 @@ func must[T any](value T, err error) T {
 func TestEveryTreeAgainstTheRFC(t *testing.T) {
 	db := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
 	defer db.Close()
-	secret, public, err := note.GenerateKey(rand.Reader, "example.org/log")
-	if err != nil {
-		t.Fatal(err)
-	}
-	signer, verifiers := must(note.NewSigner(secret)), note.VerifierList(must(note.NewVerifier(public)))
 
 	var leaves [][]byte
 	log := must(Open(db))
@@ -68,10 +60,9 @@ func TestEveryTreeAgainstTheRFC(t *testing.T) {
 	}
 
 	for size := range len(leaves) + 1 {
-		tree, root := At(db, signer, uint64(size)), rfcRoot(leaves[:size])
-		want := fmt.Sprintf("example.org/log\n%d\n%s\n", size, base64.StdEncoding.EncodeToString(root[:]))
-		if got := must(note.Open([]byte(must(tree.Checkpoint())), verifiers)).Text; got != want {
-			t.Fatalf("checkpoint is %q, want %q", got, want)
+		tree, root := At(db, uint64(size)), rfcRoot(leaves[:size])
+		if got := must(tree.RootAt(uint64(size))); got != root {
+			t.Fatalf("the root of %d leaves is %v, want %v", size, got, root)
 		}
 		for i := range size {
 			leaf := must(tree.ProveLeaf(uint64(i)))
@@ -84,6 +75,10 @@ func TestEveryTreeAgainstTheRFC(t *testing.T) {
 			consistency := must(tree.Extends(uint64(i + 1)))
 			if err := tlog.CheckTree(hashes(consistency), int64(size), root, int64(i+1), rfcRoot(leaves[:i+1])); err != nil {
 				t.Errorf("tree %d in %d: %v", i+1, size, err)
+			}
+			later, prefix, other := tlog.Tree{N: int64(size), Hash: root}, rfcRoot(leaves[:i+1]), rfcRoot(leaves[:i])
+			if !must(Joins(db, tlog.Tree{N: int64(i + 1), Hash: prefix}, later)) || must(Joins(db, tlog.Tree{N: int64(i + 1), Hash: other}, later)) {
+				t.Errorf("tree %d is wrongly joined to %d", i+1, size)
 			}
 		}
 		if _, err := tree.Prove(uint64(size)); err == nil {

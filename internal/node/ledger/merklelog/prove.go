@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -18,45 +17,33 @@ var emptyRoot = tlog.Hash(sha256.Sum256(nil))
 // remembers the hashes that it reads, so it suits one request and one goroutine.
 type Tree struct {
 	db     pebble.Reader
-	signer note.Signer
 	size   int64
 	hashes *hashReader
 }
 
-// At returns the tree of the given size. The signer's name is the log's origin.
-func At(db pebble.Reader, signer note.Signer, size uint64) *Tree {
-	return &Tree{db: db, signer: signer, size: int64(size), hashes: newHashReader(db)}
+// At returns the tree of the given size.
+func At(db pebble.Reader, size uint64) *Tree {
+	return &Tree{db: db, size: int64(size), hashes: newHashReader(db)}
 }
 
-// Checkpoint returns the tree's signed checkpoint.
-func (t *Tree) Checkpoint() (string, error) {
-	root := emptyRoot
-	if t.size > 0 {
-		var err error
-		if root, err = tlog.TreeHash(t.size, t.hashes); err != nil {
-			return "", err
-		}
+// RootAt returns the root that the tree had at a size no larger than its own.
+func (t *Tree) RootAt(size uint64) (tlog.Hash, error) {
+	if size == 0 {
+		return emptyRoot, nil
 	}
-	text := fmt.Sprintf("%s\n%d\n%s\n", t.signer.Name(), t.size, root)
-	signed, err := note.Sign(&note.Note{Text: text}, t.signer)
-	return string(signed), err
+	return tlog.TreeHash(int64(size), t.hashes)
 }
 
-// Prove returns the given leaves with their paths, under the tree's checkpoint.
-func (t *Tree) Prove(indexes ...uint64) (*api.LogProof, error) {
-	checkpoint, err := t.Checkpoint()
-	if err != nil {
-		return nil, err
-	}
-	proof := &api.LogProof{Checkpoint: checkpoint}
+// Prove returns the given leaves with their paths.
+func (t *Tree) Prove(indexes ...uint64) (leaves []*api.LogProof_Leaf, err error) {
 	for _, index := range indexes {
 		leaf, err := t.ProveLeaf(index)
 		if err != nil {
 			return nil, err
 		}
-		proof.Leaves = append(proof.Leaves, leaf)
+		leaves = append(leaves, leaf)
 	}
-	return proof, nil
+	return leaves, nil
 }
 
 // ProveLeaf returns one leaf with its path.
@@ -80,6 +67,16 @@ func (t *Tree) Extends(earlier uint64) ([][]byte, error) {
 	}
 	proof, err := tlog.ProveTree(t.size, int64(earlier), t.hashes)
 	return byteSlices(proof), err
+}
+
+// Joins reports whether the log in db proves that later begins with earlier. It
+// checks the proof, and so rests on no stored hash being right.
+func Joins(db pebble.Reader, earlier, later tlog.Tree) (bool, error) {
+	proof, err := tlog.ProveTree(later.N, earlier.N, newHashReader(db))
+	if err != nil {
+		return false, err
+	}
+	return tlog.CheckTree(proof, later.N, later.Hash, earlier.N, earlier.Hash) == nil, nil
 }
 
 func byteSlices(hashes []tlog.Hash) [][]byte {

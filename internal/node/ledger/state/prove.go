@@ -1,51 +1,61 @@
 package state
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 )
 
-// Prove returns leaves, given in rising order, under the checkpoint that ends
-// with the last of them. So the same leaves always get the same proof.
-func (s *State) Prove(leaves ...uint64) (*api.LogProof, error) {
-	return read(s, func(db pebble.Reader) (*api.LogProof, error) { return s.prove(db, leaves) })
+// Cosigned is a checkpoint of this replica's log, with Q signatures, and its size.
+type Cosigned struct {
+	Size       uint64
+	Checkpoint string
 }
 
-func (s *State) prove(db pebble.Reader, leaves []uint64) (*api.LogProof, error) {
-	if len(leaves) == 0 {
-		return nil, nil
-	}
-	return merklelog.At(db, s.signer, leaves[len(leaves)-1]+1).Prove(leaves...)
-}
-
-// Checkpoint returns the present checkpoint, and proof that it extends an earlier size.
-func (s *State) Checkpoint(since uint64) (*api.GetCheckpointResponse, error) {
-	return read(s, func(db pebble.Reader) (*api.GetCheckpointResponse, error) {
-		tree := merklelog.At(db, s.signer, s.Summary().Head.Size)
-		checkpoint, err := tree.Checkpoint()
-		if err != nil {
-			return nil, err
-		}
-		consistency, err := tree.Extends(since)
-		return &api.GetCheckpointResponse{Checkpoint: checkpoint, Consistency: consistency}, err
+// Prove returns leaves under a checkpoint that covers them.
+func (s *State) Prove(under Cosigned, leaves ...uint64) (*api.LogProof, error) {
+	return read(s, func(db pebble.Reader) (*api.LogProof, error) {
+		proved, err := merklelog.At(db, under.Size).Prove(leaves...)
+		return &api.LogProof{Checkpoint: under.Checkpoint, Leaves: proved}, err
 	})
 }
 
-// Leaves returns consecutive leaves under the present checkpoint. It stops at
-// limit, and once their data exceeds maxBytes.
-func (s *State) Leaves(from uint64, limit, maxBytes int) (*api.LogProof, error) {
-	return read(s, func(db pebble.Reader) (*api.LogProof, error) {
-		size := s.Summary().Head.Size
-		tree := merklelog.At(db, s.signer, size)
-		proof, err := tree.Prove()
+// Extends reports whether this replica's log proves that later begins with earlier.
+func (s *State) Extends(earlier, later tlog.Tree) bool {
+	joined, err := read(s, func(db pebble.Reader) (bool, error) { return merklelog.Joins(db, earlier, later) })
+	return joined && err == nil
+}
+
+// Checkpoint returns a checkpoint, and what the request asks of its earlier sizes.
+func (s *State) Checkpoint(under Cosigned, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+	response := &api.GetCheckpointResponse{Checkpoint: under.Checkpoint}
+	since, until := request.SinceSize, cmp.Or(request.UntilSize, under.Size)
+	if since == 0 || since > until || until > under.Size {
+		return response, nil
+	}
+	return read(s, func(db pebble.Reader) (*api.GetCheckpointResponse, error) {
+		tree := merklelog.At(db, until)
+		root, err := tree.RootAt(since)
 		if err != nil {
 			return nil, err
 		}
-		for index := from; index < size && len(proof.Leaves) < limit && maxBytes > 0; index++ {
+		response.SinceRoot = root[:]
+		response.Consistency, err = tree.Extends(since)
+		return response, err
+	})
+}
+
+// Leaves returns consecutive leaves under a checkpoint. It stops at limit, and
+// once their data exceeds maxBytes.
+func (s *State) Leaves(under Cosigned, from uint64, limit, maxBytes int) (*api.LogProof, error) {
+	return read(s, func(db pebble.Reader) (*api.LogProof, error) {
+		tree, proof := merklelog.At(db, under.Size), &api.LogProof{Checkpoint: under.Checkpoint}
+		for index := from; index < under.Size && len(proof.Leaves) < limit && maxBytes > 0; index++ {
 			leaf, err := tree.ProveLeaf(index)
 			if err != nil {
 				return nil, err
@@ -57,12 +67,11 @@ func (s *State) Leaves(from uint64, limit, maxBytes int) (*api.LogProof, error) 
 	})
 }
 
-// ListBatches returns a page of a job's batches.
-func (s *State) ListBatches(request *api.ListBatchesRequest, limit int) (*api.ListBatchesResponse, error) {
+// ListBatches returns a page of a job's batches, and their leaves.
+func (s *State) ListBatches(request *api.ListBatchesRequest, limit int) (list *api.ListBatchesResponse, leaves []uint64, err error) {
 	from, to := batchLeaves.at(request.Job, uint64(request.From)), batchLeaves.at(request.Job, math.MaxUint64)
-	return read(s, func(db pebble.Reader) (*api.ListBatchesResponse, error) {
+	list, err = read(s, func(db pebble.Reader) (*api.ListBatchesResponse, error) {
 		list := new(api.ListBatchesResponse)
-		var leaves []uint64
 		err := scan(db, from, to, func(_, value []byte) error {
 			if len(leaves) == limit {
 				return errStop
@@ -71,11 +80,9 @@ func (s *State) ListBatches(request *api.ListBatchesRequest, limit int) (*api.Li
 			leaves, list.Batches = append(leaves, lastNumber(value)), append(list.Batches, batch)
 			return err
 		})
-		if err == nil && request.WithProof {
-			list.Proof, err = s.prove(db, leaves)
-		}
 		return list, err
 	})
+	return list, leaves, err
 }
 
 // A Counted is an accepted batch and its place in the log.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
@@ -34,7 +34,7 @@ const longSilence = 3 * time.Second
 // use. They tell of this replica only: for a linearizable read, put a barrier first.
 type State struct {
 	genesis *genesis.Genesis
-	signer  note.Signer
+	onTick  func(tlog.Tree)
 	checker *authority.Checker
 	refused func(replica.Entry, error)
 	hub     *watch.Hub
@@ -56,6 +56,7 @@ type State struct {
 	retention retention
 	next      Summary
 	changed   []watch.Update
+	ticks     []tlog.Tree
 }
 
 // A Summary describes the state after the last entry that has been applied.
@@ -72,13 +73,18 @@ func (s Summary) SteadySince(t time.Time) bool {
 	return time.Since(s.appliedAt) < longSilence && !s.steadySince.After(t)
 }
 
-// New returns a state that awaits Load. The signer signs its checkpoints. Refused
-// is told of each command that the checker refuses, which no honest replica proposes.
-func New(g *genesis.Genesis, signer note.Signer, checker *authority.Checker, refused func(replica.Entry, error)) *State {
-	s := &State{genesis: g, signer: signer, checker: checker, refused: refused, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
+// New returns a state that awaits Load. Refused is told of each command that the
+// checker refuses, which no honest replica proposes.
+func New(g *genesis.Genesis, checker *authority.Checker, refused func(replica.Entry, error)) *State {
+	s := &State{genesis: g, checker: checker, refused: refused, hub: watch.NewHub(), undrawn: make(chan struct{}, 1)}
+	s.onTick = func(tlog.Tree) {}
 	s.summary.Store(new(Summary))
 	return s
 }
+
+// OnTick has f called with the log's head at each tick, once that is applied and
+// can be read. It must not block. Call OnTick before the replica runs.
+func (s *State) OnTick(f func(head tlog.Tree)) { s.onTick = f }
 
 // Hub has the open jobs, and takes watchers.
 func (s *State) Hub() *watch.Hub { return s.hub }
@@ -107,6 +113,9 @@ func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
 	for i, result := range results {
 		w.appendEvents(s.log, result)
 		answers[i] = result
+		if len(entries[i].Command) == 0 {
+			s.ticks = append(s.ticks, s.log.Tree())
+		}
 	}
 	w.saveChanges(changes)
 	last := steps[len(steps)-1]
@@ -153,7 +162,10 @@ func (s *State) Applied() {
 			}
 		}
 	}
-	s.changed = nil
+	for _, head := range s.ticks {
+		s.onTick(head)
+	}
+	s.changed, s.ticks = nil, nil
 }
 
 // NextDeadline implements [replica.Application].

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// A ForkError is proof that the ledger has kept two histories. It holds both
+// checkpoints, and names the replicas that signed both.
+type ForkError = evidence.ForkError
+
+// ErrFork matches every [ForkError].
+var ErrFork = evidence.ErrFork
+
+// Fork returns the fork that this client has met, or nil. From then on it
+// believes no proof, since it cannot know which history others will follow.
+func (c *Client) Fork() *ForkError { return c.network.Fork() }
+
+// Checkpoint fetches the log's latest checkpoint. Given an earlier one, it also
+// fetches the proof that the log has only grown since, or else a [ForkError].
+func (c *Client) Checkpoint(ctx context.Context, earlier string) (*api.GetCheckpointResponse, error) {
+	request := new(api.GetCheckpointRequest)
+	if earlier != "" {
+		tree, err := c.network.Checkpoint(earlier)
+		if err != nil {
+			return nil, err
+		}
+		request.SinceSize = uint64(tree.N)
+	}
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.GetCheckpointResponse, error) {
+		response, err := g.ledger.GetCheckpoint(ctx, request)
+		switch {
+		case err != nil:
+			return nil, err
+		case earlier == "":
+			_, err = c.network.Checkpoint(response.GetCheckpoint())
+		default:
+			err = c.network.CheckExtension(earlier, response)
+		}
+		return response, falseAnswer(err)
+	})
+}
+
+// Compare returns nil if one of two checkpoints is proved to extend the other, and
+// a [ForkError] if they conflict with each other or with the present log. Only
+// checkpoints of different sizes need a gateway.
+func (c *Client) Compare(ctx context.Context, a, b string) error {
+	earlier, err := c.network.Checkpoint(a)
+	if err != nil {
+		return err
+	}
+	later, err := c.network.Checkpoint(b)
+	switch {
+	case err != nil:
+		return err
+	case earlier.N > later.N:
+		return c.Compare(ctx, b, a)
+	case earlier.N == later.N || earlier.N == 0:
+		return c.network.CheckExtension(a, &api.GetCheckpointResponse{Checkpoint: b})
+	}
+
+	request := &api.GetCheckpointRequest{SinceSize: uint64(earlier.N), UntilSize: uint64(later.N)}
+	_, err = read(ctx, c, func(ctx context.Context, g *gateway) (*api.GetCheckpointResponse, error) {
+		response, err := g.ledger.GetCheckpoint(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		response.Checkpoint = b
+		return response, falseAnswer(c.network.CheckExtension(a, response))
+	})
+	if errors.Is(err, ErrFalseAnswer) {
+		// No gateway's log passes through b. If theirs is longer, that is a fork too.
+		if _, since := c.Checkpoint(ctx, b); errors.Is(since, ErrFork) {
+			return since
+		}
+	}
+	return err
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+func checkpointCommand() *cobra.Command {
+	get := networkCommand(&cobra.Command{
+		Use:   "get",
+		Short: "Print the log's latest checkpoint, with the replicas' signatures",
+		Args:  cobra.NoArgs,
+	}, getCheckpoint)
+	compare := userCommand(&cobra.Command{
+		Use:   "compare FILE FILE",
+		Short: "Check that two checkpoints are of one history, or name who signed both",
+		Long: `Check that two checkpoints are of one history. If they are not, the ledger has
+forked, and this names the replicas that signed both.
+
+Each FILE is a checkpoint, a receipt, or an archive's proof.json or checkpoint.json.
+Checkpoints of different sizes need a gateway to join them.`,
+		Args: cobra.ExactArgs(2),
+	}, compareCheckpoints)
+	return group("checkpoint", "Check that everybody is shown the same log", get, compare)
+}
+
+type checkpointView struct {
+	Checkpoint string `json:"checkpoint"`
+}
+
+func (v checkpointView) writeText(w io.Writer) { io.WriteString(w, v.Checkpoint) }
+
+func getCheckpoint(ctx context.Context, s *session, c *client.Client, _ []string) error {
+	latest, err := c.Checkpoint(ctx, "")
+	if err != nil {
+		return err
+	}
+	return s.print(checkpointView{latest.GetCheckpoint()})
+}
+
+type comparisonView struct {
+	Sizes [2]int64 `json:"sizes"`
+}
+
+func (v comparisonView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "The checkpoints, of %d and %d events, are of one history.\n", v.Sizes[0], v.Sizes[1])
+}
+
+func compareCheckpoints(ctx context.Context, s *session, paths []string) error {
+	g, err := s.genesis()
+	if err != nil {
+		return err
+	}
+	network, err := evidence.NewNetwork(g)
+	if err != nil {
+		return err
+	}
+	var files [2]*api.GetCheckpointResponse
+	var v comparisonView
+	for i, path := range paths {
+		files[i], err = readCheckpoint(path)
+		if err != nil {
+			return err
+		}
+		tree, err := network.Checkpoint(files[i].Checkpoint)
+		if errors.Is(err, client.ErrFork) {
+			return err
+		} else if err != nil {
+			return checkError{fmt.Errorf("%s: %w", path, err)}
+		}
+		v.Sizes[i] = tree.N
+	}
+	if v.Sizes[0] > v.Sizes[1] {
+		files[0], files[1] = files[1], files[0]
+	}
+
+	// The later file may hold the proof that joins them.
+	err = network.CheckExtension(files[0].Checkpoint, files[1])
+	if err != nil && !errors.Is(err, client.ErrFork) {
+		err = s.joinCheckpoints(ctx, files[0].Checkpoint, files[1].Checkpoint)
+	}
+	if err != nil {
+		return err
+	}
+	return s.print(v)
+}
+
+func (s *session) joinCheckpoints(ctx context.Context, earlier, later string) error {
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	err = c.Compare(ctx, earlier, later)
+	if errors.Is(err, client.ErrFalseAnswer) {
+		return withHint(err, "this gateway's log does not hold the longer checkpoint; ask the gateway that gave it")
+	}
+	return err
+}
+
+// readCheckpoint finds the checkpoint in a file, and any proof of how it extends an earlier one.
+func readCheckpoint(path string) (*api.GetCheckpointResponse, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		return &api.GetCheckpointResponse{Checkpoint: string(text)}, nil
+	}
+	lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
+	found, receipt := new(api.GetCheckpointResponse), new(api.Receipt)
+	if err := errors.Join(lenient.Unmarshal(text, found), lenient.Unmarshal(text, receipt)); err != nil {
+		return nil, fmt.Errorf("%s holds no checkpoint: %w", path, err)
+	}
+	if found.Checkpoint == "" {
+		found.Checkpoint = receipt.GetProof().GetCheckpoint()
+	}
+	return found, nil
+}

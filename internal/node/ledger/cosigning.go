@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
+)
+
+const (
+	cosignTopic = "cosign"
+	// cosignQueue bounds the marks and messages that wait for the core. Any beyond
+	// it are dropped, and made up for at a later tick.
+	cosignQueue = 1024
+)
+
+// cosigning drives package cosign's core: it feeds it this replica's marks and its
+// peers' messages, syncs its floor, and publishes its checkpoints.
+type cosigning struct {
+	core   *cosign.Cosigner
+	format *checkpoint.Format
+	floor  *floor.File
+	events chan func()
+	// held is the last mark from before the gate opened, or nil.
+	held   *cosign.Head
+	latest atomic.Pointer[published]
+}
+
+// A published checkpoint is the replica's latest until replaced is closed. The
+// first has no text.
+type published struct {
+	state.Cosigned
+	replaced chan struct{}
+}
+
+// openCosigning must follow the opening of the replica, whose lock on the data
+// folder keeps a second process away from the floor.
+func (n *node) openCosigning(keysDir string) error {
+	format, err := checkpoint.NewFormat(n.network.ID, n.genesis.Roster())
+	if err != nil {
+		return err
+	}
+	self, sign, err := format.Signer(n.secrets.identity)
+	if err != nil {
+		return err
+	}
+	file, head, err := floor.Open(keysDir)
+	if err != nil {
+		return err
+	}
+	c := &cosigning{format: format, floor: file, events: make(chan func(), cosignQueue)}
+	c.core = cosign.New(cosign.Config{
+		Self:     self,
+		Replicas: len(n.genesis.Replicas),
+		Signers:  n.genesis.Signers,
+		Sign:     sign,
+		Verify:   format.Verify,
+		Extends:  n.state.Extends,
+	}, head)
+	c.latest.Store(&published{replaced: make(chan struct{})})
+	n.cosigning = c
+	n.state.OnTick(func(head cosign.Head) { c.post(func() { n.mark(head) }) })
+	n.replica.Listen(cosignTopic, n.hearSignatures)
+	return nil
+}
+
+func (c *cosigning) post(event func()) {
+	select {
+	case c.events <- event:
+	default:
+	}
+}
+
+func (n *node) hearSignatures(from int, data []byte) {
+	message, err := cosign.Decode(data, len(n.genesis.Replicas))
+	if err != nil {
+		n.refuseFrom(from, "signatures", err)
+		return
+	}
+	n.cosigning.post(func() { n.cosigning.core.Receive(from, message) })
+}
+
+// mark passes a head on to the core, unless the replica is still at the gate: one
+// that has come back with old folders catches up before it signs.
+func (n *node) mark(head cosign.Head) {
+	c := n.cosigning
+	if !n.replica.Status().Open {
+		c.held = &head
+		return
+	}
+	c.held = nil
+	c.core.Mark(head)
+}
+
+// cosign runs until ctx ends or the floor cannot be synced, which is fatal.
+func (n *node) cosign(ctx context.Context) error {
+	c := n.cosigning
+	defer c.floor.Close()
+	synced := make(chan error, 1)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-synced:
+			if err != nil {
+				return fmt.Errorf("syncing the floor: %w", err)
+			}
+			c.core.Synced()
+		case event := <-c.events:
+			event()
+		}
+		for range len(c.events) {
+			(<-c.events)()
+		}
+		if c.held != nil {
+			n.mark(*c.held)
+		}
+
+		out := c.core.Output()
+		if out.Floor != nil {
+			go func() { synced <- n.syncFloor(*out.Floor) }()
+		}
+		if out.Message != nil {
+			n.replica.Tell(cosignTopic, out.Message.Encode())
+		}
+		for _, fault := range out.Faults {
+			n.refuseFrom(fault.From, "signatures", fault.Err)
+		}
+		c.publish()
+	}
+}
+
+func (n *node) syncFloor(head cosign.Head) error {
+	began := time.Now()
+	defer func() { n.metrics.floorSyncs.Observe(time.Since(began).Seconds()) }()
+	return n.cosigning.floor.Write(head)
+}
+
+func (c *cosigning) publish() {
+	latest, ok := c.core.Latest()
+	before := c.latest.Load()
+	if !ok || before.covers(uint64(latest.Head.N)) {
+		return
+	}
+	cosigned := state.Cosigned{Size: uint64(latest.Head.N), Checkpoint: c.format.Encode(latest)}
+	c.latest.Store(&published{Cosigned: cosigned, replaced: make(chan struct{})})
+	close(before.replaced)
+}
+
+func (p *published) covers(size uint64) bool { return p.Checkpoint != "" && p.Size >= size }
