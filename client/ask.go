@@ -5,32 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 const (
 	// defaultPatience is how long a gateway has before the next is asked as well.
 	defaultPatience = time.Second
-	// urgentSilence is how long a gateway may answer nobody before an urgent
-	// question goes to the next as well, and any other has it probed. One that is
-	// only busy keeps answering.
-	urgentSilence = 200 * time.Millisecond
 	// attemptTimeout is how long a gateway has before its attempt is given up.
 	attemptTimeout = 30 * time.Second
-	// maxAttempts bounds the attempts under way at once for one question, so
-	// that a slow network is not made slower by being asked ever more often.
-	maxAttempts = 3
 	// witnessWait is how long one gateway's word waits for gateways that are down.
 	witnessWait = 5 * time.Second
-	// shunPeriod is how long a gateway that let us down is asked last.
-	shunPeriod = 5 * time.Second
-
-	minBackoff = 20 * time.Millisecond
-	maxBackoff = time.Second
 )
 
 // ErrFalseAnswer means that every gateway gave an answer that failed its check.
@@ -66,7 +54,7 @@ type question[T any] struct {
 }
 
 type answer[T any] struct {
-	from  *gateway
+	from  int
 	value T
 	err   error
 }
@@ -75,146 +63,90 @@ type answer[T any] struct {
 // believe: one that is proven, or a refusal or unproven answer that two gateways
 // give. One gateway's word is taken only if no other can be reached.
 func ask[T any](ctx context.Context, c *Client, q question[T]) (T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	q.patience = cmp.Or(q.patience, defaultPatience)
-	in := &inquiry[T]{
-		question:    q,
-		queue:       c.order(q.first),
-		answers:     make(chan answer[T], maxAttempts),
-		unreachable: map[*gateway]bool{},
+	in := &inquiry[T]{question: q, client: c, hopeful: map[int]bool{}}
+	for i := range c.gateways {
+		in.hopeful[i] = true
 	}
-	final := in.run(ctx)
-	return final.value, final.err
+	err := hedge.Run(ctx, hedge.Call[T]{
+		Peers:    c.health.From(q.first),
+		Health:   c.health,
+		Patience: cmp.Or(q.patience, defaultPatience) + 2*c.link.estimate(0).RoundTrip,
+		Urgent:   q.urgent,
+		Ask: func(ctx context.Context, i int) (T, error) {
+			ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+			defer cancel()
+			return q.put(ctx, c.gateways[i])
+		},
+		Weigh:  in.weigh,
+		GiveUp: in.noWitnessInReach,
+	})
+	switch {
+	case errors.Is(err, hedge.ErrNobodyLeft):
+		in.believed = in.withoutWitness()
+	case err != nil:
+		in.believed.err = interrupted(ctx, in.lastErr)
+	}
+	return in.believed.value, in.believed.err
 }
 
 // An inquiry is one question under way.
 type inquiry[T any] struct {
 	question[T]
-	queue   []*gateway // yet to be asked, or to be asked again
-	pending []*gateway // being asked, the longest first
-	answers chan answer[T]
-	// unreachable holds the gateways whose last attempt got no reply at all.
-	unreachable map[*gateway]bool
+	client *Client
+	// hopeful holds the gateways that may yet answer, and whose last attempt did not go unheard.
+	hopeful map[int]bool
 
-	unwitnessed []answer[T]
-	lastErr     error
-	backoff     time.Duration
+	unwitnessed      []answer[T]
+	unwitnessedSince time.Time
+	believed         answer[T]
+	lastErr          error
 }
 
-func (in *inquiry[T]) run(ctx context.Context) answer[T] {
-	next := time.NewTimer(in.patience)
-	defer next.Stop()
-	var witnessDue <-chan time.Time
-	var overdue bool
-	checkSilence := time.Tick(urgentSilence)
-	var vanished <-chan struct{}
-	in.askNext(ctx)
-	for len(in.queue)+len(in.pending) > 0 && !(overdue && in.restUnreachable()) {
-		select {
-		case <-next.C:
-			in.askNext(ctx)
-			next.Reset(in.patience)
-		case <-checkSilence:
-			if len(in.pending) == 0 {
-				continue
-			}
-			latest := in.pending[len(in.pending)-1]
-			if vanished = latest.vanished(); latest.silent() && (in.urgent || vanished == nil) {
-				in.askNext(ctx)
-			}
-		case <-vanished:
-			vanished = nil
-			in.askNext(ctx)
-		case a := <-in.answers:
-			if ctx.Err() != nil && a.err != nil {
-				return answer[T]{err: interrupted(ctx, in.lastErr)} // the error may be of our own making
-			}
-			believed, pause := in.weigh(a)
-			if believed {
-				return a
-			}
-			if witnessDue == nil && len(in.unwitnessed) > 0 {
-				witnessDue = time.After(witnessWait)
-			}
-			next.Reset(pause)
-		case <-witnessDue:
-			overdue = true
-		case <-ctx.Done():
-			return answer[T]{err: interrupted(ctx, in.lastErr)}
-		}
+// weigh decides whether an answer ends the inquiry.
+func (in *inquiry[T]) weigh(from int, value T, err error) hedge.Verdict {
+	a, health, reason := answer[T]{from, value, err}, in.client.health, api.ReasonOf(err)
+	if err != nil {
+		in.lastErr = fmt.Errorf("gateway %s: %w", in.client.gateways[from].url, err)
 	}
-	return in.withoutWitness()
-}
-
-func (in *inquiry[T]) restUnreachable() bool {
-	return !slices.ContainsFunc(slices.Concat(in.queue, in.pending), func(g *gateway) bool { return !in.unreachable[g] && !g.gone() })
-}
-
-func (in *inquiry[T]) askNext(ctx context.Context) {
-	if len(in.queue) == 0 || len(in.pending) == maxAttempts {
-		return
-	}
-	g := in.queue[0]
-	in.queue, in.pending = in.queue[1:], append(in.pending, g)
-	go func() {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		value, err := in.put(ctx, g)
-		if err == nil {
-			g.heardAt.Store(new(time.Now()))
-		}
-		in.answers <- answer[T]{g, value, err}
-	}()
-}
-
-// weigh decides whether an answer ends the inquiry and, if not, how long to
-// pause before the next gateway is asked.
-func (in *inquiry[T]) weigh(a answer[T]) (believed bool, pause time.Duration) {
-	place := slices.Index(in.pending, a.from)
-	overtaken := slices.Clone(in.pending[:place])
-	in.pending = slices.Delete(in.pending, place, place+1)
-	if a.err != nil {
-		in.lastErr = fmt.Errorf("gateway %s: %w", a.from.url, a.err)
-	}
-	reason := api.ReasonOf(a.err)
-	in.unreachable[a.from] = unreached(a.err)
-
+	in.hopeful[from] = false
+	proven := err == nil && (in.doubt == nil || !in.doubt(value))
 	switch {
-	case errors.Is(a.err, ErrFalseAnswer):
-		a.from.shun()
-		return false, 0
-	case in.unreachable[a.from]:
-		a.from.shun()
-		return false, in.retry(a.from)
-	case reason == api.Reason_REASON_OVERLOADED && len(overtaken) > 0:
-		// An earlier gateway is still at work, and asking ever more of them is the overload.
-		return false, max(in.retry(a.from), in.patience)
-	case reason.Retryable() && !(in.noRetry && reason == api.Reason_REASON_UNAVAILABLE):
-		return false, in.retry(a.from)
-	case a.err == nil && (in.doubt == nil || !in.doubt(a.value)), in.witnessed(a):
-		a.from.believedAt.Store(new(time.Now()))
-		for _, g := range overtaken {
-			g.overtake(in.patience)
-		}
+	case errors.Is(err, ErrFalseAnswer):
+		health.Shun(from)
+		return hedge.Drop
+	case unreached(err):
+		health.Suspect(from)
+		return hedge.Retry
+	case reason == api.Reason_REASON_OVERLOADED, reason == api.Reason_REASON_UNAVAILABLE && !in.noRetry:
+		in.hopeful[from] = true
+		return hedge.Retry
+	case proven || in.witnessed(a):
 		for _, other := range in.unwitnessed {
 			if !in.agree(a, other) {
-				other.from.shun()
+				health.Shun(other.from)
 			}
 		}
-		return true, 0
-	default:
-		in.unwitnessed = append(in.unwitnessed, a)
-		return false, 0
+		in.believed = a
+		return hedge.Done
 	}
+	if len(in.unwitnessed) == 0 {
+		in.unwitnessedSince = time.Now()
+	}
+	in.unwitnessed = append(in.unwitnessed, a)
+	return hedge.Drop
 }
 
-// retry puts a gateway back in the queue. The pause is zero the first time.
-func (in *inquiry[T]) retry(g *gateway) (pause time.Duration) {
-	in.queue = append(in.queue, g)
-	pause = in.backoff/2 + rand.N(in.backoff/2+1)
-	in.backoff = min(max(2*in.backoff, minBackoff), maxBackoff)
-	return pause
+// noWitnessInReach reports whether an unproven answer has waited long enough for gateways that are down.
+func (in *inquiry[T]) noWitnessInReach() bool {
+	if len(in.unwitnessed) == 0 || time.Since(in.unwitnessedSince) < witnessWait {
+		return false
+	}
+	for i, hopeful := range in.hopeful {
+		if hopeful && !in.client.health.IsSuspect(i) {
+			return false
+		}
+	}
+	return true
 }
 
 func (in *inquiry[T]) witnessed(a answer[T]) bool {
@@ -235,8 +167,8 @@ func (in *inquiry[T]) withoutWitness() answer[T] {
 	case len(in.unwitnessed) == 0:
 		return answer[T]{err: in.lastErr}
 	case len(in.unwitnessed) > 1 && slices.ContainsFunc(in.unwitnessed, func(a answer[T]) bool { return a.err == nil }):
-		return answer[T]{err: api.Refuse(api.Reason_REASON_UNAVAILABLE,
-			"gateways %s and %s disagree, and neither has proof", in.unwitnessed[0].from.url, in.unwitnessed[1].from.url)}
+		one, other := in.client.gateways[in.unwitnessed[0].from], in.client.gateways[in.unwitnessed[1].from]
+		return answer[T]{err: api.Refuse(api.Reason_REASON_UNAVAILABLE, "gateways %s and %s disagree, and neither has proof", one.url, other.url)}
 	}
 	// One gateway's final no must not outweigh another's "try again".
 	retryable := slices.IndexFunc(in.unwitnessed, func(a answer[T]) bool { return api.ReasonOf(a.err).Retryable() })

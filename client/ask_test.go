@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -76,9 +77,11 @@ func connectTo(c *Client, probes ...conduct) *Client {
 	for i := range probes {
 		c.gateways = append(c.gateways, &gateway{url: "http://" + strconv.Itoa(i)})
 	}
-	takePulses(c.gateways, &http.Client{Transport: probed(probes)})
+	c.link, c.health = new(linkMeter), newHealth(c.gateways, &http.Client{Transport: probed(probes)})
 	return c
 }
+
+func (c *Client) askedFirst() int { return c.health.Sort(c.health.From(0))[0] }
 
 // inquire asks gateways of the given conducts, and sums up the outcome in a word.
 func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
@@ -91,7 +94,7 @@ func inquire(c *Client, conducts []conduct) (outcome string, attempts int64) {
 	outcome, err := ask(ctx, c, question[string]{
 		put: func(ctx context.Context, g *gateway) (string, error) {
 			count.Add(1)
-			return conducts[g.number](ctx)
+			return conducts[slices.Index(c.gateways, g)](ctx)
 		},
 		doubt: func(text string) bool { return text != "proven" },
 		same:  func(a, b string) bool { return a == b },
@@ -147,7 +150,7 @@ func TestAGatewayThatLetUsDownIsAskedLast(t *testing.T) {
 			if _, attempts := inquire(c, conducts); attempts != 1 {
 				t.Errorf("the second question took %d attempts", attempts)
 			}
-			time.Sleep(shunPeriod)
+			time.Sleep(hedge.Memory)
 			if _, attempts := inquire(c, conducts); attempts != 2 {
 				t.Errorf("later on it took %d attempts: the gateway got no second chance", attempts)
 			}
@@ -161,7 +164,7 @@ func TestABusyGatewayIsNotShunned(t *testing.T) {
 		inquire(c, []conduct{honest, honest})
 		time.AfterFunc(defaultPatience/2, func() { inquire(c, []conduct{honest, honest}) })
 		inquire(c, []conduct{stalls, honest})
-		if c.gateways[0].shunned() {
+		if c.askedFirst() != 0 {
 			t.Error("one slow answer among quick ones cost a gateway all its questions")
 		}
 	})
@@ -181,10 +184,12 @@ func TestUrgencyPassesOverThePausedAndNotTheBusy(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := connectTo(new(Client), honest, honest)
 			if busy {
-				c.gateways[0].heardAt.Store(new(time.Now().Add(time.Hour))) // it keeps answering others
+				for i := range time.Duration(10) {
+					time.AfterFunc(i*defaultPatience/10, func() { c.health.Heard(0) }) // it keeps answering others
+				}
 			}
 			got, _ := ask(t.Context(), c, question[string]{urgent: true, put: func(ctx context.Context, g *gateway) (string, error) {
-				if g.number == 0 {
+				if g == c.gateways[0] {
 					return after(defaultPatience*9/10, answers("slow"))(ctx)
 				}
 				return "quick", nil
@@ -198,7 +203,7 @@ func TestUrgencyPassesOverThePausedAndNotTheBusy(t *testing.T) {
 
 func TestAVanishedGatewayIsLeftUntilItIsBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const absence = 3 * shunPeriod
+		const absence = 3 * hedge.Memory
 		c := connectTo(new(Client), until(absence, stalls, honest), honest)
 		inquire(c, []conduct{honest, honest})
 
@@ -206,15 +211,26 @@ func TestAVanishedGatewayIsLeftUntilItIsBack(t *testing.T) {
 		if _, attempts := inquire(c, slow); attempts != 2 {
 			t.Errorf("a gateway that answered no probe was waited for: %d attempts", attempts)
 		}
-		time.Sleep(2 * shunPeriod)
-		if c.order(0)[0].number == 0 {
+		time.Sleep(2 * hedge.Memory)
+		if c.askedFirst() == 0 {
 			t.Error("it is first in line again, and has answered no probe")
 		}
 		time.Sleep(absence)
-		c.order(0) // starts the probe that finds it
+		c.askedFirst() // starts the probe that finds it
 		synctest.Wait()
-		if _, attempts := inquire(c, slow); attempts != 1 || c.order(0)[0].number != 0 {
+		if _, attempts := inquire(c, slow); attempts != 1 || c.askedFirst() != 0 {
 			t.Errorf("a gateway that answers probes was passed over: %d attempts", attempts)
 		}
+	})
+}
+
+// Reads once had at most three attempts under way, and waited half a minute for a fourth.
+func TestAReadGetsPastThreeHungGateways(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conducts, began := []conduct{stalls, stalls, stalls, honest}, time.Now()
+		if got, _ := inquire(connectTo(new(Client), conducts...), conducts); got != "proven" || time.Since(began) > 3*time.Second {
+			t.Errorf("got %s after %v", got, time.Since(began))
+		}
+		time.Sleep(time.Minute) // for the probes to end
 	})
 }

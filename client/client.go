@@ -21,6 +21,7 @@ import (
 	"net/http"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -68,6 +69,7 @@ type Client struct {
 	network  *evidence.Network
 	http     *http.Client
 	gateways []*gateway
+	health   *hedge.Health
 	// streams carries watches. What they say is only ever a reason to look.
 	streams *ledgerclient.Client
 
@@ -104,7 +106,7 @@ func New(config Config) (*Client, error) {
 			c.gateways, urls = append(c.gateways, g), append(urls, g.url)
 		}
 	}
-	takePulses(c.gateways, c.http)
+	c.health = newHealth(c.gateways, c.http)
 	c.streams = ledgerclient.ViaGateways(config.Genesis, urls, c.http)
 	return c, nil
 }

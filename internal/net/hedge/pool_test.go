@@ -86,7 +86,7 @@ func TestWhoAnswers(t *testing.T) {
 		{"dead", func(f *fake) { f.dead.Store(true) }, "1", 0, 1},
 		{"overloaded", func(f *fake) { f.status.Store(429) }, "1", 0, 1},
 		{"refusing", func(f *fake) { f.status.Store(400) }, "0", 0, 0},
-		{"paused", func(f *fake) { f.paused.Store(true) }, "1", patience + probeTimeout, 1},
+		{"paused", func(f *fake) { f.paused.Store(true) }, "1", silence + probeTimeout, 1},
 		{"busy", func(f *fake) { f.work = 3 * time.Second }, "0", 3 * time.Second, 0},
 		{"stalling", func(f *fake) { f.work = time.Hour }, "1", 5 * time.Second, 1},
 	} {
@@ -187,7 +187,7 @@ func requestsOfOneCall(t *testing.T, queue time.Duration) (requests int32) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, fakes := newPool()
 		probe := pool.probe
-		pool.probe = func(ctx context.Context) error { return errors.Join(probe(ctx), errors.New("no quorum")) }
+		pool.probe = func(ctx context.Context, i int) error { return errors.Join(probe(ctx, i), errors.New("no quorum")) }
 		for i, f := range fakes {
 			f.status.Store(http.StatusServiceUnavailable)
 			f.queue = queue
@@ -272,9 +272,9 @@ func TestASwampedServerIsBorneWithButNotForGood(t *testing.T) {
 		want   string
 		within time.Duration
 	}{
-		{"slow, without warning", false, func(f *fake) { f.queue = 3 * time.Second }, "1", patience + probeTimeout},
+		{"slow, without warning", false, func(f *fake) { f.queue = 3 * time.Second }, "1", silence + probeTimeout},
 		{"slow", true, func(f *fake) { f.queue = 3 * time.Second }, "0", 3 * time.Second},
-		{"paused", true, func(f *fake) { f.paused.Store(true) }, "1", warningLife},
+		{"paused", true, func(f *fake) { f.paused.Store(true) }, "1", Memory},
 		{"dead", true, func(f *fake) { f.dead.Store(true) }, "1", 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -328,7 +328,7 @@ func TestALostProbeIsGivenUp(t *testing.T) {
 			pool, fakes := newPool()
 			fakes[0].paused.Store(true)
 			pool.Check(0)
-			time.Sleep(2 * lostAfter)
+			time.Sleep(2 * longestPause)
 			fakes[0].paused.Store(false)
 			sign(t.Context(), pool)
 			synctest.Wait()

@@ -23,6 +23,8 @@ type Race struct {
 	// a quarter of the time since the first failure, and at most LongestPause:
 	// a short outage is soon seen to end, and a long one is not made worse.
 	LeastPause, LongestPause time.Duration
+	// Spread, if set, changes each pause, so that callers who fail together do not return together.
+	Spread func(time.Duration) time.Duration
 
 	queue                 []runner // all but the dropped
 	firstFailure, retryAt time.Time
@@ -98,12 +100,15 @@ func (r *Race) Asked(peer int, now time.Time) {
 	}
 }
 
-// Late ends the patience with a peer that is thought to be dead. Its answer is still welcome.
-func (r *Race) Late(peer int) {
+// CountOn changes how long a peer that has been asked is counted on.
+func (r *Race) CountOn(peer int, until time.Time) {
 	if p := r.find(peer); p != nil {
-		p.until = time.Time{}
+		p.until = until
 	}
 }
+
+// Late ends the patience with a peer that is thought to be dead. Its answer is still welcome.
+func (r *Race) Late(peer int) { r.CountOn(peer, time.Time{}) }
 
 // Answered counts a peer's answer toward Want, until it fails or is dropped.
 func (r *Race) Answered(peer int) {
@@ -122,8 +127,20 @@ func (r *Race) Failed(peer int, now time.Time) {
 	if r.firstFailure.IsZero() {
 		r.firstFailure = now
 	}
-	pause := r.LeastPause + (now.Sub(r.firstFailure) / 4).Truncate(time.Millisecond)
-	r.retryAt = now.Add(min(pause, r.LongestPause))
+	r.retryAt = now.Add(r.Pause(now))
+}
+
+// Pause returns the pause that would follow a failure now.
+func (r *Race) Pause(now time.Time) time.Duration {
+	pause := r.LeastPause
+	if !r.firstFailure.IsZero() {
+		pause += (now.Sub(r.firstFailure) / 4).Truncate(time.Millisecond)
+	}
+	pause = min(pause, r.LongestPause)
+	if r.Spread != nil {
+		return r.Spread(pause)
+	}
+	return pause
 }
 
 // Revive has a peer that failed asked next and with no pause, because it is known to be back.

@@ -9,8 +9,6 @@ const (
 	// slowAnswer is more than a round trip to any server that has time to spare.
 	slowAnswer = 300 * time.Millisecond
 	maxStretch = 6
-	// warningLife is how long a server's word that it is swamped holds.
-	warningLife = 5 * time.Second
 )
 
 // A strain tells servers that are swamped from servers that are out. Those that
@@ -40,35 +38,44 @@ func (s *strain) stretch() time.Duration {
 
 // leniency is how many times longer than usual a server may be silent.
 func (s *strain) leniency() time.Duration {
-	if time.Since(s.warnedAt) < warningLife {
+	if time.Since(s.warnedAt) < Memory {
 		return maxStretch
 	}
 	return 1
 }
 
+// noteStrain takes a request that has just ended, and returns how much waits are stretched.
+func (h *Health) noteStrain(sent time.Time, answered bool) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.strain.note(sent, answered)
+	return h.strain.stretch()
+}
+
 // Warn passes on a trusted server's word on whether it is swamped. If it is, its
 // silence means little. To take that for death and ask elsewhere would multiply the load.
-func (p *Pool) Warn(swamped bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.strain.warnedAt = (time.Time{}); swamped {
-		p.strain.warnedAt = time.Now()
+func (h *Health) Warn(swamped bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.strain.warnedAt = time.Time{}
+	if swamped {
+		h.strain.warnedAt = time.Now()
 	}
 }
 
 // Allow returns how long to bear with a silence, given the usual limit.
-func (p *Pool) Allow(limit time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return limit * p.strain.leniency()
+func (h *Health) Allow(limit time.Duration) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return limit * h.strain.leniency()
 }
 
 // Backoff returns a wait before a retry: between half of limit and all of it, or
 // several times that while the servers are swamped. The jitter spreads the
 // thousands of callers that lose a server together.
-func (p *Pool) Backoff(limit time.Duration) time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	limit *= p.strain.stretch()
+func (h *Health) Backoff(limit time.Duration) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	limit *= h.strain.stretch()
 	return limit/2 + rand.N(limit/2)
 }
