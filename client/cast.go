@@ -21,7 +21,7 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	urls, err := c.gatewaysOf(ctx, credential.Job)
+	urls, err := c.Gateways(ctx, credential.Job)
 	if err != nil {
 		return nil, err
 	}

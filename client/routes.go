@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 
@@ -17,8 +18,7 @@ type routes struct {
 	byPoll map[uint64][]string
 }
 
-// GatewayURLs returns the URLs of a poll's gateways, in the order of its record.
-func GatewayURLs(job *api.Job) (urls []string) {
+func gatewayURLs(job *api.Job) (urls []string) {
 	for _, g := range job.GetRequested().GetGateways() {
 		urls = append(urls, strings.TrimRight(g.GetUrl(), "/"))
 	}
@@ -32,7 +32,7 @@ func (r *routes) note(job *api.Job) {
 	if r.byPoll == nil || len(r.byPoll) == maxRoutes {
 		r.byPoll = map[uint64][]string{}
 	}
-	r.byPoll[job.GetId()] = GatewayURLs(job)
+	r.byPoll[job.GetId()] = gatewayURLs(job)
 }
 
 func (r *routes) of(id uint64) (urls []string, known bool) {
@@ -42,8 +42,8 @@ func (r *routes) of(id uint64) (urls []string, known bool) {
 	return urls, known
 }
 
-// gatewaysOf returns the URLs to which a poll's ballots go. There is at least one.
-func (c *Client) gatewaysOf(ctx context.Context, id uint64) ([]string, error) {
+// Gateways returns the URLs to which this client sends a poll's ballots. There is at least one.
+func (c *Client) Gateways(ctx context.Context, id uint64) ([]string, error) {
 	if c.castViaGateways {
 		return c.urls(), nil
 	}
@@ -53,12 +53,12 @@ func (c *Client) gatewaysOf(ctx context.Context, id uint64) ([]string, error) {
 		if err != nil {
 			return nil, err
 		}
-		urls = GatewayURLs(job)
+		urls = gatewayURLs(job)
 	}
 	if len(urls) == 0 {
 		return c.urls(), nil
 	}
-	return urls, nil
+	return slices.Clone(urls), nil
 }
 
 func (c *Client) urls() (urls []string) {

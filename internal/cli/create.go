@@ -76,7 +76,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	}
 	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 	register.Voters = list.Roll
-	issued, err := cr.issuer.issue(s, c, register, 0, list)
+	issued, err := cr.issuer.issue(ctx, s, c, register, 0, list)
 	if err != nil {
 		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/ed25519"
 	"encoding/csv"
 	"fmt"
@@ -28,15 +29,30 @@ func votingLink(gateway string, pass client.Pass) string {
 	return strings.TrimRight(gateway, "/") + votePath + pass.Text()
 }
 
+// votingLinks returns a pass's link, and a second for when that one's gateway is
+// down, unless there is no other. Voters take the gateways in turn, and each
+// gateway's voters take the others in turn.
+func votingLinks(gateways []string, pass client.Pass) (link, second string) {
+	n, serial := uint64(len(gateways)), uint64(pass.Serial)
+	first := (pass.Job + serial) % n
+	if n > 1 {
+		second = votingLink(gateways[(first+1+serial/n%(n-1))%n], pass)
+	}
+	return votingLink(gateways[first], pass), second
+}
+
 // An issuer writes credentials to a CSV file.
 type issuer struct {
 	registrarPath, path string
 	registrar           ed25519.PrivateKey
+	// sites serve the voting page.
+	sites []string
 }
 
 func (i *issuer) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&i.registrarPath, "registrar", "", "the key `file` that signs credentials (default that of --key)")
 	flags.StringVar(&i.path, "credentials", "", "the new CSV `file` for the credentials (default one named for the poll)")
+	flags.StringSliceVar(&i.sites, "link-to", nil, "the `URL` of a gateway whose page the links may open (default all of the poll's gateways)")
 }
 
 // prepare finds what would stop the issue, while that still costs nothing.
@@ -52,9 +68,25 @@ func (i *issuer) prepare(s *session) (err error) {
 	return err
 }
 
+// findSites settles which gateways the links name. The poll is paid for by now,
+// so if its record cannot be had, the gateways that were named will do.
+func (i *issuer) findSites(ctx context.Context, s *session, c *client.Client, id uint64) {
+	if len(i.sites) > 0 {
+		return
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	var err error
+	i.sites, err = c.Gateways(ctx, id)
+	if err != nil {
+		s.warn("the links name only the gateways that you gave: %v", err)
+		i.sites = s.gateways
+	}
+}
+
 // issue writes passes for a list that the register has from first on. It saves
 // the register before, so that there is never a pass which that lacks.
-func (i *issuer) issue(s *session, c *client.Client, register *register, first uint32, list rollView) (issuedView, error) {
+func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, register *register, first uint32, list rollView) (issuedView, error) {
 	id, voters := register.Poll, register.Voters[first:][:list.Voters]
 	issued := issuedView{Poll: id, Issued: len(voters), Weight: voters.Weight(), FirstSerial: first, list: list}
 	if len(voters) == 0 {
@@ -64,18 +96,20 @@ func (i *issuer) issue(s *session, c *client.Client, register *register, first u
 		return issued, err
 	}
 	issued.Register = register.path
+	i.findSites(ctx, s, c, id)
 	report, clear := s.progress("Issuing")
 	defer clear()
 	var text bytes.Buffer
 	rows := csv.NewWriter(&text)
-	header := []string{"serial", "name", "weight", "credential", "link"}
+	header := []string{"serial", "name", "weight", "credential", "link", "second_link"}
 	if slices.ContainsFunc(voters, func(v roll.Voter) bool { return v.Email != "" || v.Group != "" }) {
 		header = append(header, "email", "group")
 	}
 	rows.Write(header)
 	for n, v := range voters {
 		pass := c.Issue(i.registrar, id, first+uint32(n), uint32(v.Weight))
-		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), votingLink(s.gateways[0], pass), cell(v.Email), cell(v.Group)}[:len(header)])
+		link, second := votingLinks(i.sites, pass)
+		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))
 	}
 	rows.Flush()

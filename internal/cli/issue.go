@@ -90,7 +90,7 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 			return hintIfUnanswered(err, "no pass was issued; try again, with --first %d", first)
 		}
 	}
-	issued, err := l.issuer.issue(s, c, register, first, list)
+	issued, err := l.issuer.issue(ctx, s, c, register, first, list)
 	if err != nil {
 		return err
 	}

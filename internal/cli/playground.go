@@ -30,7 +30,7 @@ func (d *demo) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := d.invite(id); err != nil {
+	if err := d.invite(ctx, id); err != nil {
 		return err
 	}
 	result, err := fetchResult(ctx, d.session, d.client, id, true)
@@ -50,7 +50,7 @@ func (d *demo) play(ctx context.Context) error {
 
 // invite prints a voting link and the commands to try. Serial 0 is the link's,
 // 1 is the command's, and the rest go to a file.
-func (d *demo) invite(id uint64) error {
+func (d *demo) invite(ctx context.Context, id uint64) error {
 	pass := func(serial uint32) client.Pass { return d.client.Issue(d.network.Treasury, id, serial, 1) }
 	others, err := (&rollSource{Voters: playVoters - 2}).load()
 	if err != nil {
@@ -59,7 +59,7 @@ func (d *demo) invite(id uint64) error {
 	issuer := issuer{registrar: d.network.Treasury, path: filepath.Join(d.network.Dir, "credentials.csv")}
 	register := newRegister(d.network.Genesis, id, d.network.Dir)
 	register.Voters = append(roll.Roll{{Weight: 1}, {Weight: 1}}, others.Roll...)
-	if _, err := issuer.issue(d.session, d.client, register, 2, others); err != nil {
+	if _, err := issuer.issue(ctx, d.session, d.client, register, 2, others); err != nil {
 		return err
 	}
 	binary, err := os.Executable()

@@ -9,12 +9,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -63,8 +64,6 @@ command again: it sends that same ballot, and gets the same receipt.`,
 		if err := durable.MkdirAll(b.dir); err != nil {
 			return err
 		}
-		ctx, cancel := s.limit(ctx)
-		defer cancel()
 		if b.challenge {
 			return b.saveChallenge(ctx)
 		}
@@ -72,7 +71,7 @@ command again: it sends that same ballot, and gets the same receipt.`,
 	})
 }
 
-// readPass also takes a link's gateway, if no other was named.
+// readPass also takes a link's gateway, and the network's in case that is down, if none was named.
 func (b *booth) readPass(text string) (err error) {
 	if text == "-" {
 		text, _ = bufio.NewReader(b.in).ReadString('\n')
@@ -80,14 +79,26 @@ func (b *booth) readPass(text string) (err error) {
 	text = strings.TrimSpace(text)
 	if gateway, credential, isLink := strings.Cut(text, votePath); isLink {
 		gateway = gateway[strings.LastIndex(gateway, ",")+1:] // of a whole line of the credentials file
-		if text = credential; len(b.gateways) == 0 {
-			b.gateways = []string{gateway}
+		text, _, _ = strings.Cut(credential, ",")
+		if len(b.gateways) == 0 {
+			b.gateways = append(b.networkGateways(), gateway)
 		}
 	}
 	if b.pass, err = client.ParsePass(text); err != nil {
 		return withHint(usageError{err}, "copy the whole credential or link, and put quotes around a link")
 	}
 	return nil
+}
+
+func (b *booth) networkGateways() (urls []string) {
+	g, err := b.genesis()
+	if err != nil {
+		return nil // connecting will say what is wrong
+	}
+	for _, gateway := range g.Gateways {
+		urls = append(urls, gateway.URL)
+	}
+	return urls
 }
 
 func (b *booth) path(extension string) string {
@@ -97,6 +108,8 @@ func (b *booth) path(extension string) string {
 func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
 
 func (b *booth) make(ctx context.Context) (*client.Ballot, []answerView, error) {
+	ctx, cancel := b.limit(ctx)
+	defer cancel()
 	poll, err := b.client.Open(ctx, b.pass.Job)
 	if err != nil {
 		return nil, nil, err
@@ -140,18 +153,30 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 	return data, nil, nil
 }
 
+// send casts a ballot. The timeout is for reaching a gateway: once the ballot is in
+// line, it waits as much longer as a poll can stay unsealed after its close.
+func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
+	sending, giveUp := context.WithTimeout(ctx, b.timeout+records.MaxGrace)
+	defer giveUp()
+	reaching, reached := b.limit(ctx)
+	defer reached()
+	spare := context.AfterFunc(reaching, giveUp)
+	trace := client.CastTrace{InLine: func(string) {
+		first := spare()
+		reached()
+		if first && !b.json {
+			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close.")
+		}
+	}}
+	return b.client.Cast(client.WithCastTrace(sending, trace), data)
+}
+
 func (b *booth) cast(ctx context.Context) error {
 	data, answers, err := b.keptBallot(ctx)
 	if err != nil {
 		return err
 	}
-	var told sync.Once
-	trace := client.CastTrace{InLine: func(string) {
-		told.Do(func() {
-			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close.")
-		})
-	}}
-	receipt, err := b.client.Cast(client.WithCastTrace(ctx, trace), data)
+	receipt, err := b.send(ctx, data)
 	if err != nil {
 		return hintIfUnanswered(err, "the ballot may have been counted; run the same command again to find out")
 	}

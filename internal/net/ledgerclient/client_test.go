@@ -170,3 +170,34 @@ func TestOnlyAReplicaIsBelievedToBeSwamped(t *testing.T) {
 		}
 	}
 }
+
+// A cutOff replica answers its clients, and has no quorum. Its watch has yet to end.
+type cutOff struct{ fake }
+
+func (*cutOff) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("no leader"))
+}
+
+func (*cutOff) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	return frozen{}.WatchJobs(ctx, request, stream)
+}
+
+// Its quick refusals once counted as signs of life, so it was never probed, and kept its watches and its place.
+func TestOneRefusalMovesAClientOffALeaderThatIsCutOff(t *testing.T) {
+	c := clientOf(t, &cutOff{fake{replica: 1}}, &fake{replica: 2, leader: 2})
+	c.Pool.SetHome(0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	errMoved := errors.New("moved")
+	request := &api.WatchJobsRequest{KeepaliveMs: uint32(time.Hour.Milliseconds())}
+	err := c.Watch(ctx, request, func(response *api.WatchJobsResponse) error {
+		if response.Revision != 1 {
+			return errMoved
+		}
+		time.AfterFunc(time.Second, func() { c.GetAccount(ctx, new(api.GetAccountRequest)) })
+		return nil
+	})
+	if err != errMoved || c.Pool.Order(ctx)[0] != 1 {
+		t.Errorf("the watch ended with %v, and the order is %v", err, c.Pool.Order(ctx))
+	}
+}

@@ -9,14 +9,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-// maxGrace bounds how long after its close a poll may go on taking batches.
-const maxGrace = 5 * time.Minute
+// MaxGrace bounds how long after its close a poll may go on taking batches.
+const MaxGrace = 5 * time.Minute
 
 // SealsBy returns the ledger time, in milliseconds, at which a poll is sealed
 // whatever its gateways say: its close, and then half of its decryption window,
 // or five minutes if that is less.
 func SealsBy(spec *api.JobSpec) int64 {
-	return spec.GetClosesMs() + min(spec.GetDecryptWindowMs()/2, maxGrace.Milliseconds())
+	return spec.GetClosesMs() + min(spec.GetDecryptWindowMs()/2, MaxGrace.Milliseconds())
 }
 
 // Gateways returns the gateways of a poll that is requested now: the network's,

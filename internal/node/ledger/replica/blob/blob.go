@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -64,7 +65,7 @@ type Store struct {
 	peers    []int
 	spreader *spreader
 	burst    burstGauge
-	lastSlow sync.Map // member → when a fetch last gave up waiting for it
+	health   *hedge.Health // of the peers, by their place in that list
 	pending  atomic.Int64
 	repairs  repairs
 	// pondering counts the bytes of peers' blobs whose questions await an answer.
@@ -85,6 +86,7 @@ func Open(cfg Config) (*Store, error) {
 		s.listening[member] = make(chan struct{}, maxListening)
 	}
 	s.spreader = newSpreader(s.peers, s.push)
+	s.health = hedge.NewHealth(len(s.peers), nil)
 	s.Rescan()
 	cfg.Network.Handle("POST", "blobs", s.servePush)
 	cfg.Network.Handle("GET", "blobs", s.serveList)

@@ -10,7 +10,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,14 +17,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 )
 
 const (
 	// hedgeAfter is how long one peer gets before the next is asked as well.
 	hedgeAfter = 100 * time.Millisecond
-	// shunFor is how long a peer that took longer than that is asked last.
-	shunFor = 3 * time.Second
 	// copiesInFlight is for each peer. Most of them are waiting for one fsync.
 	copiesInFlight = 48
 )
@@ -86,55 +84,25 @@ func (s *Store) fetch(ctx context.Context, member int, hash Hash) ([]byte, error
 }
 
 // fetchAny asks the peers in turn, without waiting long for a slow one.
-func (s *Store) fetchAny(ctx context.Context, hash Hash) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type answer struct {
-		data []byte
-		err  error
-	}
-	answers := make(chan answer, len(s.peers))
-	unasked := s.promptestFirst()
-	for unanswered := len(s.peers); unanswered > 0; {
-		var hedge <-chan time.Time
-		var member int
-		if len(unasked) > 0 {
-			member = unasked[0]
-			unasked, hedge = unasked[1:], time.After(hedgeAfter)
-			go func() {
-				data, err := s.fetch(ctx, member, hash)
-				answers <- answer{data, err}
-			}()
-		}
-		select {
-		case a := <-answers:
-			if a.err == nil {
-				return a.data, nil
+func (s *Store) fetchAny(ctx context.Context, hash Hash) (blob []byte, err error) {
+	err = hedge.Run(ctx, hedge.Call[[]byte]{
+		Peers: rand.Perm(len(s.peers)), Health: s.health, Patience: hedgeAfter,
+		Ask: func(ctx context.Context, i int) ([]byte, error) { return s.fetch(ctx, s.peers[i], hash) },
+		Weigh: func(_ int, data []byte, err error) hedge.Verdict {
+			if err != nil {
+				return hedge.Drop
 			}
-			unanswered--
-		case <-hedge:
-			s.lastSlow.Store(member, time.Now())
-		}
-	}
-	if ctx.Err() != nil {
+			blob = data
+			return hedge.Done
+		},
+	})
+	switch {
+	case err == nil:
+		return blob, nil
+	case ctx.Err() != nil:
 		return nil, context.Cause(ctx)
 	}
 	return nil, ErrNotFound
-}
-
-// promptestFirst shuffles the peers, and puts last those that have lately kept a
-// fetch waiting, the latest last of all.
-func (s *Store) promptestFirst() []int {
-	members := slices.Clone(s.peers)
-	rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	slowAt := func(member int) time.Time {
-		if at, ok := s.lastSlow.Load(member); ok && time.Since(at.(time.Time)) < shunFor {
-			return at.(time.Time)
-		}
-		return time.Time{}
-	}
-	slices.SortStableFunc(members, func(a, b int) int { return slowAt(a).Compare(slowAt(b)) })
-	return members
 }
 
 // CopyFrom makes durable here every blob that the given peers hold. They are all
