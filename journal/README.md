@@ -29,6 +29,7 @@ before this repository and is not in it.
 | [owed-receipts](owed-receipts.md) | two ways in which ballots that were owed a receipt were lost |
 | [gateway-batches](gateway-batches.md) | how a gateway batches ballots and chooses members |
 | [failover](failover.md) | one retry loop under every client |
+| [finding-a-gateway](finding-a-gateway.md) | two answers to a ballot, and a voter that needs no memory |
 | [client-trusts-no-gateway](client-trusts-no-gateway.md) | what to believe from a gateway |
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |

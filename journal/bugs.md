@@ -91,3 +91,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - rules: windows of 100 ms were accepted, and failed with live members blamed. Test: `TestTheGenesisSetsTheLeastWindow`.
 - cli, client: the minimum was 3 ballots whatever the roll, and a week's poll had 10 minutes to decrypt. Tests: `TestDefaultsFollowTheRollAndTheLength`, `rolls.txtar`.
 - docs: "30 to 65 times quicker to verify" was against an old Belenios. [Against ElGamal on a curve](elgamal.md) we lead only on long ballots. Measured by `BenchmarkOptions`.
+- client: with three gateways hung, neither a ballot nor a read reached the fourth for half a minute. Tests: `testThreeGatewaysOfFourHang`, `TestAReadGetsPastThreeHungGateways`.
+- client: a dead gateway's voters all went to its neighbour. Test: `voter.TestADeadGatewaysVotersSpreadOverTheRest`.
+- cli: every link named the first gateway. Test: `TestLinksNameEveryGatewayAndHaveASecond`.
+- hedge: a leader that was cut off from its peers, but not from clients, kept its place and its watches. Tests: `TestOneRefusalMovesAClientOffALeaderThatIsCutOff`, and the workload `split-at-close`.

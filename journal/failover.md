@@ -34,3 +34,19 @@ Retries were first capped at 400 ms between rounds of all the servers, which mad
 one server at a time, after a quarter of the time that it has been stuck, up to a second, and at once when a probe passes.
 And a probe only when an answer is late was too late at a close, so members and gateways check their replicas ahead of one.
 [unseen-workloads.md](unseen-workloads.md) has the runs.
+
+## One primitive (version 2)
+
+Six loops hedged, each with its own idea of health: the pool's, the client's reads, the gateway's asking of members, the gathering of pieces, and the
+fetching and spreading of blobs. They shared one rule, *while fewer than enough peers have answered or can be counted on, ask the next*, and that is now
+`hedge.Race`, which has no I/O. Cores use it as it is. `hedge.Run` plays it with goroutines, and `hedge.Health` is the one memory of who is suspect.
+
+Spreading a blob stays apart. It is not one question put to several peers, but a queue of many blobs that the peers draw from.
+
+We kept the pool's handling of swamped servers as it was. It was [needed once](overload.md), and only a full `rush` on starved cores could show that it no longer is.
+
+- The client's limit of three attempts was meant to spare a slow network, and kept it from a fourth gateway. Now each peer that passes its probes and is late all the same
+  makes the next wait longer, and peers that fail their probes do not.
+- Our first port spaced probes by the age of the call, so each new attempt was probed later than the last: 3.4 s to pass three hung gateways. They are spaced by the age of the latest attempt.
+- A leader that was cut off from its peers refused calls quickly. That counted as a sign of life, so it was never probed, and kept its clients. A 503 now starts a probe.
+  With that, and a replica that knows within 0.7 s that it is cut off, all 24 polls of `split-at-close` completed within 0.94 s of their close (one run, on a crowded machine, before sealing).
