@@ -153,5 +153,5 @@ func interrupted(ctx context.Context, lastErr error) error {
 	if lastErr != nil {
 		refusal.Message += fmt.Sprintf(" (the last attempt: %v)", lastErr)
 	}
-	return fmt.Errorf("%w: %w", refusal, ctx.Err())
+	return fmt.Errorf("%w: %w", refusal, context.Cause(ctx))
 }

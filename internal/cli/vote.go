@@ -156,11 +156,12 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 // send casts a ballot. The timeout is for reaching a gateway: once the ballot is in
 // line, it waits as much longer as a poll can stay unsealed after its close.
 func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
-	sending, giveUp := context.WithTimeout(ctx, b.timeout+records.MaxGrace)
-	defer giveUp()
+	sending, cancel := context.WithTimeout(ctx, b.timeout+records.MaxGrace)
+	defer cancel()
+	sending, giveUp := context.WithCancelCause(sending)
 	reaching, reached := b.limit(ctx)
 	defer reached()
-	spare := context.AfterFunc(reaching, giveUp)
+	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
 	trace := client.CastTrace{InLine: func(string) {
 		first := spare()
 		reached()
