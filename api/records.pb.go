@@ -149,6 +149,74 @@ func (Failure) EnumDescriptor() ([]byte, []int) {
 	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{1}
 }
 
+type Question_Kind int32
+
+const (
+	// The voter picks min to max of the options.
+	Question_KIND_UNSPECIFIED Question_Kind = 0
+	// The voter rates each option from min to max. Every step is counted.
+	Question_KIND_SCALE Question_Kind = 1
+	// The voter gives a number from min to max for each option. Their sum is counted.
+	Question_KIND_NUMBER Question_Kind = 2
+	// The voter shares out min to max points among the options.
+	Question_KIND_BUDGET Question_Kind = 3
+	// The voter has max credits, and v votes for or against an option cost v².
+	Question_KIND_QUADRATIC Question_Kind = 4
+	// The voter puts the options in order. Who beats whom is counted.
+	Question_KIND_RANKING Question_Kind = 5
+	// The same, but only each option's Borda score is counted.
+	Question_KIND_BORDA Question_Kind = 6
+)
+
+// Enum value maps for Question_Kind.
+var (
+	Question_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_SCALE",
+		2: "KIND_NUMBER",
+		3: "KIND_BUDGET",
+		4: "KIND_QUADRATIC",
+		5: "KIND_RANKING",
+		6: "KIND_BORDA",
+	}
+	Question_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_SCALE":       1,
+		"KIND_NUMBER":      2,
+		"KIND_BUDGET":      3,
+		"KIND_QUADRATIC":   4,
+		"KIND_RANKING":     5,
+		"KIND_BORDA":       6,
+	}
+)
+
+func (x Question_Kind) Enum() *Question_Kind {
+	p := new(Question_Kind)
+	*p = x
+	return p
+}
+
+func (x Question_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Question_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_quorumglass_v1_records_proto_enumTypes[2].Descriptor()
+}
+
+func (Question_Kind) Type() protoreflect.EnumType {
+	return &file_quorumglass_v1_records_proto_enumTypes[2]
+}
+
+func (x Question_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Question_Kind.Descriptor instead.
+func (Question_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{4, 0}
+}
+
 // Job is all that the ledger knows of one poll, bulky data aside. Its
 // milestones are the very messages in the log, and are unset until reached.
 type Job struct {
@@ -700,18 +768,25 @@ func (x *JobSpec) GetUnlisted() bool {
 	return false
 }
 
-// Question is a question as people see it. Without max_score, a voter picks
-// from min to max of the options, and each option has one counter. With it, a
-// voter gives every option a score from 0 to max_score, each option has one
-// counter for each score, and min and max are zero.
+// Question is a question as people see it. docs/cryptography.md says what
+// counters each kind takes. Fields that a kind does not use must be unset.
 type Question struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
-	Options       []string               `protobuf:"bytes,2,rep,name=options,proto3" json:"options,omitempty"`
-	Min           uint32                 `protobuf:"varint,3,opt,name=min,proto3" json:"min,omitempty"`
-	Max           uint32                 `protobuf:"varint,4,opt,name=max,proto3" json:"max,omitempty"`
-	MaxScore      uint32                 `protobuf:"varint,5,opt,name=max_score,json=maxScore,proto3" json:"max_score,omitempty"`
-	Description   string                 `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// A scale or a number may have none, and then asks for one value.
+	Options     []string      `protobuf:"bytes,2,rep,name=options,proto3" json:"options,omitempty"`
+	Min         uint32        `protobuf:"varint,3,opt,name=min,proto3" json:"min,omitempty"`
+	Max         uint32        `protobuf:"varint,4,opt,name=max,proto3" json:"max,omitempty"`
+	Kind        Question_Kind `protobuf:"varint,5,opt,name=kind,proto3,enum=quorumglass.v1.Question_Kind" json:"kind,omitempty"`
+	Description string        `protobuf:"bytes,6,opt,name=description,proto3" json:"description,omitempty"`
+	// The names of a scale's steps from min to max, if they have any.
+	Labels []string `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty"`
+	// A scale or a number offers "no answer" for each option.
+	Optional bool `protobuf:"varint,8,opt,name=optional,proto3" json:"optional,omitempty"`
+	// A number counts squares too.
+	Variance bool `protobuf:"varint,9,opt,name=variance,proto3" json:"variance,omitempty"`
+	// A ranking allows ties, and options left unranked.
+	Ties          bool `protobuf:"varint,10,opt,name=ties,proto3" json:"ties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -774,11 +849,11 @@ func (x *Question) GetMax() uint32 {
 	return 0
 }
 
-func (x *Question) GetMaxScore() uint32 {
+func (x *Question) GetKind() Question_Kind {
 	if x != nil {
-		return x.MaxScore
+		return x.Kind
 	}
-	return 0
+	return Question_KIND_UNSPECIFIED
 }
 
 func (x *Question) GetDescription() string {
@@ -786,6 +861,34 @@ func (x *Question) GetDescription() string {
 		return x.Description
 	}
 	return ""
+}
+
+func (x *Question) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Question) GetOptional() bool {
+	if x != nil {
+		return x.Optional
+	}
+	return false
+}
+
+func (x *Question) GetVariance() bool {
+	if x != nil {
+		return x.Variance
+	}
+	return false
+}
+
+func (x *Question) GetTies() bool {
+	if x != nil {
+		return x.Ties
+	}
+	return false
 }
 
 type Requested struct {
@@ -1301,7 +1404,9 @@ type Turnout struct {
 	Weight  uint64                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	Batches uint32                 `protobuf:"varint,3,opt,name=batches,proto3" json:"batches,omitempty"`
 	// The ballots of each group, if the job has groups.
-	Groups        []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Groups []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// And their weight.
+	GroupWeights  []uint64 `protobuf:"varint,5,rep,packed,name=group_weights,json=groupWeights,proto3" json:"group_weights,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1360,6 +1465,13 @@ func (x *Turnout) GetBatches() uint32 {
 func (x *Turnout) GetGroups() []uint32 {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Turnout) GetGroupWeights() []uint64 {
+	if x != nil {
+		return x.GroupWeights
 	}
 	return nil
 }
@@ -3448,14 +3560,29 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\torganiser\x18\x14 \x01(\tR\torganiser\x12\x18\n" +
 	"\acontact\x18\x15 \x01(\tR\acontact\x12\x18\n" +
 	"\ashuffle\x18\x16 \x01(\bR\ashuffle\x12\x1a\n" +
-	"\bunlisted\x18\x17 \x01(\bR\bunlisted\"\x9b\x01\n" +
+	"\bunlisted\x18\x17 \x01(\bR\bunlisted\"\x9c\x03\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
 	"\x03min\x18\x03 \x01(\rR\x03min\x12\x10\n" +
-	"\x03max\x18\x04 \x01(\rR\x03max\x12\x1b\n" +
-	"\tmax_score\x18\x05 \x01(\rR\bmaxScore\x12 \n" +
-	"\vdescription\x18\x06 \x01(\tR\vdescription\"\xe1\x01\n" +
+	"\x03max\x18\x04 \x01(\rR\x03max\x121\n" +
+	"\x04kind\x18\x05 \x01(\x0e2\x1d.quorumglass.v1.Question.KindR\x04kind\x12 \n" +
+	"\vdescription\x18\x06 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06labels\x18\a \x03(\tR\x06labels\x12\x1a\n" +
+	"\boptional\x18\b \x01(\bR\boptional\x12\x1a\n" +
+	"\bvariance\x18\t \x01(\bR\bvariance\x12\x12\n" +
+	"\x04ties\x18\n" +
+	" \x01(\bR\x04ties\"\x84\x01\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_SCALE\x10\x01\x12\x0f\n" +
+	"\vKIND_NUMBER\x10\x02\x12\x0f\n" +
+	"\vKIND_BUDGET\x10\x03\x12\x12\n" +
+	"\x0eKIND_QUADRATIC\x10\x04\x12\x10\n" +
+	"\fKIND_RANKING\x10\x05\x12\x0e\n" +
+	"\n" +
+	"KIND_BORDA\x10\x06\"\xe1\x01\n" +
 	"\tRequested\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\trequester\x18\x02 \x01(\fR\trequester\x12+\n" +
@@ -3496,12 +3623,13 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x02 \x01(\fR\tkeyDigest\x123\n" +
-	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"m\n" +
+	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"\x92\x01\n" +
 	"\aTurnout\x12\x18\n" +
 	"\aballots\x18\x01 \x01(\rR\aballots\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x18\n" +
 	"\abatches\x18\x03 \x01(\rR\abatches\x12\x16\n" +
-	"\x06groups\x18\x04 \x03(\rR\x06groups\"\xb6\x03\n" +
+	"\x06groups\x18\x04 \x03(\rR\x06groups\x12#\n" +
+	"\rgroup_weights\x18\x05 \x03(\x04R\fgroupWeights\"\xb6\x03\n" +
 	"\vCertificate\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.quorumglass.v1.Certificate.EntryR\aentries\x12\x1d\n" +
 	"\n" +
@@ -3686,112 +3814,114 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_records_proto_rawDescData
 }
 
-var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
-	(*Job)(nil),                   // 2: quorumglass.v1.Job
-	(*Roll)(nil),                  // 3: quorumglass.v1.Roll
-	(*Gateway)(nil),               // 4: quorumglass.v1.Gateway
-	(*JobSpec)(nil),               // 5: quorumglass.v1.JobSpec
-	(*Question)(nil),              // 6: quorumglass.v1.Question
-	(*Requested)(nil),             // 7: quorumglass.v1.Requested
-	(*Registry)(nil),              // 8: quorumglass.v1.Registry
-	(*Drawn)(nil),                 // 9: quorumglass.v1.Drawn
-	(*Beacon)(nil),                // 10: quorumglass.v1.Beacon
-	(*Member)(nil),                // 11: quorumglass.v1.Member
-	(*EpochKey)(nil),              // 12: quorumglass.v1.EpochKey
-	(*Dealing)(nil),               // 13: quorumglass.v1.Dealing
-	(*Keyed)(nil),                 // 14: quorumglass.v1.Keyed
-	(*Turnout)(nil),               // 15: quorumglass.v1.Turnout
-	(*Certificate)(nil),           // 16: quorumglass.v1.Certificate
-	(*Batch)(nil),                 // 17: quorumglass.v1.Batch
-	(*Revoked)(nil),               // 18: quorumglass.v1.Revoked
-	(*Enlarged)(nil),              // 19: quorumglass.v1.Enlarged
-	(*Release)(nil),               // 20: quorumglass.v1.Release
-	(*Lapse)(nil),                 // 21: quorumglass.v1.Lapse
-	(*Hold)(nil),                  // 22: quorumglass.v1.Hold
-	(*Sealed)(nil),                // 23: quorumglass.v1.Sealed
-	(*LeftInLine)(nil),            // 24: quorumglass.v1.LeftInLine
-	(*Closed)(nil),                // 25: quorumglass.v1.Closed
-	(*Anchor)(nil),                // 26: quorumglass.v1.Anchor
-	(*Share)(nil),                 // 27: quorumglass.v1.Share
-	(*Final)(nil),                 // 28: quorumglass.v1.Final
-	(*Payment)(nil),               // 29: quorumglass.v1.Payment
-	(*Event)(nil),                 // 30: quorumglass.v1.Event
-	(*Signed)(nil),                // 31: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 32: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 33: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 34: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 35: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 36: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 37: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 38: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 39: quorumglass.v1.Certificate.Signature
-	(*Payment_Payout)(nil),        // 40: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 41: quorumglass.v1.LogProof.Leaf
+	(Question_Kind)(0),            // 2: quorumglass.v1.Question.Kind
+	(*Job)(nil),                   // 3: quorumglass.v1.Job
+	(*Roll)(nil),                  // 4: quorumglass.v1.Roll
+	(*Gateway)(nil),               // 5: quorumglass.v1.Gateway
+	(*JobSpec)(nil),               // 6: quorumglass.v1.JobSpec
+	(*Question)(nil),              // 7: quorumglass.v1.Question
+	(*Requested)(nil),             // 8: quorumglass.v1.Requested
+	(*Registry)(nil),              // 9: quorumglass.v1.Registry
+	(*Drawn)(nil),                 // 10: quorumglass.v1.Drawn
+	(*Beacon)(nil),                // 11: quorumglass.v1.Beacon
+	(*Member)(nil),                // 12: quorumglass.v1.Member
+	(*EpochKey)(nil),              // 13: quorumglass.v1.EpochKey
+	(*Dealing)(nil),               // 14: quorumglass.v1.Dealing
+	(*Keyed)(nil),                 // 15: quorumglass.v1.Keyed
+	(*Turnout)(nil),               // 16: quorumglass.v1.Turnout
+	(*Certificate)(nil),           // 17: quorumglass.v1.Certificate
+	(*Batch)(nil),                 // 18: quorumglass.v1.Batch
+	(*Revoked)(nil),               // 19: quorumglass.v1.Revoked
+	(*Enlarged)(nil),              // 20: quorumglass.v1.Enlarged
+	(*Release)(nil),               // 21: quorumglass.v1.Release
+	(*Lapse)(nil),                 // 22: quorumglass.v1.Lapse
+	(*Hold)(nil),                  // 23: quorumglass.v1.Hold
+	(*Sealed)(nil),                // 24: quorumglass.v1.Sealed
+	(*LeftInLine)(nil),            // 25: quorumglass.v1.LeftInLine
+	(*Closed)(nil),                // 26: quorumglass.v1.Closed
+	(*Anchor)(nil),                // 27: quorumglass.v1.Anchor
+	(*Share)(nil),                 // 28: quorumglass.v1.Share
+	(*Final)(nil),                 // 29: quorumglass.v1.Final
+	(*Payment)(nil),               // 30: quorumglass.v1.Payment
+	(*Event)(nil),                 // 31: quorumglass.v1.Event
+	(*Signed)(nil),                // 32: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 33: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 34: quorumglass.v1.Operator
+	(*LogHead)(nil),               // 35: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 36: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 37: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 38: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 39: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 40: quorumglass.v1.Certificate.Signature
+	(*Payment_Payout)(nil),        // 41: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 42: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
-	7,  // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
-	9,  // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
-	14, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
-	25, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	28, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	29, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
-	13, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	27, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
-	15, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
-	26, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
-	23, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
-	3,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	31, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
-	6,  // 14: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	4,  // 15: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	5,  // 16: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	4,  // 17: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	37, // 18: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	10, // 19: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	11, // 20: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	12, // 21: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	13, // 22: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	38, // 23: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	39, // 24: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	16, // 25: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	20, // 26: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	21, // 27: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	22, // 28: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	3,  // 29: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
-	15, // 30: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	1,  // 31: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	27, // 32: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	15, // 33: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	3,  // 34: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	40, // 35: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	7,  // 36: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	9,  // 37: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	14, // 38: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	17, // 39: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	25, // 40: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	28, // 41: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	29, // 42: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	23, // 43: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	18, // 44: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	19, // 45: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	24, // 46: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	32, // 47: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	33, // 48: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	31, // 49: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	12, // 50: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	31, // 51: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	41, // 52: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	35, // 53: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	8,  // 1: quorumglass.v1.Job.requested:type_name -> quorumglass.v1.Requested
+	10, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
+	15, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
+	26, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
+	29, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	30, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	14, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
+	28, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	16, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
+	27, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
+	24, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
+	4,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
+	32, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	7,  // 14: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	5,  // 15: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	2,  // 16: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
+	6,  // 17: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	5,  // 18: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	38, // 19: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	11, // 20: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	12, // 21: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	13, // 22: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	14, // 23: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	39, // 24: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	40, // 25: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	17, // 26: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	21, // 27: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	22, // 28: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	23, // 29: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	4,  // 30: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
+	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	1,  // 32: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	28, // 33: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	16, // 34: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	4,  // 35: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	41, // 36: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	8,  // 37: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	10, // 38: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	15, // 39: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	18, // 40: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	26, // 41: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	29, // 42: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	30, // 43: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	24, // 44: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	19, // 45: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	20, // 46: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	25, // 47: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	33, // 48: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	34, // 49: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	32, // 50: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	13, // 51: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	32, // 52: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	42, // 53: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	36, // 54: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -3819,7 +3949,7 @@ func file_quorumglass_v1_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,

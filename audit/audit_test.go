@@ -149,7 +149,7 @@ var byTheLedger = []tampering{
 	{"total of other ballots", func(g *forgery) { g.replaceBatch(1, g.ballot(1)) }, faults(audit.WrongTotal), false},
 	{"illegal vote certified", func(g *forgery) {
 		crypto := g.poll.Crypto()
-		tenVotes := must(crypto.Job.Encrypt(crypto.Key, bfv.Vote{10, 0}, [bfv.SeedSize]byte{}))
+		tenVotes := must(crypto.Job.Encrypt(crypto.Key, []uint64{10, 0}, [bfv.SeedSize]byte{}))
 		honest := must(ballot.Split(crypto.Job.Params(), g.ballot(1)))
 		g.replaceBatch(1, ballot.Seal(g.client.Issue(g.network.Treasury, g.id, 1, 1), tenVotes.Bytes(), honest.Proof))
 	}, faults(audit.InvalidBallot), false},

@@ -30,6 +30,7 @@ type recount struct {
 	serials  map[uint32]bool
 	ballots  uint32
 	weight   uint64
+	groups   api.Turnout // only its lists of groups
 	signed   []uint32
 }
 
@@ -64,7 +65,7 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 			return nil
 		}
 	}
-	if r.sum, err = bfv.NewCiphertext(params.Profile, params.Counters); err != nil {
+	if r.sum, err = bfv.NewCiphertext(params.Profile, params.Slots); err != nil {
 		return err
 	}
 	err = eachBatch(ctx, s, func(name string, files folder) error {
@@ -149,7 +150,7 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	case err != nil:
 		count.find(InvalidBallot, "serial %d, %s: %v", entry.Serial, signedBy(count.logged), err)
 	default:
-		count.find(InvalidBallot, "serial %d was counted with a serial or weight that its credential does not give", entry.Serial)
+		count.find(InvalidBallot, "serial %d was counted with a serial, group or weight that its credential does not give", entry.Serial)
 	}
 }
 
@@ -178,6 +179,7 @@ func (r *recount) add(count *batchCount) {
 		r.serials[entry.GetSerial()] = true
 		r.search.see(count.logged, entry)
 		r.ballots, r.weight = r.ballots+1, r.weight+entry.GetWeight()
+		records.CountInGroup(r.record.Spec(), &r.groups, entry.GetGroup(), entry.GetWeight())
 	}
 	for _, signature := range certificate.GetSignatures() {
 		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
@@ -215,6 +217,7 @@ func (r *recount) conclude() {
 		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.ballots)
 	case r.weight != turnout.GetWeight():
 		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.weight, turnout.GetWeight())
+	case !r.checkGroups():
 	case !slices.Equal(r.signed, r.record.GetFinal().GetBatchesSigned()):
 		c.find(BrokenRule, "the record misstates which members signed the batches")
 	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):

@@ -141,7 +141,7 @@ func (e *examination) checkShares(c *check) {
 		}
 		if err := result.Prepare(member, key, slice); err != nil {
 			c.find(WrongKey, "%v", err)
-		} else if e.checkAnchor(c, result, share) && result.VerifyShare(total, share, proof) != nil {
+		} else if e.checkAnchor(c, result, share) && result.VerifyShare(total, e.record.GetClosed().GetWithheld(), share, proof) != nil {
 			c.find(WrongShare, "the proof of member %d's share does not hold", member)
 		}
 	}
@@ -169,7 +169,7 @@ func (e *examination) total(c *check) ([]byte, bool) {
 		return nil, false
 	}
 	params, closed := e.job.Crypto.Params(), e.record.GetClosed()
-	total, err := bfv.ParseCiphertext(params.Profile, params.Counters, data)
+	total, err := bfv.ParseCiphertext(params.Profile, params.Slots, data)
 	if err != nil || !equal(total.Digest(), closed.GetTotalDigest()) || !bytes.Equal(total.C0(), closed.GetTotalC0()) {
 		c.find(WrongTotal, "the total is not the one that was committed at the close")
 		return nil, false

@@ -100,7 +100,7 @@ func (o *observation) takeHint(ctx context.Context) error {
 	if len(o.total) == 0 {
 		o.total = total
 	}
-	o.startVerifying(ctx, slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
+	o.startVerifying(ctx, hint.GetClosed().GetWithheld(), slices.Concat(hint.GetShares(), hint.GetFinal().GetShares()))
 	switch stage := hint.GetStage(); {
 	case hint == nil:
 		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
@@ -171,7 +171,7 @@ func (o *observation) prepare(ctx context.Context) {
 
 // startVerifying fetches and verifies, in the background, the proofs of the
 // shares that are new. Failures need no report: the check will not finish.
-func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
+func (o *observation) startVerifying(ctx context.Context, withheld []uint32, shares []*api.Share) {
 	if o.check == nil || len(o.total) == 0 {
 		return
 	}
@@ -193,7 +193,7 @@ func (o *observation) startVerifying(ctx context.Context, shares []*api.Share) {
 			put:    func(ctx context.Context, g *gateway) ([]shareProof, error) { return proofsFrom(ctx, g, check, fresh) },
 		})
 		if err == nil {
-			verifyShares(check, total, proofs)
+			verifyShares(check, total, withheld, proofs)
 		}
 	})
 }
@@ -205,7 +205,7 @@ func (o *observation) finish(ctx context.Context) (*Result, error) {
 	}
 	shares := record.GetFinal().GetShares()
 	if o.check != nil && o.startedOnly(shares) {
-		o.startVerifying(ctx, shares)
+		o.startVerifying(ctx, record.GetClosed().GetWithheld(), shares)
 		o.verifying.Wait()
 		if o.check.Finish(record) == nil {
 			return newResult(record)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	kinds "github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -14,9 +15,17 @@ import (
 // vote. Its Text method gives the form for links and files.
 type Pass = ballot.Pass
 
-// An Answer is a voter's reply to one question: the picked options, numbered
-// from 0, or, if the question asks for scores, one score for each option.
-type Answer = ballot.Answer
+// An Answer is a voter's reply to one question. If the question asks for picks, it
+// lists the picked options, numbered from 0. Otherwise it has an entry for each option:
+//
+//	scale, number    its value, or NoAnswer if the question is optional
+//	budget           its points
+//	quadratic        its votes, below zero if against
+//	ranking, Borda   its place, from 1; with ties, places may repeat, and NoAnswer is below them all
+type Answer = kinds.Answer
+
+// NoAnswer stands for an option that the voter passes over.
+const NoAnswer = kinds.NoAnswer
 
 // A Challenge reveals what a ballot holds, and cannot be cast. Its JSON is the
 // file that "quorumglass ballot check" takes, and its Digest method gives the
@@ -25,7 +34,7 @@ type Challenge = ballot.Challenge
 
 // Errors of making and checking ballots, for [errors.Is].
 var (
-	ErrInvalidAnswer = ballot.ErrInvalidAnswer
+	ErrInvalidAnswer = kinds.ErrInvalidAnswer
 	ErrWrongOpening  = ballot.ErrWrongOpening
 )
 
@@ -35,8 +44,13 @@ func ParsePass(text string) (Pass, error) { return ballot.ParsePass(text) }
 // Issue makes a pass for a poll whose spec names the registrar's public key.
 // The serial is below the poll's MaxVoters, and only one ballot counts for each
 // serial. It needs no network, and works as soon as the poll has a number.
-func (c *Client) Issue(registrar ed25519.PrivateKey, id uint64, serial, weight uint32) Pass {
-	return ballot.IssuePass(registrar, c.network.ID, id, serial, weight)
+func (c *Client) Issue(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64) Pass {
+	return c.IssueInGroup(registrar, id, serial, weight, 0)
+}
+
+// IssueInGroup is [Client.Issue] for a poll with groups. The group is an index into its spec's Groups.
+func (c *Client) IssueInGroup(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
+	return ballot.IssuePass(registrar, c.network.ID, ballot.Terms{Job: id, Serial: serial, Group: group, Weight: weight})
 }
 
 // A Poll can make ballots. It is safe for concurrent use.
@@ -108,11 +122,7 @@ func (p *Poll) Make(pass Pass, answers []Answer) (*Ballot, error) {
 	if err := p.crypto.CheckCredential(pass.Credential); err != nil {
 		return nil, records.Refusal(err)
 	}
-	vote, err := ballot.Encode(records.Contests(p.Job.Spec()), answers)
-	if err != nil {
-		return nil, err
-	}
-	data, opening, err := p.crypto.Make(pass, vote)
+	data, opening, err := p.crypto.Make(pass, answers)
 	if err != nil {
 		return nil, err
 	}
@@ -126,11 +136,10 @@ func (b *Ballot) Challenge() Challenge { return ballot.NewChallenge(b.Data, b.op
 // CheckChallenge checks that a challenged ballot holds the vote that is claimed
 // for it, and returns that vote's answers.
 func (p *Poll) CheckChallenge(challenge Challenge) ([]Answer, error) {
-	vote, err := p.crypto.CheckChallenge(challenge)
-	if err != nil {
+	if err := p.crypto.CheckChallenge(challenge); err != nil {
 		return nil, fmt.Errorf("poll %d: %w", p.Job.GetId(), err)
 	}
-	return ballot.Decode(records.Contests(p.Job.Spec()), vote)
+	return challenge.Answers, nil
 }
 
 // Crypto returns the poll's cryptographic context, for this module's own tools.

@@ -7,17 +7,20 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/outcome"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// QuestionResult is the outcome of one question: each option's total and, for a
-// question that asks for scores, each option's mean and median.
-type QuestionResult = ballot.Result
+// QuestionResult is the outcome of one question: each option's total and, as its
+// kind allows, means, medians, variances, the pairwise matrix and the winners.
+type QuestionResult = outcome.Question
 
-// Scores describes the scores that one option was given.
-type Scores = ballot.Scores
+// Values describes the values that one option was given.
+type Values = outcome.Values
+
+// GroupResult is the outcome among one group of voters.
+type GroupResult = records.GroupOutcome
 
 // A Result is a complete poll whose record is proven to be in the log, and
 // whose counts are proved to be the decryption of the total committed there.
@@ -25,9 +28,11 @@ type Scores = ballot.Scores
 // members could have signed a false one. That is for package audit to show.
 type Result struct {
 	Job *api.Job
-	// Counts has one entry for each counter, over all questions in order.
+	// Counts has one entry for each counter, over all questions in order: first
+	// everyone's, and then each group's, which are zero if it was withheld.
 	Counts    []uint64
 	Questions []QuestionResult
+	Groups    []GroupResult
 
 	// Trusted says in words what was not checked. Show it with the result.
 	Trusted []string
@@ -40,14 +45,15 @@ type Signer = evidence.Signer
 
 func newResult(job *api.Job) (*Result, error) {
 	final := job.GetFinal()
-	questions, err := ballot.Results(records.Contests(job.Spec()), final.GetCounts(), final.GetTurnout().GetWeight())
+	read, err := records.ReadOutcome(job)
 	if err != nil {
 		return nil, err
 	}
 	return &Result{
 		Job:       job,
 		Counts:    final.GetCounts(),
-		Questions: questions,
+		Questions: read.Questions,
+		Groups:    read.Groups,
 		Trusted:   []string{evidence.TrustedBallots, evidence.TrustedKey},
 		Signers:   evidence.Signers(job, final.GetBatchesSigned()),
 	}, nil
@@ -96,7 +102,7 @@ func (c *Client) resultFrom(ctx context.Context, g *gateway, id uint64) (*api.Jo
 	if err != nil {
 		return nil, err
 	}
-	if err := verifyShares(check, job.answer.GetTotal(), proofs); err != nil {
+	if err := verifyShares(check, job.answer.GetTotal(), job.Record.GetClosed().GetWithheld(), proofs); err != nil {
 		return nil, falseAnswer(err)
 	}
 	return withProgress(job.Record, job.answer.GetJob()), falseAnswer(check.Finish(job.Record))
@@ -157,7 +163,7 @@ func proofsFrom(ctx context.Context, g *gateway, check *evidence.ResultCheck, sh
 	return proofs, err
 }
 
-func verifyShares(check *evidence.ResultCheck, total []byte, proofs []shareProof) error {
+func verifyShares(check *evidence.ResultCheck, total []byte, withheld []uint32, proofs []shareProof) error {
 	var group errgroup.Group
 	for _, p := range proofs {
 		group.Go(func() error {
@@ -166,7 +172,7 @@ func verifyShares(check *evidence.ResultCheck, total []byte, proofs []shareProof
 					return err
 				}
 			}
-			return check.VerifyShare(total, p.Share, p.proof)
+			return check.VerifyShare(total, withheld, p.Share, p.proof)
 		})
 	}
 	return group.Wait()

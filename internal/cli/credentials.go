@@ -107,7 +107,7 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, regist
 	}
 	rows.Write(header)
 	for n, v := range voters {
-		pass := c.Issue(i.registrar, id, first+uint32(n), uint32(v.Weight))
+		pass := c.Issue(i.registrar, id, first+uint32(n), v.Weight)
 		link, second := votingLinks(i.sites, pass)
 		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))

@@ -162,9 +162,9 @@ func checkChoice(q *api.Question) error {
 }
 
 func (p questionPlan) question() *api.Question {
-	q := &api.Question{Text: p.Text, Options: p.Options, MaxScore: p.Score}
+	q := &api.Question{Text: p.Text, Options: p.Options, Kind: api.Question_KIND_SCALE, Max: p.Score}
 	if p.Score == 0 {
-		q.Min, q.Max = 1, 1
+		q.Kind, q.Min, q.Max = api.Question_KIND_UNSPECIFIED, 1, 1
 	}
 	if p.Min != nil {
 		q.Min, q.Max = *p.Min, max(q.Max, *p.Min)

@@ -115,7 +115,10 @@ func newPollView(job *api.Job) pollView {
 func newQuestionViews(spec *api.JobSpec) []questionView {
 	var views []questionView
 	for _, q := range spec.GetQuestions() {
-		v := questionView{Text: plain(q.GetText()), Min: q.GetMin(), Max: q.GetMax(), Score: q.GetMaxScore()}
+		v := questionView{Text: plain(q.GetText()), Min: q.GetMin(), Max: q.GetMax()}
+		if q.GetKind() == api.Question_KIND_SCALE {
+			v.Max, v.Score = 0, v.Max
+		}
 		for _, option := range q.GetOptions() {
 			v.Options = append(v.Options, plain(option))
 		}

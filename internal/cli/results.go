@@ -104,9 +104,9 @@ func newResultView(result *client.Result) resultView {
 		outcome := result.Questions[i]
 		question := questionResult{Text: q.Text, Score: q.Score}
 		for j, name := range q.Options {
-			option := optionResult{Option: name, Total: outcome.Totals[j]}
+			option := optionResult{Option: name, Total: uint64(outcome.Totals[j])}
 			if q.Score > 0 {
-				scores := outcome.Scores[j]
+				scores := outcome.Values[j]
 				option.scoreResult = &scoreResult{scores.Mean, scores.Median, scores.Counts}
 			}
 			question.Options = append(question.Options, option)

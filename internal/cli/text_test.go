@@ -17,7 +17,7 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 		Title:     hostile,
 		Questions: []*api.Question{{Text: hostile, Options: []string{hostile}, Max: 1}},
 	}}}
-	result := &client.Result{Job: job, Questions: []client.QuestionResult{{Totals: []uint64{1}}}}
+	result := &client.Result{Job: job, Questions: []client.QuestionResult{{Totals: []int64{1}}}}
 	for _, v := range []view{
 		newPollView(job),
 		listView{summarize(job)},

@@ -45,8 +45,8 @@ questions are shown.
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt.`,
-		Example: `  quorumglass vote qg1… Soup
-  quorumglass vote 'https://vote.example.org/vote#qg1…' 1,3 5,0,3`,
+		Example: `  quorumglass vote qg2… Soup
+  quorumglass vote 'https://vote.example.org/vote#qg2…' 1,3 5,0,3`,
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -109,7 +109,7 @@ func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 	case workload.Approval:
 		question.Max = uint32(group.Question.Max)
 	case workload.Score:
-		question.MaxScore = uint32(group.Question.Max)
+		question.Kind, question.Max = api.Question_KIND_SCALE, uint32(group.Question.Max)
 	}
 	return &api.JobSpec{
 		Title:           fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index),

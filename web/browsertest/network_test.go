@@ -56,7 +56,7 @@ func townMeeting(open time.Duration) *api.JobSpec {
 		Questions: []*api.Question{
 			{Text: "What should the old boathouse become?", Options: []string{"A library", "A market hall", "A sauna"}, Min: 0, Max: 1},
 			{Text: "Which streets should close to cars?", Options: []string{"Quay Street", "Net Lane", "Mill Road"}, Min: 1, Max: 2},
-			{Text: "How were last year's changes?", Options: []string{"The ferry", "The cycle path"}, MaxScore: 4},
+			{Text: "How were last year's changes?", Options: []string{"The ferry", "The cycle path"}, Kind: api.Question_KIND_SCALE, Max: 4},
 		},
 		Committee: 5, Threshold: 3, RollSize: 40, MaxVoters: 44, MaxWeight: 100, MinBallots: 2, Fee: 1000,
 		ClosesMs: time.Now().Add(open).UnixMilli(), KeygenWindowMs: 120_000, DecryptWindowMs: 120_000,
@@ -86,7 +86,7 @@ func (n *network) voteInTownMeeting(t testing.TB, poll *client.Poll) {
 		{{1}, {0, 2}, {4, 2}},
 		{{2}, {1}, {2, 3}},
 	} {
-		made, err := poll.Make(n.client.Issue(n.Treasury, poll.Job.Id, uint32(30+i), uint32(1+i%2*2+i/4)), answers)
+		made, err := poll.Make(n.client.Issue(n.Treasury, poll.Job.Id, uint32(30+i), uint64(1+i%2*2+i/4)), answers)
 		must(t, err)
 		_, err = n.client.Cast(t.Context(), made.Data)
 		must(t, err)

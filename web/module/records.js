@@ -7,13 +7,9 @@ export function nameOf(constant) {
 }
 
 export function questionsOf(job) {
-  return job.requested.spec.questions.map(({ text = "", options, min = 0, max = 0, maxScore = 0 }) => ({
-    text,
-    options,
-    min,
-    max,
-    maxScore,
-  }));
+  return job.requested.spec.questions.map(({ text = "", options, min = 0, max = 0, kind }) =>
+    kind === "KIND_SCALE" ? { text, options, min: 0, max: 0, maxScore: max } : { text, options, min, max, maxScore: 0 },
+  );
 }
 
 /** How many voters the roll has, which turnout is a part of. Spare voter numbers are not among them. */

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
@@ -15,8 +16,8 @@ import (
 const MaxBatch = 64
 
 const (
-	batchDigestLabel    = "quorumglass/v1/batch"
-	batchSignatureLabel = "quorumglass/v1/batch-signature\n"
+	batchDigestLabel    = "quorumglass/v2/batch"
+	batchSignatureLabel = "quorumglass/v2/batch-signature\n"
 
 	entrySize = 4 + 4 + 8 + 2*len(bfv.Digest{})
 )
@@ -25,14 +26,14 @@ const (
 type Entry struct {
 	Serial uint32
 	Group  uint32
-	Weight uint32
+	Weight uint64
 	Digest bfv.Digest
 	// CiphertextDigest lets the ledger take this ballot out of the batch's sum.
 	CiphertextDigest bfv.Digest
 }
 
 // A Batch is the statement that members sign: these ballots are valid for
-// this job and key, and this is their weighted sum. It holds only digests.
+// this job and key, and this is their sum. It holds only digests.
 type Batch struct {
 	JobDigest bfv.Digest
 	KeyDigest bfv.Digest
@@ -42,7 +43,7 @@ type Batch struct {
 	PiecesRoot bfv.Digest
 }
 
-// NewBatch returns the batch of verified ballots, in their order, and their weighted sum.
+// NewBatch returns the batch of verified ballots, in their order, and their sum.
 func (p *Poll) NewBatch(ballots []*Ballot) (Batch, *bfv.Ciphertext, error) {
 	batch := Batch{JobDigest: p.Job.Digest(), KeyDigest: p.Key.Digest(), Entries: make([]Entry, len(ballots))}
 	for i, ballot := range ballots {
@@ -52,25 +53,25 @@ func (p *Poll) NewBatch(ballots []*Ballot) (Batch, *bfv.Ciphertext, error) {
 		return Batch{}, nil, err
 	}
 	params := p.Job.Params()
-	sum, err := bfv.NewCiphertext(params.Profile, params.Counters)
+	sum, err := bfv.NewCiphertext(params.Profile, params.Slots)
 	if err != nil {
 		return Batch{}, nil, fmt.Errorf("%w: %w", ErrInvalidBatch, err)
 	}
 	for _, ballot := range ballots {
-		sum.AddWeighted(ballot.Ciphertext, ballot.Weight)
+		sum.Add(ballot.Ciphertext)
 	}
 	batch.SumDigest = sum.Digest()
 	return batch, sum, nil
 }
 
-// Check refuses a batch that is empty or too long, repeats a serial, or has a weightless entry.
+// Check refuses a batch that is empty or too long, repeats a serial, or has a weight that no job allows.
 func (b Batch) Check() error {
 	if len(b.Entries) < 1 || len(b.Entries) > MaxBatch {
 		return fmt.Errorf("%w: %d ballots, and a batch holds 1 to %d", ErrInvalidBatch, len(b.Entries), MaxBatch)
 	}
 	for i, entry := range b.Entries {
-		if entry.Weight == 0 {
-			return fmt.Errorf("%w: serial %d has no weight", ErrInvalidBatch, entry.Serial)
+		if entry.Weight == 0 || entry.Weight >= field.Q { // so that sums of weights cannot overflow
+			return fmt.Errorf("%w: serial %d has a weight of %d", ErrInvalidBatch, entry.Serial, entry.Weight)
 		}
 		for _, earlier := range b.Entries[:i] {
 			if earlier.Serial == entry.Serial {
@@ -84,7 +85,7 @@ func (b Batch) Check() error {
 // Weight is the sum of the entries' weights.
 func (b Batch) Weight() (weight uint64) {
 	for _, entry := range b.Entries {
-		weight += uint64(entry.Weight)
+		weight += entry.Weight
 	}
 	return weight
 }
@@ -95,7 +96,7 @@ func (b Batch) ID() bfv.Digest {
 	for _, entry := range b.Entries {
 		entries = binary.LittleEndian.AppendUint32(entries, entry.Serial)
 		entries = binary.LittleEndian.AppendUint32(entries, entry.Group)
-		entries = binary.LittleEndian.AppendUint64(entries, uint64(entry.Weight))
+		entries = binary.LittleEndian.AppendUint64(entries, entry.Weight)
 		entries = append(entries, entry.Digest[:]...)
 		entries = append(entries, entry.CiphertextDigest[:]...)
 	}

@@ -5,13 +5,16 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv/bfvtest"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
-// benchContests make the reference job, with 16 counters.
-var benchContests = []Contest{single(16, false)}
+// benchQuestions make the reference job, with 16 counters.
+var benchQuestions = []question.Question{{Options: 16, Min: 1, Max: 1}}
 
-func benchElection() (*election, Pass, bfv.Vote) {
-	return newElection(bfv.Standard, 10, 6, benchContests), testPass(1, 1), must(Encode(benchContests, []Answer{{3}}))
+func benchElection() (*election, Pass, []question.Answer) {
+	e := drawSpec(bfv.Spec{Profile: bfv.Standard, Members: 10, Threshold: 6, MaxBallots: 50000, MaxWeight: 50000, Questions: benchQuestions})
+	e.Key = must(bfv.ParseKey(bfv.Standard, vectorKey(bfv.Standard)))
+	return e, testPass(1, 1), []question.Answer{{3}}
 }
 
 func BenchmarkMakeBallot(b *testing.B) {
@@ -38,9 +41,9 @@ func BenchmarkVerifyBallot(b *testing.B) {
 func BenchmarkVerifyBallotProof(b *testing.B) {
 	e, pass, vote := benchElection()
 	parts := must(Split(e.Job.Params(), e.cast(pass, vote)))
-	credential := parts.Credential.Bytes()
+	voter := parts.Credential.AsVoter()
 	for b.Loop() {
-		must(e.Job.VerifyVote(e.Key, credential, parts.Ciphertext, parts.Proof))
+		must(e.Job.VerifyVote(e.Key, voter, parts.Ciphertext, parts.Proof))
 	}
 	bfvtest.ReportNTTs(b)
 }

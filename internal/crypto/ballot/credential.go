@@ -6,52 +6,65 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
 const (
-	// headerSize covers a credential's job number, serial and weight.
-	headerSize = 8 + 4 + 4
+	termsSize = 8 + 4 + 4 + 8
 	// CredentialSize is the size of an encoded [Credential].
-	CredentialSize = headerSize + ed25519.PublicKeySize + ed25519.SignatureSize
+	CredentialSize = termsSize + ed25519.PublicKeySize + ed25519.SignatureSize
 
-	credentialLabel = "quorumglass/v1/credential\n"
+	credentialLabel = "quorumglass/v2/credential\n"
 	// passPrefix versions the text of a pass. It also keeps the text from
 	// starting with "-", which shells and spreadsheets would act on.
-	passPrefix = "qg1"
+	passPrefix = "qg2"
 )
 
-// A Credential is the registrar's word that the holder of a key may vote once
-// in a job. It names the job by number, so it can be issued before the draw.
+// Terms say where and how a credential counts. They are public. They name the
+// job by number, so a credential can be issued before the draw.
+type Terms struct {
+	Job    uint64
+	Serial uint32 // below the job's number of voters
+	Group  uint32 // an index into the job's groups, or 0 if it has none
+	Weight uint64 // at least 1
+}
+
+// A Credential is the registrar's word that the holder of a key may vote once.
 type Credential struct {
-	Job       uint64
-	Serial    uint32 // below the job's number of voters
-	Weight    uint32 // at least 1
+	Terms
 	Voter     [ed25519.PublicKeySize]byte
 	Signature [ed25519.SignatureSize]byte // the registrar's, over the network's id and the fields above
 }
 
 // Issue signs a credential for a voter who has a key already.
-func Issue(registrar ed25519.PrivateKey, network [32]byte, job uint64, serial, weight uint32, voter [ed25519.PublicKeySize]byte) Credential {
-	c := Credential{Job: job, Serial: serial, Weight: weight, Voter: voter}
+func Issue(registrar ed25519.PrivateKey, network [32]byte, terms Terms, voter [ed25519.PublicKeySize]byte) Credential {
+	c := Credential{Terms: terms, Voter: voter}
 	copy(c.Signature[:], ed25519.Sign(registrar, c.signedMessage(network)))
 	return c
 }
 
-func (c Credential) appendHeader(b []byte) []byte {
+func (c Terms) appendTo(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(b, c.Job)
 	b = binary.LittleEndian.AppendUint32(b, c.Serial)
-	return binary.LittleEndian.AppendUint32(b, c.Weight)
+	b = binary.LittleEndian.AppendUint32(b, c.Group)
+	return binary.LittleEndian.AppendUint64(b, c.Weight)
 }
 
 func (c Credential) signedMessage(network [32]byte) []byte {
 	message := append([]byte(credentialLabel), network[:]...)
-	return append(c.appendHeader(message), c.Voter[:]...)
+	return append(c.appendTo(message), c.Voter[:]...)
 }
 
 // Bytes is the credential's encoding.
 func (c Credential) Bytes() []byte {
-	b := c.appendHeader(make([]byte, 0, CredentialSize))
+	b := c.appendTo(make([]byte, 0, CredentialSize))
 	return append(append(b, c.Voter[:]...), c.Signature[:]...)
+}
+
+// AsVoter is what the proof of the holder's vote is made for.
+func (c Credential) AsVoter() bfv.Voter {
+	return bfv.Voter{Credential: c.Bytes(), Weight: c.Weight, Group: c.Group}
 }
 
 // ParseCredential decodes a credential. It does not check the signature.
@@ -60,11 +73,14 @@ func ParseCredential(data []byte) (Credential, error) {
 		return Credential{}, fmt.Errorf("%w: a credential has %d bytes, not %d", ErrMalformed, CredentialSize, len(data))
 	}
 	return Credential{
-		Job:       binary.LittleEndian.Uint64(data),
-		Serial:    binary.LittleEndian.Uint32(data[8:]),
-		Weight:    binary.LittleEndian.Uint32(data[12:]),
-		Voter:     [ed25519.PublicKeySize]byte(data[headerSize:]),
-		Signature: [ed25519.SignatureSize]byte(data[headerSize+ed25519.PublicKeySize:]),
+		Terms: Terms{
+			Job:    binary.LittleEndian.Uint64(data),
+			Serial: binary.LittleEndian.Uint32(data[8:]),
+			Group:  binary.LittleEndian.Uint32(data[12:]),
+			Weight: binary.LittleEndian.Uint64(data[16:]),
+		},
+		Voter:     [ed25519.PublicKeySize]byte(data[termsSize:]),
+		Signature: [ed25519.SignatureSize]byte(data[termsSize+ed25519.PublicKeySize:]),
 	}, nil
 }
 
@@ -76,10 +92,10 @@ type Pass struct {
 }
 
 // IssuePass makes a key for a voter and signs a credential for it.
-func IssuePass(registrar ed25519.PrivateKey, network [32]byte, job uint64, serial, weight uint32) Pass {
+func IssuePass(registrar ed25519.PrivateKey, network [32]byte, terms Terms) Pass {
 	var p Pass
 	rand.Read(p.Seed[:])
-	p.Credential = Issue(registrar, network, job, serial, weight, p.publicKey())
+	p.Credential = Issue(registrar, network, terms, p.publicKey())
 	return p
 }
 
@@ -89,7 +105,7 @@ func (p Pass) publicKey() [ed25519.PublicKeySize]byte {
 	return [ed25519.PublicKeySize]byte(p.privateKey().Public().(ed25519.PublicKey))
 }
 
-// Text encodes the pass, secret included, in 153 characters that are safe in
+// Text encodes the pass, secret included, in 163 characters that are safe in
 // URLs and CSV files. The seed takes the place of the key that it derives.
 func (p Pass) Text() string {
 	withSeed := p.Credential

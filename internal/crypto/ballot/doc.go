@@ -1,16 +1,12 @@
-// Package ballot is what voters and committee members exchange: contests and
-// their answers, the registrar's credentials, encrypted ballots, and batches
-// of ballots with the certificates that let the ledger add them unseen.
+// Package ballot is what voters and committee members exchange: the registrar's
+// credentials, encrypted ballots, and batches of ballots with the certificates
+// that let the ledger add them unseen.
 package ballot
 
 import "errors"
 
-// Every error of this package matches one of these under [errors.Is].
+// Every error of this package matches one of these, or comes from making a vote, under [errors.Is].
 var (
-	// ErrInvalidContest reports a contest that cannot be asked.
-	ErrInvalidContest = errors.New("ballot: invalid contest")
-	// ErrInvalidAnswer reports answers that the contests do not allow.
-	ErrInvalidAnswer = errors.New("ballot: invalid answer")
 	// ErrIneligible reports a credential that gives no right to vote in this poll.
 	ErrIneligible = errors.New("ballot: ineligible credential")
 	// ErrMalformed reports bytes or text that are not the encoding of any value.

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 const (
@@ -19,9 +20,8 @@ const (
 var (
 	testNetwork   = seedOf("network")
 	testRegistrar = signingKey("registrar")
-	testContests  = []Contest{single(3, true), approval(4, 1, 2), score(2, 3)}
-	testAnswers   = []Answer{{2}, {0, 3}, {3, 1}}
-	testVote      = bfv.Vote{0, 0, 1, 1, 0, 0, 1, 0, 0, 0, 1, 0, 1, 0, 0}
+	testQuestions = []question.Question{{Options: 3, Max: 1}, {Options: 4, Min: 1, Max: 2}, {Kind: question.Scale, Options: 2, Max: 3}}
+	testAnswers   = []question.Answer{{2}, {0, 3}, {3, 1}}
 )
 
 // must is for steps that a test builds on, as opposed to those that it is about.
@@ -63,28 +63,30 @@ type election struct {
 }
 
 // drawElection returns an election that has no key yet.
-func drawElection(profile bfv.Profile, n, t int, contests []Contest) *election {
+func drawElection(profile bfv.Profile, n, t int, questions []question.Question) *election {
+	return drawSpec(bfv.Spec{Profile: profile, Members: n, Threshold: t, MaxBallots: testVoters, MaxWeight: 50000, Questions: questions})
+}
+
+func drawSpec(spec bfv.Spec) *election {
 	e := &election{}
 	var members []bfv.Member
-	for member := 1; member <= n; member++ {
+	for member := 1; member <= spec.Members; member++ {
 		identity, seed := signingKey("identity", member), seedOf("operator", member)
-		secret := must(bfv.NewOperatorSecret(profile, testNetwork, seed[:]))
+		secret := must(bfv.NewOperatorSecret(spec.Profile, testNetwork, seed[:]))
 		key := secret.Public()
 		e.identities, e.secrets, e.keys = append(e.identities, identity), append(e.secrets, secret), append(e.keys, key)
 		members = append(members, bfv.Member{Identity: identity.Public().(ed25519.PublicKey), KeyDigest: key.Digest()})
 	}
-	spec := bfv.Spec{Profile: profile, Members: n, Threshold: t, MaxWeight: 50000, Questions: must(Questions(contests))}
 	e.Poll = &Poll{
 		Job:       must(bfv.NewJob(testNetwork, seedOf("job"), must(bfv.NewParams(spec)), members)),
 		Number:    testJobNumber,
 		Registrar: testRegistrar.Public().(ed25519.PublicKey),
-		MaxVoters: testVoters,
 	}
 	return e
 }
 
-func newElection(profile bfv.Profile, n, t int, contests []Contest) *election {
-	e := drawElection(profile, n, t, contests)
+func newElection(profile bfv.Profile, n, t int, questions []question.Question) *election {
+	e := drawElection(profile, n, t, questions)
 	var dealings [][]byte
 	for dealer := 1; dealer <= t; dealer++ {
 		dealings = append(dealings, must(e.Job.Deal(dealer, e.keys)))
@@ -93,7 +95,7 @@ func newElection(profile bfv.Profile, n, t int, contests []Contest) *election {
 	return e
 }
 
-func toyElection() *election { return newElection(bfv.Toy, 5, 3, testContests) }
+func toyElection() *election { return newElection(bfv.Toy, 5, 3, testQuestions) }
 
 func (e *election) accept(dealings [][]byte) {
 	params := e.Job.Params()
@@ -104,21 +106,23 @@ func (e *election) accept(dealings [][]byte) {
 	e.Key, e.slices = must(bfv.SumKey(params.Profile, parts...)), must(params.SumSlices(dealings))
 }
 
-func (e *election) share(member int, total *bfv.Ciphertext) bfv.Share {
-	return must(must(e.Job.PrepareShare(e.Key.Digest(), member, e.secrets[member-1], e.slices[member-1])).Finish(total))
+func (e *election) share(member int, total *bfv.Ciphertext, withheld []uint32) bfv.Share {
+	return must(must(e.Job.PrepareShare(e.Key.Digest(), member, e.secrets[member-1], e.slices[member-1])).Finish(total, withheld))
 }
 
-func testPass(serial, weight uint32) Pass {
+func testPass(serial uint32, weight uint64) Pass { return groupPass(serial, weight, 0) }
+
+func groupPass(serial uint32, weight uint64, group uint32) Pass {
 	pass := Pass{Seed: seedOf("voter", serial)}
-	pass.Credential = Issue(testRegistrar, testNetwork, testJobNumber, serial, weight, pass.publicKey())
+	pass.Credential = Issue(testRegistrar, testNetwork, Terms{Job: testJobNumber, Serial: serial, Group: group, Weight: weight}, pass.publicKey())
 	return pass
 }
 
-func (e *election) cast(pass Pass, vote bfv.Vote) []byte {
-	data, _, err := e.Make(pass, vote)
+func (e *election) cast(pass Pass, answers []question.Answer) []byte {
+	data, _, err := e.Make(pass, answers)
 	return must(data, err)
 }
 
-func (e *election) verified(serial, weight uint32, answers []Answer) *Ballot {
-	return must(e.Verify(e.cast(testPass(serial, weight), must(Encode(testContests, answers)))))
+func (e *election) verified(serial uint32, weight uint64, answers []question.Answer) *Ballot {
+	return must(e.Verify(e.cast(testPass(serial, weight), answers)))
 }

@@ -8,36 +8,13 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
-// An Opening shows what a ballot holds. It is as secret as the vote.
+// An Opening is what a ballot follows from, given its pass. It is as secret as the vote.
 type Opening struct {
-	Seed [bfv.SeedSize]byte // the encryption's randomness
-	Vote bfv.Vote
-}
-
-// Bytes encodes the seed and then one byte, 0 or 1, for each counter.
-func (o Opening) Bytes() []byte {
-	data := bytes.Clone(o.Seed[:])
-	for _, picked := range o.Vote {
-		data = append(data, byte(picked))
-	}
-	return data
-}
-
-func parseOpening(data []byte) (Opening, error) {
-	counters := len(data) - bfv.SeedSize
-	if counters < 1 || counters > bfv.Standard.MaxCounters() {
-		return Opening{}, fmt.Errorf("%w: an opening cannot have %d bytes", ErrMalformed, len(data))
-	}
-	opening := Opening{Seed: [bfv.SeedSize]byte(data), Vote: make(bfv.Vote, counters)}
-	for i, picked := range data[bfv.SeedSize:] {
-		if picked > 1 {
-			return Opening{}, fmt.Errorf("%w: an opening's counters are 0 or 1", ErrMalformed)
-		}
-		opening.Vote[i] = uint64(picked)
-	}
-	return opening, nil
+	Seed    [bfv.SeedSize]byte
+	Answers []question.Answer
 }
 
 // A Challenge is what a voter who doubts their device asks it for instead of
@@ -47,48 +24,43 @@ func parseOpening(data []byte) (Opening, error) {
 // Its JSON is the file that the command line and the voting page save.
 type Challenge struct {
 	// Ballot is the encoded ballot up to its signature.
-	Ballot        []byte `json:"ballot"`
-	SignatureHash []byte `json:"signature_hash"`
-	Opening       []byte `json:"opening"`
+	Ballot        []byte            `json:"ballot"`
+	SignatureHash []byte            `json:"signature_hash"`
+	Seed          []byte            `json:"seed"`
+	Answers       []question.Answer `json:"answers"`
 }
 
 // NewChallenge opens a ballot, which is then no secret and must never be cast.
 func NewChallenge(data []byte, opening Opening) Challenge {
 	body, signature := cutSignature(data)
 	signatureHash := sha256.Sum256(signature)
-	return Challenge{Ballot: bytes.Clone(body), SignatureHash: signatureHash[:], Opening: opening.Bytes()}
+	return Challenge{Ballot: bytes.Clone(body), SignatureHash: signatureHash[:], Seed: opening.Seed[:], Answers: opening.Answers}
 }
 
 // Digest is the [Digest] of the ballot that was challenged. The voter compares
 // it with the one that their device showed before it knew of the challenge.
-func (c Challenge) Digest() bfv.Digest {
-	_, digest := hashParts(c.Ballot, c.SignatureHash)
-	return digest
-}
+func (c Challenge) Digest() bfv.Digest { return hashParts(c.Ballot, c.SignatureHash).ballot }
 
-// CheckChallenge returns the vote that a challenged ballot holds. It checks all
-// that [Poll.Verify] does but the voter's signature.
-func (p *Poll) CheckChallenge(c Challenge) (bfv.Vote, error) {
-	if len(c.SignatureHash) != sha256.Size {
-		return nil, fmt.Errorf("%w: a challenge needs the hash of its ballot's signature", ErrMalformed)
-	}
-	opening, err := parseOpening(c.Opening)
-	if err != nil {
-		return nil, err
+// CheckChallenge checks that a challenged ballot holds its answers, and all that
+// [Poll.Verify] does but the voter's signature. It makes the proof again too, since
+// one with weak masks would verify and yet give the vote away.
+func (p *Poll) CheckChallenge(c Challenge) error {
+	if len(c.SignatureHash) != sha256.Size || len(c.Seed) != bfv.SeedSize {
+		return fmt.Errorf("%w: a challenge needs its ballot's seed, and the hash of its signature", ErrMalformed)
 	}
 	parts, err := Split(p.Job.Params(), slices.Concat(c.Ballot, make([]byte, ed25519.SignatureSize)))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := p.CheckCredential(parts.Credential); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := p.verifyVote(parts); err != nil {
-		return nil, err
+		return err
 	}
-	again, err := p.Job.Encrypt(p.Key, opening.Vote, opening.Seed)
-	if err != nil || !bytes.Equal(again.Bytes(), parts.Ciphertext) {
-		return nil, ErrWrongOpening
+	ciphertext, proof, err := p.Job.EncryptVote(p.Key, parts.Credential.AsVoter(), c.Answers, [bfv.SeedSize]byte(c.Seed))
+	if err != nil || !bytes.Equal(ciphertext, parts.Ciphertext) || !bytes.Equal(proof, parts.Proof) {
+		return ErrWrongOpening
 	}
-	return opening.Vote, nil
+	return nil
 }

@@ -1,6 +1,7 @@
 package ballot
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -34,6 +35,9 @@ func (v vectors) read(t *testing.T, name string, record func() []byte) []byte {
 	return must(os.ReadFile(path))
 }
 
+// recordedWithheld is the group that the recorded shares leave out.
+var recordedWithheld = []uint32{0}
+
 // A printout lists all that follows from the seeds and the recorded messages.
 type printout struct{ strings.Builder }
 
@@ -48,7 +52,8 @@ func TestVectors(t *testing.T) {
 	for _, profile := range []bfv.Profile{bfv.Toy, bfv.Standard} {
 		t.Run(profile.String(), func(t *testing.T) {
 			v, tr := vectors(profile.String()), &printout{}
-			e := drawElection(profile, 3, 2, testContests)
+			e := drawSpec(bfv.Spec{Profile: profile, Members: 3, Threshold: 2, MaxBallots: testVoters, MaxWeight: 1 << 30, Groups: 2, Questions: testQuestions})
+			tr.note("withheld", recordedWithheld)
 			replayKey(t, v, tr, e)
 			total := replayVoting(t, v, tr, e)
 			replayTally(t, v, tr, e, total)
@@ -66,7 +71,7 @@ func replayKey(t *testing.T, v vectors, tr *printout, e *election) {
 	for i, key := range e.keys {
 		tr.noteHex(fmt.Sprint("operator key digest ", i+1), key.Digest())
 	}
-	tr.noteHex("job digest", e.Job.Digest())
+	tr.note("job", string(must(json.Marshal(describeJob(e.Job)))))
 	var dealings [][]byte
 	for dealer := 1; dealer <= 2; dealer++ {
 		dealing := v.read(t, fmt.Sprintf("dealing-%d.bin", dealer), func() []byte { return must(e.Job.Deal(dealer, e.keys)) })
@@ -78,13 +83,14 @@ func replayKey(t *testing.T, v vectors, tr *printout, e *election) {
 }
 
 func replayVoting(t *testing.T, v vectors, tr *printout, e *election) *bfv.Ciphertext {
-	pass, opening := testPass(42, 3), Opening{Seed: seedOf("encryption"), Vote: testVote}
+	pass, opening := groupPass(42, 3, 1), Opening{Seed: seedOf("encryption"), Answers: testAnswers}
 	tr.noteHex("credential", pass.Credential.Bytes())
 	tr.note("pass", pass.Text())
-	tr.noteHex("opening", opening.Bytes())
+	tr.noteHex("seed", opening.Seed)
+	tr.note("answers", opening.Answers)
 
 	data := v.read(t, "ballot.bin", func() []byte {
-		ciphertext, proof, err := e.Job.EncryptVote(e.Key, pass.Credential.Bytes(), opening.Vote, opening.Seed)
+		ciphertext, proof, err := e.Job.EncryptVote(e.Key, pass.AsVoter(), opening.Answers, opening.Seed)
 		return must(Seal(pass, ciphertext, proof), err)
 	})
 	if err := e.checkOpening(data, opening); err != nil {
@@ -104,21 +110,21 @@ func replayVoting(t *testing.T, v vectors, tr *printout, e *election) *bfv.Ciphe
 func replayTally(t *testing.T, v vectors, tr *printout, e *election, total *bfv.Ciphertext) {
 	params := e.Job.Params()
 	data := v.read(t, "share-3.bin", func() []byte {
-		share := e.share(3, total)
+		share := e.share(3, total, recordedWithheld)
 		return slices.Concat(share.Value, share.Proof)
 	})
 	recorded := bfv.Share{Value: data[:params.ShareValueSize()], Proof: data[params.ShareValueSize():]}
 	verifier := must(e.Job.NewShareVerifier(e.Key.Digest(), 3, e.keys[2], e.slices[2]))
-	wantError(t, "recorded share", verifier.Verify(total, recorded), nil)
+	wantError(t, "recorded share", verifier.Verify(total, recordedWithheld, recorded), nil)
 
-	fresh := e.share(1, total)
+	fresh := e.share(1, total, recordedWithheld)
 	tr.noteHex("share value 1", fresh.Value)
-	tr.note("counts", must(params.Tally(total.C0(), []bfv.MemberValue{{Member: 1, Value: fresh.Value}, {Member: 3, Value: recorded.Value}})))
+	tr.note("counts", must(params.Tally(total.C0(), recordedWithheld, []bfv.MemberValue{{Member: 1, Value: fresh.Value}, {Member: 3, Value: recorded.Value}})))
 }
 
 func replayAnchoredShare(t *testing.T, v vectors, e *election, total *bfv.Ciphertext) {
 	prover, fresh, err := e.Job.PrepareAnchoredShare(e.Key.Digest(), 2, e.secrets[1], e.slices[1])
-	share := must(must(prover, err).Finish(total))
+	share := must(must(prover, err).Finish(total, recordedWithheld))
 	anchor := v.read(t, "anchor-2.bin", func() []byte { return fresh })
 	data := v.read(t, "anchored-share-2.bin", func() []byte { return slices.Concat(share.Value, share.Proof) })
 
@@ -127,8 +133,8 @@ func replayAnchoredShare(t *testing.T, v vectors, e *election, total *bfv.Cipher
 		t.Fatalf("recorded anchor: %v", err)
 	}
 	recorded := bfv.Share{Value: data[:len(share.Value)], Proof: data[len(share.Value):]}
-	wantError(t, "recorded anchored share", verifier.Verify(total, recorded), nil)
-	if !slices.Equal(recorded.Value, e.share(2, total).Value) {
+	wantError(t, "recorded anchored share", verifier.Verify(total, recordedWithheld, recorded), nil)
+	if !slices.Equal(recorded.Value, e.share(2, total, recordedWithheld).Value) {
 		t.Error("the recorded anchored share does not have the value of a plain one")
 	}
 }

@@ -22,14 +22,15 @@ func (p *Poll) CheckCredential(c Credential) error {
 }
 
 func (p *Poll) checkTerms(c Credential) error {
-	maxWeight := p.Job.Params().MaxWeight
+	params := p.Job.Params()
 	switch {
 	case c.Job != p.Number:
 		return fmt.Errorf("%w: it is for job %d, not %d", ErrIneligible, c.Job, p.Number)
-	case c.Serial >= p.MaxVoters:
-		return fmt.Errorf("%w: serial %d is not below the job's %d voters", ErrIneligible, c.Serial, p.MaxVoters)
-	case c.Weight < 1 || uint64(c.Weight) > maxWeight:
-		return fmt.Errorf("%w: weight %d is not in 1…%d", ErrIneligible, c.Weight, maxWeight)
+	case c.Serial >= params.MaxBallots:
+		return fmt.Errorf("%w: serial %d is not below the job's %d voters", ErrIneligible, c.Serial, params.MaxBallots)
+	}
+	if err := params.CheckVoter(c.AsVoter()); err != nil {
+		return fmt.Errorf("%w: %v", ErrIneligible, err)
 	}
 	return nil
 }
@@ -56,7 +57,7 @@ type Verdict struct {
 type candidate struct {
 	Parts
 	data    []byte
-	digest  bfv.Digest
+	hashes  hashes
 	verdict *Verdict
 }
 
@@ -78,19 +79,20 @@ func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
 		return p.registrarClaim(c.Credential)
 	})
 	candidates = keepSigned(candidates, ErrBadSignature, func(c *candidate) signature.Claim {
-		var message []byte
-		message, c.digest = hashBallot(c.data)
-		return signature.Claim{Key: c.Credential.Voter[:], Message: message, Signature: c.Signature}
+		c.hashes = hashBallot(c.data)
+		return signature.Claim{Key: c.Credential.Voter[:], Message: c.hashes.signed, Signature: c.Signature}
 	})
 	for _, c := range candidates {
 		ciphertext, err := p.verifyVote(c.Parts)
 		if c.verdict.Err = err; err == nil {
-			entry := Entry{Serial: c.Credential.Serial, Weight: c.Credential.Weight, Digest: c.digest}
-			entry.CiphertextDigest = bfv.CiphertextDigest(c.Ciphertext)
-			c.verdict.Ballot = &Ballot{Entry: entry, Ciphertext: ciphertext}
+			c.verdict.Ballot = &Ballot{Entry: c.hashes.entry(c.Credential.Terms), Ciphertext: ciphertext}
 		}
 	}
 	return verdicts
+}
+
+func (h hashes) entry(t Terms) Entry {
+	return Entry{Serial: t.Serial, Group: t.Group, Weight: t.Weight, Digest: h.ballot, CiphertextDigest: h.ciphertext}
 }
 
 // keepSigned returns the candidates whose claims hold, and refuses the others.
@@ -110,7 +112,7 @@ func keepSigned(candidates []*candidate, refusal error, claimOf func(*candidate)
 }
 
 func (p *Poll) verifyVote(parts Parts) (*bfv.Ciphertext, error) {
-	ciphertext, err := p.Job.VerifyVote(p.Key, parts.Credential.Bytes(), parts.Ciphertext, parts.Proof)
+	ciphertext, err := p.Job.VerifyVote(p.Key, parts.Credential.AsVoter(), parts.Ciphertext, parts.Proof)
 	switch {
 	case errors.Is(err, bfv.ErrMalformed):
 		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)

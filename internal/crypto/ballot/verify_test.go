@@ -7,8 +7,8 @@ import (
 )
 
 func TestVerifyEachBlamesOnlyOffenders(t *testing.T) {
-	e := newElection(bfv.Toy, 3, 2, testContests)
-	good := func(serial uint32) []byte { return e.cast(testPass(serial, 1), testVote) }
+	e := newElection(bfv.Toy, 3, 2, testQuestions)
+	good := func(serial uint32) []byte { return e.cast(testPass(serial, 1), testAnswers) }
 	parts := must(Split(e.Job.Params(), good(6)))
 	ballots := [][]byte{
 		good(0)[:200],

@@ -118,7 +118,7 @@ func (j *Job) commitTo(s *keyShare, opening []int8) []byte {
 	p := j.params
 	r := newRing(p.Profile)
 	defer r.Release()
-	n, k, h := r.degree, p.Counters, j.h()
+	n, k, h := r.degree, p.Slots, j.h()
 	o := cutOpening(p, r.fromTrits(opening))
 	body := r.Vector(p.anchorBodyLen())
 	a := p.cutAnchor(body)

@@ -15,7 +15,7 @@ type anchorBody struct {
 func (p *Params) anchorBodyLen() int { return 2 * p.width() }
 
 func (p *Params) cutAnchor(v vector) anchorBody {
-	return anchorBody{a1: take(&v, p.Profile.Degree()), a2: take(&v, p.width()), a3: take(&v, p.Counters)}
+	return anchorBody{a1: take(&v, p.Profile.Degree()), a2: take(&v, p.width()), a3: take(&v, p.Slots)}
 }
 
 // An anchorOpening names the parts of the trits that open an anchor, or of a vector of weights on them.
@@ -27,7 +27,7 @@ func (p *Params) openingLen() int { return p.Profile.Degree() + 2*p.width() }
 
 func cutOpening(p *Params, v vector) anchorOpening {
 	n := p.Profile.Degree()
-	return anchorOpening{r: take(&v, n), e1: take(&v, n), e2: take(&v, p.width()), e3: take(&v, p.Counters)}
+	return anchorOpening{r: take(&v, n), e1: take(&v, n), e2: take(&v, p.width()), e3: take(&v, p.Slots)}
 }
 
 // anchorWitnessLen counts the witness that opens the slice, and then the anchor's opening.

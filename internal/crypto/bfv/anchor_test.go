@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/crypto/proof"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -29,7 +30,7 @@ func TestAnAnchoredShareHasTheValueOfAPlainOne(t *testing.T) {
 		c := newCommittee(testSpec(profile, 3, 2))
 		total := c.vote(testVote)
 		prover, anchor := c.anchoredProver(2)
-		anchored, plain := must(prover.Finish(total)), must(c.prover(2).Finish(total))
+		anchored, plain := must(prover.Finish(total, nil)), must(c.prover(2).Finish(total, nil))
 		if !bytes.Equal(anchored.Value, plain.Value) {
 			t.Error("the two values differ")
 		}
@@ -37,14 +38,14 @@ func TestAnAnchoredShareHasTheValueOfAPlainOne(t *testing.T) {
 			t.Errorf("an anchor of %d bytes, and proofs of %d with it and %d without", len(anchor), len(anchored.Proof), len(plain.Proof))
 		}
 		verifier := must(c.verifier(2).VerifyAnchor(anchor))
-		wantError(t, "verified anchor", verifier.Verify(total, anchored), nil)
-		wantError(t, "trusted anchor", must(c.verifier(2).TrustAnchor(anchor)).Verify(total, anchored), nil)
-		wantError(t, "no anchor", c.verifier(2).Verify(total, anchored), ErrBadProof)
-		wantError(t, "a plain share", verifier.Verify(total, plain), ErrBadProof)
-		wantError(t, "another total", verifier.Verify(c.vote(testVote), anchored), ErrBadProof)
+		wantError(t, "verified anchor", verifier.Verify(total, nil, anchored), nil)
+		wantError(t, "trusted anchor", must(c.verifier(2).TrustAnchor(anchor)).Verify(total, nil, anchored), nil)
+		wantError(t, "no anchor", c.verifier(2).Verify(total, nil, anchored), ErrBadProof)
+		wantError(t, "a plain share", verifier.Verify(total, nil, plain), ErrBadProof)
+		wantError(t, "another total", verifier.Verify(c.vote(testVote), nil, anchored), ErrBadProof)
 
 		_, other := c.anchoredProver(2)
-		wantError(t, "another anchor", must(c.verifier(2).VerifyAnchor(other)).Verify(total, anchored), ErrBadProof)
+		wantError(t, "another anchor", must(c.verifier(2).VerifyAnchor(other)).Verify(total, nil, anchored), ErrBadProof)
 		_, err := c.verifier(1).VerifyAnchor(anchor)
 		wantError(t, "another member", err, ErrBadProof)
 		_, err = verifier.VerifyAnchor(anchor)
@@ -116,10 +117,10 @@ func TestBadAnchoredSharesAreRefused(t *testing.T) {
 				keyShare, _, opening := c.anchorWitness()
 				body := c.commitTo(keyShare, opening)
 				test.cheat(opening, keyShare)
-				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(&rings, total)
+				verifier, value := c.verifier(1).anchoredTo(body), keyShare.decrypt(&rings, total, nil)
 
-				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), opening))
-				checkCheat(t, c.shareSystem(c.byAnchor(body), total, value), opening, verifier.Verify(total, Share{value, proved}), test.flaws...)
+				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, nil, value)), opening))
+				checkCheat(t, c.shareSystem(c.byAnchor(body), total, value), opening, verifier.Verify(total, nil, Share{value, proved}), test.flaws...)
 			})
 		}
 	})
@@ -181,8 +182,8 @@ func TestAnAnchorMasksTheKeyShare(t *testing.T) {
 func TestEveryJobsAnchorsFitTheProofTable(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		for threshold := MinMembers; threshold <= MaxMembers; threshold++ {
-			for k := 1; k <= profile.MaxCounters(); k++ {
-				p := must(NewParams(Spec{profile, threshold, threshold, 1, []Question{{Options: k, Max: k}}}))
+			for k := 1; k <= profile.MaxSlots(); k++ {
+				p := must(NewParams(Spec{profile, threshold, threshold, 1, 1, 0, []question.Question{{Options: k, Max: k}}}))
 				share := proof.MaxSize(profile.proofs(), p.openingLen())
 				if p.MaxAnchorSize() == p.AnchorBodySize() || share == 0 || share > p.MaxShareProofSize() || 2*k > profile.Degree() {
 					t.Fatalf("t = %d, k = %d: an anchor of %d trits, and its share of %d", threshold, k, p.anchorWitnessLen(), p.openingLen())
@@ -211,7 +212,7 @@ func TestAnchorsAreBoundToTheirSeat(t *testing.T) {
 	members[1].KeyDigest = key.Digest() // member 2 has copied member 1's operator key
 	twins, otherJob := must(NewJob(testNetwork, [32]byte{8}, c.params, members)), must(NewJob(testNetwork, [32]byte{9}, c.params, members))
 	prover, anchor, err := twins.PrepareAnchoredShare(c.key.Digest(), 1, c.secrets[0], c.slices[0])
-	share := must(must(prover, err).Finish(total))
+	share := must(must(prover, err).Finish(total, nil))
 	for name, test := range map[string]struct {
 		job       *Job
 		keyDigest Digest
@@ -226,6 +227,6 @@ func TestAnchorsAreBoundToTheirSeat(t *testing.T) {
 		verifier := must(test.job.NewShareVerifier(test.keyDigest, test.member, key, c.slices[0]))
 		_, err := verifier.VerifyAnchor(anchor)
 		wantError(t, name+": the anchor", err, test.want)
-		wantError(t, name+": the share", must(verifier.TrustAnchor(anchor)).Verify(total, share), test.want)
+		wantError(t, name+": the share", must(verifier.TrustAnchor(anchor)).Verify(total, nil, share), test.want)
 	}
 }

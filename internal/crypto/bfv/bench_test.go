@@ -4,17 +4,18 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv/bfvtest"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 // benchCommittee is the reference job: 6 of 10, 16 counters, 50,000 ballots.
 func benchCommittee() *committee {
-	return newCommittee(Spec{Standard, 10, 6, 50000, []Question{{Options: 16, Min: 1, Max: 1}}})
+	return newCommittee(Spec{Standard, 10, 6, 50000, 50000, 0, []question.Question{{Options: 16, Min: 1, Max: 1}}})
 }
 
 func TestMessageSizes(t *testing.T) {
 	c := benchCommittee()
 	p, total := c.params, c.vote(randomVote(c.params))
-	share := must(c.prover(1).Finish(total))
+	share := must(c.prover(1).Finish(total, nil))
 	for name, size := range map[string][2]int{
 		"operator key": {len(c.keys[0].Bytes()), 39_168},
 		"job key":      {len(c.key.Bytes()), Standard.KeySize()},
@@ -68,7 +69,7 @@ func BenchmarkMakeShare(b *testing.B) {
 	total := c.vote(randomVote(c.params))
 	var share Share
 	for b.Loop() {
-		share = must(c.prover(1).Finish(total))
+		share = must(c.prover(1).Finish(total, nil))
 	}
 	bfvtest.ReportNTTs(b)
 	b.ReportMetric(float64(len(share.Value)+len(share.Proof)), "bytes")
@@ -82,7 +83,7 @@ func BenchmarkFinishShare(b *testing.B) {
 		b.StopTimer()
 		prover := c.prover(1)
 		b.StartTimer()
-		must(prover.Finish(total))
+		must(prover.Finish(total, nil))
 	}
 	bfvtest.ReportNTTs(b)
 }
@@ -90,9 +91,9 @@ func BenchmarkFinishShare(b *testing.B) {
 func BenchmarkVerifyShare(b *testing.B) {
 	c := benchCommittee()
 	total := c.vote(randomVote(c.params))
-	share := must(c.prover(1).Finish(total))
+	share := must(c.prover(1).Finish(total, nil))
 	for b.Loop() {
-		if err := c.verifier(1).Verify(total, share); err != nil {
+		if err := c.verifier(1).Verify(total, nil, share); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -126,7 +127,7 @@ func BenchmarkFinishAnchoredShare(b *testing.B) {
 		b.StopTimer()
 		prover, _ := c.anchoredProver(1)
 		b.StartTimer()
-		share = must(prover.Finish(total))
+		share = must(prover.Finish(total, nil))
 	}
 	bfvtest.ReportNTTs(b)
 	b.ReportMetric(float64(len(share.Value)+len(share.Proof)), "bytes")
@@ -136,9 +137,9 @@ func BenchmarkVerifyAnchoredShare(b *testing.B) {
 	c := benchCommittee()
 	total := c.vote(randomVote(c.params))
 	prover, anchor := c.anchoredProver(1)
-	share, verifier := must(prover.Finish(total)), must(c.verifier(1).VerifyAnchor(anchor))
+	share, verifier := must(prover.Finish(total, nil)), must(c.verifier(1).VerifyAnchor(anchor))
 	for b.Loop() {
-		if err := verifier.Verify(total, share); err != nil {
+		if err := verifier.Verify(total, nil, share); err != nil {
 			b.Fatal(err)
 		}
 	}

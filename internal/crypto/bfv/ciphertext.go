@@ -6,22 +6,22 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 )
 
-// A Ciphertext is an encrypted vote or a sum of them. Add and AddWeighted
+// A Ciphertext is an encrypted vote or a sum of them. Add and Sub
 // change it in place, and must not run at the same time as any other use.
 type Ciphertext struct {
 	profile  Profile
 	elements vector // c1‖c0
 }
 
-// NewCiphertext returns the empty sum, of k counters.
+// NewCiphertext returns the empty sum, of k slots.
 func NewCiphertext(profile Profile, k int) (*Ciphertext, error) {
-	if err := profile.checkCounters(k); err != nil {
+	if err := profile.checkSlots(k); err != nil {
 		return nil, err
 	}
 	return &Ciphertext{profile: profile, elements: make(vector, profile.Degree()+k)}, nil
 }
 
-// ParseCiphertext decodes a ciphertext of k counters. It keeps no reference to data.
+// ParseCiphertext decodes a ciphertext of k slots. It keeps no reference to data.
 func ParseCiphertext(profile Profile, k int, data []byte) (*Ciphertext, error) {
 	c, err := NewCiphertext(profile, k)
 	if err != nil {
@@ -39,15 +39,8 @@ func (c *Ciphertext) c0() vector { return c.elements[c.profile.Degree():] }
 // Add adds other, which must be of the same profile and k, to c.
 func (c *Ciphertext) Add(other *Ciphertext) { field.AddVec(c.elements, c.elements, other.elements) }
 
-// AddWeighted adds weight times other to c.
-func (c *Ciphertext) AddWeighted(other *Ciphertext, weight uint32) {
-	field.ScaleAddVec(c.elements, other.elements, field.Element(weight))
-}
-
-// SubWeighted takes weight times other from c.
-func (c *Ciphertext) SubWeighted(other *Ciphertext, weight uint32) {
-	field.ScaleAddVec(c.elements, other.elements, field.Neg(field.Element(weight)))
-}
+// Sub takes other, which must be of the same profile and k, from c.
+func (c *Ciphertext) Sub(other *Ciphertext) { field.SubVec(c.elements, c.elements, other.elements) }
 
 // Bytes encodes c1‖c0.
 func (c *Ciphertext) Bytes() []byte { return field.AppendPacked(nil, c.elements) }
@@ -60,8 +53,8 @@ func (c *Ciphertext) Digest() Digest { return CiphertextDigest(c.Bytes()) }
 
 func (p *Params) checkCiphertext(c *Ciphertext) error {
 	if c.profile != p.Profile || len(c.elements) != p.width() {
-		return fmt.Errorf("%w: a %v ciphertext of %d counters for a %v job of %d",
-			ErrMalformed, c.profile, len(c.c0()), p.Profile, p.Counters)
+		return fmt.Errorf("%w: a %v ciphertext of %d slots for a %v job of %d",
+			ErrMalformed, c.profile, len(c.c0()), p.Profile, p.Slots)
 	}
 	return nil
 }

@@ -6,18 +6,22 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 var (
-	testNetwork    = [32]byte{1}
-	testCredential = []byte("a credential")
+	testNetwork = [32]byte{1}
+	testVoter   = Voter{Credential: []byte("a credential"), Weight: 1}
 	// testQuestions are a single choice, an approval, and a choice that may be blank.
-	testQuestions = []Question{{Options: 3, Min: 1, Max: 1}, {Options: 5, Min: 1, Max: 3}, {Options: 2, Min: 0, Max: 1}}
-	testVote      = Vote{0, 1, 0, 1, 0, 1, 0, 0, 0, 0}
+	testQuestions = []question.Question{{Options: 3, Min: 1, Max: 1}, {Options: 5, Min: 1, Max: 3}, {Options: 2, Min: 0, Max: 1}}
+	testAnswers   = []question.Answer{{1}, {0, 2}, {}}
+	// testVote is what those count for.
+	testVote = []uint64{0, 1, 0, 1, 0, 1, 0, 0, 0, 0}
 )
 
 func testSpec(profile Profile, n, t int) Spec {
-	return Spec{Profile: profile, Members: n, Threshold: t, MaxWeight: 50000, Questions: testQuestions}
+	return Spec{Profile: profile, Members: n, Threshold: t, MaxBallots: 50000, MaxWeight: 50000, Questions: testQuestions}
 }
 
 // bothProfiles runs a test at each profile, or only at the toy one under -short.
@@ -100,7 +104,9 @@ func (c *committee) accept(dealings [][]byte) {
 	c.slices = must(c.params.SumSlices(dealings))
 }
 
-func (c *committee) vote(vote Vote) *Ciphertext { return must(c.Encrypt(c.key, vote, randomSeed())) }
+func (c *committee) vote(vote []uint64) *Ciphertext {
+	return must(c.Encrypt(c.key, vote, randomSeed()))
+}
 
 func (c *committee) prover(member int) *ShareProver {
 	return must(c.PrepareShare(c.key.Digest(), member, c.secrets[member-1], c.slices[member-1]))
@@ -119,12 +125,12 @@ func (c *committee) keyShare(member int) *keyShare {
 }
 
 // verifiedShares makes and checks the shares of the given members.
-func (c *committee) verifiedShares(t testing.TB, total *Ciphertext, members []int) []MemberValue {
+func (c *committee) verifiedShares(t testing.TB, total *Ciphertext, members []int, withheld ...uint32) []MemberValue {
 	t.Helper()
 	var values []MemberValue
 	for _, member := range members {
-		share := must(c.prover(member).Finish(total))
-		if err := c.verifier(member).Verify(total, share); err != nil {
+		share := must(c.prover(member).Finish(total, withheld))
+		if err := c.verifier(member).Verify(total, withheld, share); err != nil {
 			t.Fatalf("share of member %d: %v", member, err)
 		}
 		values = append(values, MemberValue{Member: member, Value: share.Value})
@@ -161,7 +167,12 @@ func testRing(t testing.TB, profile Profile) ring {
 	return r
 }
 
-func fill(trits []int8, value int8) {
+// times returns what n copies of a ciphertext add up to.
+func (c *Ciphertext) times(n uint64) *Ciphertext {
+	return &Ciphertext{c.profile, ref(c.elements).scaled(n)}
+}
+
+func fill[T any](trits []T, value T) {
 	for i := range trits {
 		trits[i] = value
 	}

@@ -107,7 +107,7 @@ func (p *Params) drawDealingWitness(random *transcript.Stream) []int8 {
 	random.Trits(witness)
 
 	// The smudging is the one part that is not uniform trits.
-	smudging := make([]int64, p.Counters)
+	smudging := make([]int64, p.Slots)
 	defer clear(smudging)
 	for i := range smudging {
 		for range smudgingTerms {

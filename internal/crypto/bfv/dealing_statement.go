@@ -19,12 +19,12 @@ type sliceWitness[T any] struct {
 
 func (p *Params) dealingWitnessLen() int {
 	n := p.Profile.Degree()
-	return 2*n + p.smudgingDigits().count*p.Counters + p.Members*(2*n+2*p.width())
+	return 2*n + p.smudgingDigits().count*p.Slots + p.Members*(2*n+2*p.width())
 }
 
 func cutDealingWitness[T any](p *Params, v []T) dealingWitness[T] {
 	n, width := p.Profile.Degree(), p.width()
-	w := dealingWitness[T]{s: take(&v, n), e: take(&v, n), smudging: take(&v, p.smudgingDigits().count*p.Counters)}
+	w := dealingWitness[T]{s: take(&v, n), e: take(&v, n), smudging: take(&v, p.smudgingDigits().count*p.Slots)}
 	for range p.Members {
 		w.slices = append(w.slices, sliceWitness[T]{r: take(&v, n), e1: take(&v, n), e2: take(&v, width), e3: take(&v, width)})
 	}

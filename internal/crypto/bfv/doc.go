@@ -24,12 +24,12 @@ import "errors"
 // A Digest names a message or a job.
 type Digest = [32]byte
 
-// Every error of this package matches one of these under [errors.Is].
+// Every error of this package matches one of these, or one of package question, under [errors.Is].
 var (
-	// ErrInvalidJob reports a profile, committee or question that no job may have.
+	// ErrInvalidJob reports a profile, committee or size that no job may have.
 	ErrInvalidJob = errors.New("bfv: invalid job")
-	// ErrTooLarge reports a job that does not fit the noise budget. The error is a [*TooLargeError].
-	ErrTooLarge = errors.New("bfv: job does not fit the noise budget")
+	// ErrTooLarge reports a job that does not fit a ballot. The error is a [*TooLargeError].
+	ErrTooLarge = errors.New("the poll asks more than one ballot can hold")
 	// ErrMalformed reports bytes that are not the encoding of any value.
 	ErrMalformed = errors.New("bfv: malformed message")
 	// ErrBadProof reports a message whose proof does not hold.
@@ -38,7 +38,7 @@ var (
 	ErrNotMember = errors.New("bfv: no such member")
 	// ErrWrongKey reports an operator key other than the one that the job pins.
 	ErrWrongKey = errors.New("bfv: wrong operator key")
-	// ErrIllegalVote reports a vote that the job's questions do not allow.
+	// ErrIllegalVote reports a weight, a group or counts that the job does not have.
 	ErrIllegalVote = errors.New("bfv: illegal vote")
 	// ErrThreshold reports dealings or shares that are not those of exactly t members.
 	ErrThreshold = errors.New("bfv: not a threshold of members")

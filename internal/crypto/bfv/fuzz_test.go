@@ -43,8 +43,9 @@ func FuzzKey(f *testing.F) {
 }
 
 func FuzzCiphertext(f *testing.F) {
+	slots := fuzzCommittee().params.Slots
 	bfvtest.Fuzz(f, fuzzCommittee().vote(testVote).Bytes(), func(data []byte) ([]byte, error) {
-		c, err := ParseCiphertext(Toy, len(testVote), data)
+		c, err := ParseCiphertext(Toy, slots, data)
 		if err != nil {
 			return nil, err
 		}
@@ -74,14 +75,14 @@ func FuzzSlice(f *testing.F) {
 
 func FuzzVote(f *testing.F) {
 	c := fuzzCommittee()
-	ciphertext, proved, err := c.EncryptVote(c.key, testCredential, testVote, randomSeed())
+	ciphertext, proved, err := c.EncryptVote(c.key, testVoter, testAnswers, randomSeed())
 	if err != nil {
 		f.Fatal(err)
 	}
 	valid := slices.Concat(ciphertext, proved)
 	bfvtest.Fuzz(f, valid, func(data []byte) ([]byte, error) {
 		cut := min(len(data), len(ciphertext))
-		_, err := c.VerifyVote(c.key, testCredential, data[:cut], data[cut:])
+		_, err := c.VerifyVote(c.key, testVoter, data[:cut], data[cut:])
 		return valid, err
 	}, ErrMalformed, ErrBadProof)
 }
@@ -89,11 +90,11 @@ func FuzzVote(f *testing.F) {
 func FuzzShare(f *testing.F) {
 	c := fuzzCommittee()
 	total, verifier := c.vote(testVote), c.verifier(1)
-	share := must(c.prover(1).Finish(total))
+	share := must(c.prover(1).Finish(total, nil))
 	valid := slices.Concat(share.Value, share.Proof)
 	bfvtest.Fuzz(f, valid, func(data []byte) ([]byte, error) {
 		cut := min(len(data), len(share.Value))
-		return valid, verifier.Verify(total, Share{Value: data[:cut], Proof: data[cut:]})
+		return valid, verifier.Verify(total, nil, Share{Value: data[:cut], Proof: data[cut:]})
 	}, ErrMalformed, ErrBadProof)
 }
 
@@ -110,9 +111,9 @@ func FuzzAnchor(f *testing.F) {
 func FuzzTally(f *testing.F) {
 	c := fuzzCommittee()
 	bfvtest.Fuzz(f, c.vote(testVote).C0(), func(data []byte) ([]byte, error) {
-		if _, err := c.params.Tally(data, []MemberValue{{1, data}, {3, data}}); err != nil {
+		if _, err := c.params.Tally(data, nil, []MemberValue{{1, data}, {3, data}}); err != nil {
 			return nil, err
 		}
-		return sumPacked(Toy, "a value", c.params.Counters, [][]byte{data})
+		return sumPacked(Toy, "a value", c.params.Slots, [][]byte{data})
 	}, ErrMalformed)
 }

@@ -60,6 +60,7 @@ func checkMembers(params *Params, members []Member) error {
 	return nil
 }
 
+// jobDigest takes all of the spec, and so fixes every question's rule and every counter's slots.
 func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
 	state := transcript.New(labelJob)
 	state.AbsorbUint(version)
@@ -68,18 +69,27 @@ func jobDigest(network, id [32]byte, params *Params, members []Member) Digest {
 	state.Absorb(id[:])
 	state.AbsorbUint(uint64(params.Members))
 	state.AbsorbUint(uint64(params.Threshold))
+	state.AbsorbUint(uint64(params.MaxBallots))
 	state.AbsorbUint(params.MaxWeight)
+	state.AbsorbUint(uint64(params.Groups))
 	state.AbsorbUint(uint64(len(params.Questions)))
 	for _, q := range params.Questions {
-		state.AbsorbUint(uint64(q.Options))
-		state.AbsorbUint(uint64(q.Min))
-		state.AbsorbUint(uint64(q.Max))
+		for _, number := range []int{int(q.Kind), q.Options, q.Min, q.Max, flag(q.Optional), flag(q.Variance), flag(q.Ties)} {
+			state.AbsorbUint(uint64(number))
+		}
 	}
 	for _, m := range members {
 		state.Absorb(m.Identity)
 		state.Absorb(m.KeyDigest[:])
 	}
 	return state.Digest()
+}
+
+func flag(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 // Digest is the job digest.

@@ -3,25 +3,26 @@ package bfv
 import "github.com/quorumglass/quorumglass/internal/crypto/transcript"
 
 // version is absorbed into the job digest, and so into every proof.
-const version = 1
+const version = 2
 
 // Every chain starts with its own label, so that no hash can stand in for another.
 const (
-	labelJob            = "quorumglass/v1/job"
-	labelA              = "quorumglass/v1/polynomial-a"
-	labelG              = "quorumglass/v1/polynomial-g"
-	labelOperatorSecret = "quorumglass/v1/operator-secret"
-	labelOperatorKey    = "quorumglass/v1/operator-key"
-	labelKey            = "quorumglass/v1/job-key"
-	labelEncryption     = "quorumglass/v1/encryption"
-	labelCiphertext     = "quorumglass/v1/ciphertext"
-	labelDealingProof   = "quorumglass/v1/dealing-proof"
-	labelVoteProof      = "quorumglass/v1/ballot-proof"
-	labelShareProof     = "quorumglass/v1/share-proof"
+	labelJob            = "quorumglass/v2/job"
+	labelA              = "quorumglass/v2/polynomial-a"
+	labelG              = "quorumglass/v2/polynomial-g"
+	labelOperatorSecret = "quorumglass/v2/operator-secret"
+	labelOperatorKey    = "quorumglass/v2/operator-key"
+	labelKey            = "quorumglass/v2/job-key"
+	labelEncryption     = "quorumglass/v2/encryption"
+	labelCiphertext     = "quorumglass/v2/ciphertext"
+	labelDealingProof   = "quorumglass/v2/dealing-proof"
+	labelVoteProof      = "quorumglass/v2/ballot-proof"
+	labelVoteMasks      = "quorumglass/v2/ballot-masks"
+	labelShareProof     = "quorumglass/v2/share-proof"
 
-	labelH                  = "quorumglass/v1/polynomial-h"
-	labelAnchorProof        = "quorumglass/v1/anchor-proof"
-	labelAnchoredShareProof = "quorumglass/v1/anchored-share-proof"
+	labelH                  = "quorumglass/v2/polynomial-h"
+	labelAnchorProof        = "quorumglass/v2/anchor-proof"
+	labelAnchoredShareProof = "quorumglass/v2/anchored-share-proof"
 )
 
 // chainOf returns a chain that has absorbed a label and some fields.

@@ -39,9 +39,9 @@ func TestAWarmedProverFindsItsMemoryReady(t *testing.T) {
 	total := c.vote(randomVote(c.params))
 	allocated := func(prover *ShareProver) uint64 {
 		before := collect().TotalAlloc
-		share := must(prover.Finish(total))
+		share := must(prover.Finish(total, nil))
 		after := collect().TotalAlloc
-		if err := prover.verifier.Verify(total, share); err != nil {
+		if err := prover.verifier.Verify(total, nil, share); err != nil {
 			t.Error(err)
 		}
 		return after - before
@@ -60,6 +60,6 @@ func BenchmarkFinishWarmedShare(b *testing.B) {
 		prover := c.warmedProver(1)
 		collect() // as while the poll is open
 		b.StartTimer()
-		must(prover.Finish(total))
+		must(prover.Finish(total, nil))
 	}
 }

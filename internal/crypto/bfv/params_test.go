@@ -4,98 +4,114 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"strconv"
+	"sort"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 )
 
-func sizedSpec(profile Profile, maxWeight uint64, t, k int) Spec {
-	return Spec{Profile: profile, Members: t, Threshold: t, MaxWeight: maxWeight, Questions: []Question{{Options: k, Max: 1}}}
+func sizedSpec(profile Profile, voters uint32, t, k int) Spec {
+	return Spec{profile, t, t, voters, uint64(voters), 0, []question.Question{{Options: k, Max: 1}}}
 }
 
-// largestWeight returns the largest MaxWeight that the spec is admitted with.
-func largestWeight(spec Spec) uint64 {
-	spec.MaxWeight = math.MaxUint64
-	_, err := NewParams(spec)
-	refusal, _ := errors.AsType[*TooLargeError](err)
-	return refusal.LargestWeight
+// mostBallotsIn returns the most voters of weight 1 for whom each of the spec's counters takes so many slots.
+func mostBallotsIn(spec Spec, slots int) uint64 {
+	return uint64(sort.Search(1<<30, func(n int) bool {
+		spec.MaxBallots, spec.MaxWeight = uint32(n+1), uint64(n+1)
+		p := admit(spec)
+		return p == nil || p.counters[0].slots > slots
+	}))
 }
 
+// The figures were worked out apart from this code.
 func TestKnownParameters(t *testing.T) {
 	for _, row := range []struct {
-		m           uint64
-		t, k        int
-		delta, beta uint64
-		digits      int
-		admitted    bool
+		ballots           uint32
+		weight            uint64
+		t, k              int
+		slots             int // 0 if refused
+		delta, base, beta uint64
 	}{
-		{50000, 2, 256, 45035095569, 10971973888, 22, true},
-		{50000, 6, 256, 45035095569, 3520791296, 21, true},
-		{50000, 11, 159, 45035095569, 1827340704, 21, true},
-		{50000, 11, 160, 45035095569, 1827340704, 21, false},
-		{50000, 17, 58, 45035095569, 1110114560, 20, true},
-		{50000, 17, 59, 45035095569, 1110114560, 20, false},
-		{50000, 32, 16, 45035095569, 493748368, 19, false},
-		{107532, 6, 16, 20940546748, 1245810320, 20, true},
-		{107533, 6, 16, 20940352014, 1245789456, 20, false},
+		{50000, 50000, 2, 256, 256, 45035095569, 1, 10971973888},
+		{50000, 50000, 6, 256, 256, 45035095569, 1, 3520791296},
+		{50000, 50000, 11, 159, 159, 45035095569, 1, 1827340704},
+		{50000, 50000, 11, 160, 0, 0, 0, 0},
+		{50000, 50000, 17, 58, 58, 45035095569, 1, 1110114560},
+		{50000, 50000, 17, 59, 118, 45035095569, 224, 294138469744},
+		{50000, 50000, 32, 16, 32, 45035095569, 224, 156165062048},
+		{107532, 107532, 6, 16, 16, 20940546748, 1, 1245810320},
+		{107533, 107533, 6, 16, 32, 20940352014, 328, 569865454528},
+		{1000000, 1000000, 6, 16, 32, 2251797561, 1001, 182632766928},
+		{1000000, 1000000, 6, 129, 0, 0, 0, 0},
+		{10000000, 10000000, 6, 16, 48, 225179958, 216, 818319805504},
+		{50000, 1125899906842624, 6, 16, 64, 1, 5793, 15968401008},
+		{1000000, 1125899906842624, 6, 16, 80, 1, 1025, 87341740880},
+		{1, 2251799813554176, 2, 1, 2, 1, 47453133, 11857536},
+		{1, 2251799813554177, 2, 1, 0, 0, 0, 0},
+		{4294967295, 4294967295, 32, 1, 0, 0, 0, 0},
 	} {
-		delta, beta, _ := noiseBudget(Standard, row.t, row.m, row.k)
-		if digits := digitsWithin(beta.Int64()).count; delta.Uint64() != row.delta || beta.Uint64() != row.beta || digits != row.digits {
-			t.Errorf("%+v: got Δ = %v, β = %v, %d digits", row, delta, beta, digits)
-		}
-		p, err := NewParams(sizedSpec(Standard, row.m, row.t, row.k))
-		if !row.admitted {
+		spec := sizedSpec(Standard, row.ballots, row.t, row.k)
+		spec.MaxWeight = row.weight
+		p, err := NewParams(spec)
+		if row.slots == 0 {
 			wantError(t, "a job beyond the budget", err, ErrTooLarge)
-		} else if err != nil || p.Delta != row.delta || p.Beta != row.beta || p.Counters != row.k {
-			t.Errorf("%+v: got %+v, %v", row, p, err)
+			continue
+		}
+		if c := must(p, err).counters[0]; p.Slots != row.slots || c.delta != row.delta || (c.slots > 1 && c.base != row.base) || p.Beta != row.beta {
+			t.Errorf("%+v: got %d slots like %+v, and β = %d", row, p.Slots, c, p.Beta)
 		}
 	}
 }
 
-func TestRefusalNamesTheLargestJobThatFits(t *testing.T) {
-	for _, test := range []struct {
-		m        uint64
-		t, k     int
-		counters int
-	}{{107533, 6, 16, 0}, {50000, 11, 256, 159}, {50000, 17, 59, 58}, {50000, 32, 1, 0}, {math.MaxUint64, 2, 1, 0}} {
-		_, err := NewParams(sizedSpec(Standard, test.m, test.t, test.k))
-		refusal, ok := errors.AsType[*TooLargeError](err)
-		if !ok {
-			t.Fatalf("%+v: got error %v", test, err)
+func TestOnlyCountersThatNeedSlotsGetThem(t *testing.T) {
+	p := must(NewParams(Spec{Standard, 10, 6, 50000, 50000, 2, []question.Question{{Kind: question.Number, Options: 1, Max: 200_000, Variance: true, Optional: true}}}))
+	if got := []int{p.counters[0].slots, p.counters[1].slots, p.counters[2].slots, p.Slots}; !slices.Equal(got, []int{2, 3, 1, 18}) {
+		t.Errorf("the sum, the squares, the answers and the whole have %v slots", got)
+	}
+}
+
+func TestRefusalSaysWhatWouldFit(t *testing.T) {
+	type q = question.Question
+	ask := func(groups int, questions ...q) Spec { return Spec{Standard, 10, 6, 50000, 50000, groups, questions} }
+	heavy := ask(0, q{Options: 2, Max: 1})
+	heavy.MaxWeight = math.MaxUint64
+	for want, spec := range map[string]Spec{
+		"it would fit with 23 options in question 1":                         ask(0, q{Kind: question.Ranking, Options: 24}),
+		"it would fit with 40 options in question 1":                         ask(0, q{Kind: question.Borda, Options: 256}),
+		"it would fit with 4 options in question 1, or with 50 groups":       ask(51, q{Options: 5, Max: 5}),
+		"it would fit with 85 options in question 1, or with no groups":      ask(2, q{Options: 100, Max: 1}),
+		"only the first question, or with 106 options in question 2":         ask(0, q{Options: 150, Max: 1}, q{Options: 151, Max: 1}),
+		"it would fit with a maximum of 212216 in question 1, or with 25019": ask(0, q{Kind: question.Number, Options: 1, Max: 300_000, Variance: true}),
+		"a total weight of 2251799813554176":                                 heavy,
+		"or with 60667 voters":                                               sizedSpec(Standard, 60668, 6, 256),
+		"split it into several polls":                                        ask(200, q{Options: 256, Max: 1}, q{Options: 256, Max: 1}),
+	} {
+		if _, err := NewParams(spec); !errors.Is(err, ErrTooLarge) || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
 		}
-		if refusal.LargestCounters != test.counters || !strings.Contains(err.Error(), strconv.FormatUint(refusal.LargestWeight, 10)) {
-			t.Errorf("%+v: refused with %+v: %v", test, *refusal, err)
-		}
-		_, err = NewParams(sizedSpec(Standard, refusal.LargestWeight, test.t, test.k))
-		wantError(t, "the largest weight", err, nil)
-		_, err = NewParams(sizedSpec(Standard, refusal.LargestWeight+1, test.t, test.k))
-		wantError(t, "one more", err, ErrTooLarge)
 	}
 }
 
 func TestInvalidSpecs(t *testing.T) {
-	questions := func(q ...Question) func(*Spec) { return func(s *Spec) { s.Questions = q } }
 	for name, change := range map[string]func(*Spec){
-		"no profile":         func(s *Spec) { s.Profile = 0 },
-		"one member":         func(s *Spec) { s.Members, s.Threshold = 1, 1 },
-		"33 members":         func(s *Spec) { s.Members, s.Threshold = 33, 17 },
-		"half the members":   func(s *Spec) { s.Threshold = 5 },
-		"t above n":          func(s *Spec) { s.Threshold = 11 },
-		"no weight":          func(s *Spec) { s.MaxWeight = 0 },
-		"no questions":       questions(),
-		"no options":         questions(Question{Options: 1}, Question{}),
-		"negative min":       questions(Question{Options: 2, Min: -1, Max: 1}),
-		"min above max":      questions(Question{Options: 2, Min: 2, Max: 1}),
-		"max above options":  questions(Question{Options: 2, Max: 3}),
-		"129 counters":       questions(Question{Options: 128}, Question{Options: 1}),
-		"a sum that wraps":   questions(Question{Options: math.MaxInt}, Question{Options: math.MaxInt}, Question{Options: 3}),
-		"a negative summand": questions(Question{Options: 5}, Question{Options: -1, Min: -1, Max: -1}),
+		"no profile":       func(s *Spec) { s.Profile = 0 },
+		"one member":       func(s *Spec) { s.Members, s.Threshold = 1, 1 },
+		"33 members":       func(s *Spec) { s.Members, s.Threshold = 33, 17 },
+		"half the members": func(s *Spec) { s.Threshold = 5 },
+		"t above n":        func(s *Spec) { s.Threshold = 11 },
+		"no weight":        func(s *Spec) { s.MaxWeight = 0 },
+		"no ballots":       func(s *Spec) { s.MaxBallots = 0 },
+		"one group":        func(s *Spec) { s.Groups = 1 },
 	} {
 		spec := testSpec(Toy, 10, 6)
 		change(&spec)
 		_, err := NewParams(spec)
 		wantError(t, name, err, ErrInvalidJob)
 	}
+	_, err := NewParams(Spec{Toy, 3, 2, 1, 1, 0, []question.Question{{Options: math.MaxInt}, {Options: math.MaxInt}, {Options: 3}}})
+	wantError(t, "options whose sum wraps", err, question.ErrInvalid)
 }
 
 // The smallest weight leaves the most room for smudging, and so takes the most digits.
@@ -103,9 +119,9 @@ func TestLargestStatements(t *testing.T) {
 	for profile, want := range map[Profile]int{Standard: 290048, Toy: 45184} {
 		largest := 0
 		for threshold := MaxMembers/2 + 1; threshold <= MaxMembers; threshold++ {
-			k := profile.MaxCounters()
-			p := must(NewParams(Spec{profile, MaxMembers, threshold, 1, []Question{{Options: k, Max: k}}}))
-			largest = max(largest, p.dealingWitnessLen(), p.anchorWitnessLen(), p.voteWitnessLen())
+			k := profile.MaxSlots()
+			p := must(NewParams(Spec{profile, MaxMembers, threshold, 1, 1, 0, []question.Question{{Options: k, Max: k}}}))
+			largest = max(largest, p.dealingWitnessLen(), p.anchorWitnessLen(), p.checkedLen())
 		}
 		if largest != want {
 			t.Errorf("%v: the largest statement has %d trits, want %d", profile, largest, want)
@@ -138,7 +154,9 @@ func (c *committee) changedJob(change func(*jobArguments)) (*Job, error) {
 }
 
 func TestJobDigestCoversEveryArgument(t *testing.T) {
-	c := drawCommittee(testSpec(Toy, 5, 3))
+	spec := testSpec(Toy, 5, 3)
+	spec.Questions = append(slices.Clone(spec.Questions), questiontest.EveryKind[4], questiontest.EveryKind[10])
+	c := drawCommittee(spec)
 	if must(c.changedJob(func(*jobArguments) {})).Digest() != c.Digest() {
 		t.Fatal("the same arguments gave another digest")
 	}
@@ -149,6 +167,12 @@ func TestJobDigestCoversEveryArgument(t *testing.T) {
 		"n":         func(a *jobArguments) { a.spec.Members, a.members = 4, a.members[:4] },
 		"t":         func(a *jobArguments) { a.spec.Threshold++ },
 		"M":         func(a *jobArguments) { a.spec.MaxWeight++ },
+		"B":         func(a *jobArguments) { a.spec.MaxBallots++ },
+		"groups":    func(a *jobArguments) { a.spec.Groups = 2 },
+		"kind":      func(a *jobArguments) { a.spec.Questions[2].Kind = question.Budget },
+		"optional":  func(a *jobArguments) { a.spec.Questions[3].Optional = true },
+		"variance":  func(a *jobArguments) { a.spec.Questions[3].Variance = true },
+		"ties":      func(a *jobArguments) { a.spec.Questions[4].Ties = true },
 		"options":   func(a *jobArguments) { a.spec.Questions[2].Options++ },
 		"min":       func(a *jobArguments) { a.spec.Questions[2].Min++ },
 		"max":       func(a *jobArguments) { a.spec.Questions[2].Max++ },

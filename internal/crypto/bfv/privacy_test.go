@@ -50,7 +50,7 @@ func TestFewerThanThresholdLearnNeitherKeyNorBallot(t *testing.T) {
 		// attack reports whether the members, with any further values, find the key and open the ballot.
 		attack := func(members []int, further ...MemberValue) (foundKey, openedBallot bool) {
 			for _, member := range members {
-				further = append(further, MemberValue{member, c.keyShare(member).decrypt(&rings, ballot)})
+				further = append(further, MemberValue{member, c.keyShare(member).decrypt(&rings, ballot, nil)})
 			}
 			counts := must(p.interpolate(ballot.C0(), further))
 			return c.isSecretKey(interpolate(c.keyShares(members), 0)[:n]), slices.Equal(counts, testVote)
@@ -121,10 +121,10 @@ func TestStockLattigoDecryptsTheTotal(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		c := newCommittee(testSpec(profile, 10, 6))
 		p := c.params
-		total, want := must(NewCiphertext(profile, p.Counters)), make(ref, p.Counters)
+		total, want := must(NewCiphertext(profile, p.Slots)), make(ref, p.CountsLen())
 		for weight := uint32(1); weight <= 300; weight++ {
 			vote := randomVote(p)
-			total.AddWeighted(c.vote(vote), weight)
+			total.Add(c.vote(ref(vote).scaled(uint64(weight))))
 			want = want.plus(ref(vote).scaled(uint64(weight)))
 		}
 
@@ -139,8 +139,8 @@ func TestStockLattigoDecryptsTheTotal(t *testing.T) {
 		copy(ciphertext.Value[1].Coeffs[0], total.c1())
 		noisy := rlwe.NewDecryptor(params, key).DecryptNew(ciphertext).Value.Coeffs[0]
 
-		ours := must(p.Tally(total.C0(), c.verifiedShares(t, total, span(1, 6))))
-		if theirs := p.round(noisy[:p.Counters]); !slices.Equal(theirs, want) || !slices.Equal(ours, want) {
+		ours := must(p.Tally(total.C0(), nil, c.verifiedShares(t, total, span(1, 6))))
+		if theirs := p.round(noisy[:p.Slots]); !slices.Equal(theirs, want) || !slices.Equal(ours, want) {
 			t.Errorf("Lattigo counted %v and the committee %v, want %v", theirs, ours, want)
 		}
 	})

@@ -13,6 +13,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/crypto/proof"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 )
 
 const q = 1<<51 - 1<<17 + 1
@@ -138,30 +140,61 @@ type equation struct {
 // A system gives the equations' residuals at any w.
 type system func(w ref) []equation
 
-func (c *committee) voteSystem(ciphertext []byte) system {
-	p := c.params
-	n, k := p.Profile.Degree(), p.Counters
-	public := refOfBytes(ciphertext)
-	return func(w ref) []equation {
-		u, e1, e0, m, mPrime := w.next(n), w.next(n), w.nextWithin(k, 3280), w.next(k), w.next(k)
-		slack, slackPrime := w[:len(w)/2], w[len(w)/2:]
-		x, xPrime := slices.Concat(m, slack), slices.Concat(mPrime, slackPrime)
-		equations := []equation{
-			{"c1", coefficientsOf(c.a()).times(u).plus(e1).minus(public[:n])},
-			{"c0", refOfBytes(c.key.Bytes()).times(u)[:k].plus(e0).plus(m.scaled(p.Delta)).minus(public[n:])},
-			{"bits", x.minus(xPrime).minus(slices.Repeat(ref{1}, len(x)))},
+// voteEntries returns z = B·x + c.
+func (c *committee) voteEntries(v Voter, ciphertext []byte, x ref) (z ref) {
+	p, rule := c.params, question.RuleOf(c.params.Questions)
+	n, k, public := p.Profile.Degree(), p.Slots, refOfBytes(ciphertext)
+	z = slices.Clone(x)
+	u, low := x.next(n), public[n:]
+	for place := uint64(3); place <= 2187; place *= 3 {
+		low = low.minus(x.next(k).scaled(place))
+	}
+	bits := x
+	signed := func(i int64) uint64 { return uint64(i%q+q) % q }
+	valueOf := func(f question.Form) uint64 {
+		value := signed(f.Constant)
+		for _, term := range f.Terms {
+			value = (value + mulMod(signed(term.Times), bits[term.Bit])) % q
 		}
-		for _, question := range p.Questions {
-			picks, spare := m.next(question.Options).sum(), slack.next(question.Max-question.Min).sum()
-			equations = append(equations, equation{"picks", ref{picks}.plus(ref{spare}).minus(ref{uint64(question.Max)})})
+		return value
+	}
+	var m ref
+	for block := range uint32(1 + p.Groups) {
+		for i, counter := range p.counters {
+			slot := mulMod(mulMod(q/(counter.most+1), v.Weight), valueOf(rule.Counters[i]))
+			if block != 0 && block != 1+v.Group {
+				slot = 0
+			}
+			for range counter.slots {
+				m, slot = append(m, slot), mulMod(slot, counter.base)
+			}
 		}
-		return equations
+	}
+	z = slices.Concat(z, public[:n].minus(coefficientsOf(c.a()).times(u)), low.minus(refOfBytes(c.key.Bytes()).times(u)[:k]).minus(m))
+	z = append(z, bits.minus(slices.Repeat(ref{1}, len(bits)))...)
+	for _, f := range rule.Trits {
+		z = append(z, valueOf(f))
+	}
+	return z
+}
+
+// checkVoteTranspose checks ⟨Bᵀr, x⟩ + ⟨r, c⟩ = ⟨r, z⟩ at a random r, for a random x and for zero.
+func (c *committee) checkVoteTranspose(t *testing.T, v Voter, ciphertext *Ciphertext) {
+	t.Helper()
+	statement := c.voteStatement(c.key, v, ciphertext, ciphertext.Bytes())
+	r, transposed := randomRef(statement.Checked), make(ref, statement.Committed)
+	constant := statement.Transpose(transposed, slices.Clone(r))
+	for _, x := range []ref{randomRef(len(transposed)), make(ref, len(transposed))} {
+		z := c.voteEntries(v, ciphertext.Bytes(), x)
+		if len(z) != len(r) || (transposed.dot(x)+constant)%q != r.dot(z) {
+			t.Error("vote: the transpose is wrong")
+		}
 	}
 }
 
 func (c *committee) dealingSystem(body []byte) system {
 	p := c.params
-	n, k := p.Profile.Degree(), p.Counters
+	n, k := p.Profile.Degree(), p.Slots
 	keySize, sliceSize := 51*n/8, (51*(3*n+2*k)+7)/8
 	return func(w ref) []equation {
 		s, e, smudging := w.next(n), w.next(n), w.nextWithin(k, int64(p.Beta))
@@ -206,7 +239,7 @@ type source func(w *ref) (x ref, equations []equation)
 
 func (c *committee) bySlice(member int, slice []byte) source {
 	p := c.params
-	n, k := p.Profile.Degree(), p.Counters
+	n, k := p.Profile.Degree(), p.Slots
 	bound := int64(p.Threshold * (2*n + 1))
 	return func(w *ref) (x ref, equations []equation) {
 		z, f, v2, v3 := w.next(3*n), w.next(3*n), w.nextWithin(n+k, bound), w.nextWithin(n+k, bound)
@@ -223,7 +256,7 @@ func (c *committee) bySlice(member int, slice []byte) source {
 }
 
 func (c *committee) byAnchor(body []byte) source {
-	n, k := c.params.Profile.Degree(), c.params.Counters
+	n, k := c.params.Profile.Degree(), c.params.Slots
 	h := func(i int) ref { return coefficientsOf(c.h()[i-1]) }
 	return func(w *ref) (ref, []equation) {
 		r, e1, e2, e3 := w.next(n), w.next(n), w.next(n+k), w.next(k)
@@ -237,12 +270,16 @@ func (c *committee) byAnchor(body []byte) source {
 	}
 }
 
-func (c *committee) shareSystem(keyShare source, total *Ciphertext, value []byte) system {
-	n, k := c.params.Profile.Degree(), c.params.Counters
+func (c *committee) shareSystem(keyShare source, total *Ciphertext, value []byte, withheld ...uint32) system {
+	n, k := c.params.Profile.Degree(), c.params.Slots
 	return func(w ref) []equation {
 		x, equations := keyShare(&w)
 		c1 := refOfBytes(total.Bytes())[:n]
-		return append(equations, equation{"d_j", c1.times(x[:n])[:k].plus(x[n:]).minus(refOfBytes(value))})
+		d, block := c1.times(x[:n])[:k].plus(x[n:]), k/(1+c.params.Groups)
+		for _, group := range withheld {
+			clear(d[block*int(1+group):][:block])
+		}
+		return append(equations, equation{"d_j", d.minus(refOfBytes(value))})
 	}
 }
 
@@ -294,23 +331,28 @@ func (s system) checkTranspose(t *testing.T, what string, statement proof.Statem
 func TestTransposesMatchTheSpecification(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		widest := testSpec(profile, 2, 2)
-		widest.Questions = []Question{{Options: profile.MaxCounters() - 1, Min: 2, Max: 9}, {Options: 1, Max: 1}}
-		for _, spec := range []Spec{testSpec(profile, 10, 6), widest} {
+		widest.Questions = []question.Question{{Options: profile.MaxSlots() - 1, Min: 2, Max: 9}, {Options: 1, Max: 1}}
+		grouped := Spec{profile, 2, 2, 100, 1 << 30, 2, []question.Question{questiontest.EveryKind[6], questiontest.EveryKind[9], questiontest.EveryKind[12]}}
+		for _, spec := range []Spec{testSpec(profile, 10, 6), widest, grouped} {
+			voter, withheld := Voter{Weight: 12345}, []uint32(nil)
+			if spec.Groups > 0 {
+				voter.Group, withheld = 1, []uint32{0}
+			}
 			c, r := newCommittee(spec), testRing(t, profile)
 
 			body := c.dealings[0][:c.params.dealingBodySize()]
 			c.dealingSystem(body).checkTranspose(t, "dealing", must(c.dealingStatement(r, 1, must(c.recipients(r, 1, c.keys)), body)))
 
 			total := c.vote(randomVote(c.params))
-			c.voteSystem(total.Bytes()).checkTranspose(t, "vote", c.voteStatement(c.key, testCredential, total, total.Bytes()))
+			c.checkVoteTranspose(t, voter, total)
 
-			value := c.keyShare(2).decrypt(&rings, total)
+			value := c.keyShare(2).decrypt(&rings, total, nil)
 			verifier := c.verifier(2)
-			c.shareSystem(c.bySlice(2, c.slices[1]), total, value).checkTranspose(t, "share", must(verifier.statement(r, total, value)))
+			c.shareSystem(c.bySlice(2, c.slices[1]), total, value, withheld...).checkTranspose(t, "share", must(verifier.statement(r, total, withheld, value)))
 
 			body = field.AppendPacked(nil, randomRef(c.params.anchorBodyLen()))
 			c.anchorSystem(2, c.slices[1], body).checkTranspose(t, "anchor", must(verifier.anchorStatement(r, body)))
-			c.shareSystem(c.byAnchor(body), total, value).checkTranspose(t, "anchored share", must(verifier.anchoredTo(body).statement(r, total, value)))
+			c.shareSystem(c.byAnchor(body), total, value, withheld...).checkTranspose(t, "anchored share", must(verifier.anchoredTo(body).statement(r, total, withheld, value)))
 		}
 	})
 }

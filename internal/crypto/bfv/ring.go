@@ -157,11 +157,6 @@ func sumPacked(profile Profile, what string, n int, terms [][]byte) ([]byte, err
 	return field.AppendPacked(nil, sum), nil
 }
 
-// secretStream expands a secret seed, which is the last of the fields. The caller must Wipe it.
-func secretStream(label string, fields ...[]byte) *transcript.Stream {
-	return transcript.SecretFrom(chainOf(label, fields...).Digest())
-}
-
 // take cuts n entries off the front of v.
 func take[T any](v *[]T, n int) []T {
 	head := (*v)[:n:n]

@@ -16,17 +16,17 @@ func TestSecretsHaveTheirSpread(t *testing.T) {
 	for range 200 {
 		dealing, operator := p.drawDealingWitness(transcript.Secret()), make([]int8, 6*r.degree)
 		must(GenerateOperatorSecret(Toy, testNetwork)).derive(operator)
-		d, v := cutDealingWitness(p, dealing), cutVoteWitness(p, c.deriveVoteWitness(c.key, randomSeed()))
+		d, v := cutDealingWitness(p, dealing), c.deriveVoteNoise(r, c.key, randomSeed())
 		last := d.slices[p.Members-1]
 		for name, trits := range map[string][]int8{
 			"z": operator[:3*r.degree], "f": operator[3*r.degree:],
 			"s": d.s, "e": d.e, "r": last.r, "a slice's e1": last.e1, "e2": last.e2, "e3": last.e3,
-			"u": v.u, "a vote's e1": v.e1,
 		} {
 			samples[name] = append(samples[name], refOfTrits(trits)...)
 		}
 		samples["E"] = append(samples["E"], p.dealtSecret(r, dealing)[r.degree:]...)
-		samples["e0"] = append(samples["e0"], voteNoiseDigits.join(r, v.e0)...)
+		samples["u"], samples["a vote's e1"] = append(samples["u"], v.u...), append(samples["a vote's e1"], v.e1...)
+		samples["e0"] = append(samples["e0"], (*ref)(&v.e0).nextWithin(p.Slots, 3280)...)
 	}
 
 	// A value uniform within ±B has a variance of B(B + 1)/3.

@@ -1,6 +1,7 @@
 package bfv
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
@@ -10,7 +11,7 @@ import (
 
 // A Share is one member's part of the decryption of a job's total.
 type Share struct {
-	Value []byte // d_j
+	Value []byte // d_j, with zero in the slots of withheld groups
 	Proof []byte
 }
 
@@ -42,12 +43,12 @@ func (j *Job) NewShareVerifier(keyDigest Digest, member int, key *OperatorKey, s
 	return &ShareVerifier{job: j, key: key, slice: slice, state: state}, nil
 }
 
-// Verify checks a share of total.
-func (v *ShareVerifier) Verify(total *Ciphertext, share Share) error {
+// Verify checks a share of total, less the withheld groups.
+func (v *ShareVerifier) Verify(total *Ciphertext, withheld []uint32, share Share) error {
 	profile := v.job.params.Profile
 	r := newRing(profile)
 	defer r.Release()
-	statement, err := v.statement(r, total, share.Value)
+	statement, err := v.statement(r, total, withheld, share.Value)
 	if err != nil {
 		return err
 	}
@@ -83,14 +84,14 @@ func (j *Job) PrepareShare(keyDigest Digest, member int, secret *OperatorSecret,
 }
 
 func newShareProver(verifier *ShareVerifier, keyShare *keyShare, witness []int8) (*ShareProver, error) {
-	commitment, err := proof.Commit(keyShare.profile.proofs(), witness)
+	commitment, err := proof.Commit(keyShare.params.Profile.proofs(), witness)
 	if err != nil {
 		return nil, err
 	}
 	return &ShareProver{verifier: verifier, keyShare: keyShare, commitment: commitment, rings: &rings, letGo: func() {}}, nil
 }
 
-func (p *ShareProver) newRing() ring { return ring{p.rings.Get(), p.keyShare.profile.Degree()} }
+func (p *ShareProver) newRing() ring { return ring{p.rings.Get(), p.keyShare.params.Profile.Degree()} }
 
 // Warm readies the process's memory and tables for Finish, and keeps them ready
 // until the prover is spent. It decrypts nothing. Call it at most once, and not
@@ -99,13 +100,13 @@ func (p *ShareProver) Warm() error {
 	freeRings, _ := warmRings.Keep()
 	p.rings, p.letGo = &warmRings, freeRings
 	params := p.verifier.job.params
-	zero, err := NewCiphertext(params.Profile, params.Counters)
+	zero, err := NewCiphertext(params.Profile, params.Slots)
 	if err != nil {
 		return err
 	}
 	r := p.newRing()
 	defer r.Release()
-	statement, err := p.verifier.statement(r, zero, make([]byte, field.PackedLen(params.Counters)))
+	statement, err := p.verifier.statement(r, zero, nil, make([]byte, field.PackedLen(params.Slots)))
 	if err != nil {
 		return err
 	}
@@ -120,12 +121,12 @@ func (p *ShareProver) Warm() error {
 // Finish makes the share and erases the prover's secrets. A second call fails
 // with [ErrShareSpent].
 //
-// Call it only with the total that the ledger has committed. Shares of two
-// different ciphertexts under one key, even from two provers, cancel the
-// smudging and expose ballots.
-func (p *ShareProver) Finish(total *Ciphertext) (Share, error) {
+// Call it only with the total, and the groups to withhold, that the ledger has
+// committed. Shares of two different ciphertexts under one key, even from two
+// provers, cancel the smudging and expose ballots.
+func (p *ShareProver) Finish(total *Ciphertext, withheld []uint32) (Share, error) {
 	params := p.verifier.job.params
-	if err := params.checkCiphertext(total); err != nil {
+	if err := errors.Join(params.checkCiphertext(total), params.checkWithheld(withheld)); err != nil {
 		return Share{}, err
 	}
 	if p.spent.Swap(true) {
@@ -135,8 +136,8 @@ func (p *ShareProver) Finish(total *Ciphertext) (Share, error) {
 	r := p.newRing()
 	defer r.Release()
 
-	value := p.keyShare.decrypt(p.rings, total)
-	statement, err := p.verifier.statement(r, total, value)
+	value := p.keyShare.decrypt(p.rings, total, withheld)
+	statement, err := p.verifier.statement(r, total, withheld, value)
 	if err != nil {
 		return Share{}, err
 	}

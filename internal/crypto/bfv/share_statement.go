@@ -22,31 +22,37 @@ type keyShareSource struct {
 //
 //	[c1·x_s] + x_E = d_j
 //
-// where c1 is the total's. It lives as long as r.
-func (v *ShareVerifier) statement(r ring, total *Ciphertext, value []byte) (proof.Statement, error) {
+// where c1 is the total's. In a withheld slot it is 0 = d_j instead. It lives as long as r.
+func (v *ShareVerifier) statement(r ring, total *Ciphertext, withheld []uint32, value []byte) (proof.Statement, error) {
 	p := v.job.params
-	d, valueErr := r.unpack("a share's value", p.Counters, value)
+	d, valueErr := r.unpack("a share's value", p.Slots, value)
 	source, sourceErr := v.source(r)
-	if err := errors.Join(p.checkCiphertext(total), valueErr, sourceErr); err != nil {
+	if err := errors.Join(p.checkCiphertext(total), p.checkWithheld(withheld), valueErr, sourceErr); err != nil {
 		return proof.Statement{}, err
 	}
 	totalC1 := transpose(r.ntt(total.c1()))
 
 	state := v.state
 	state.AbsorbVector(total.elements)
+	state.AbsorbUint(uint64(len(withheld)))
+	for _, group := range withheld {
+		state.AbsorbUint(uint64(group))
+	}
 	state.Absorb(value)
 	return proof.Statement{
 		WitnessLen: source.witnessLen,
-		Equations:  source.equations + p.Counters,
+		Equations:  source.equations + p.Slots,
 		Chain:      state,
 		Transpose: func(dst, weights vector) field.Element {
 			r := r.another()
 			defer r.Release()
 			onSource, onValue := take(&weights, source.equations), weights
+			sum := field.Dot(onValue, d)
+			p.withhold(onValue, withheld)
 			onX := r.Vector(p.width())
 			sumProducts(onX[:r.degree], term{totalC1, r.ntt(onValue)})
 			copy(onX[r.degree:], onValue)
-			return field.Add(source.transpose(r, dst, onSource, onX), field.Dot(onValue, d))
+			return field.Add(source.transpose(r, dst, onSource, onX), sum)
 		},
 	}, nil
 }

@@ -1,6 +1,7 @@
 package bfv
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,11 +40,11 @@ func TestBadSharesAreRefused(t *testing.T) {
 				slice, trits := c.slices[test.owner-1], make([]int8, p.shareWitnessLen())
 				keyShare := must(p.openSlice(c.secrets[test.owner-1], slice, trits))
 				test.cheat(cutShareWitness(p, trits), keyShare)
-				value := keyShare.decrypt(&rings, total)
+				value := keyShare.decrypt(&rings, total, nil)
 
 				verifier := must(c.NewShareVerifier(c.key.Digest(), 1, c.keys[0], slice))
-				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, value)), trits))
-				checkCheat(t, c.shareSystem(c.bySlice(1, slice), total, value), trits, verifier.Verify(total, Share{value, proved}), test.flaws...)
+				proved := must(proof.Prove(profile.proofs(), must(verifier.statement(testRing(t, profile), total, nil, value)), trits))
+				checkCheat(t, c.shareSystem(c.bySlice(1, slice), total, value), trits, verifier.Verify(total, nil, Share{value, proved}), test.flaws...)
 			})
 		}
 	})
@@ -55,13 +56,13 @@ func TestShareIsBound(t *testing.T) {
 	twins := *c.Job
 	twins.members = []Member{c.members[0], c.members[1], c.members[0]}
 	total := c.vote(testVote)
-	share := must(c.prover(1).Finish(total))
+	share := must(c.prover(1).Finish(total, nil))
 	verify := func(job *Job, keyDigest Digest, member int, slice []byte, total *Ciphertext) error {
 		verifier, err := job.NewShareVerifier(keyDigest, member, c.keys[0], slice)
 		if err != nil {
 			return err
 		}
-		return verifier.Verify(total, share)
+		return verifier.Verify(total, nil, share)
 	}
 	key, slice := c.key.Digest(), c.slices[0]
 	otherC0 := must(ParseCiphertext(total.profile, len(total.c0()), total.Bytes())) // No equation mentions c0.
@@ -98,7 +99,7 @@ func TestProverMakesOneShare(t *testing.T) {
 	var racers sync.WaitGroup
 	for range 8 {
 		racers.Go(func() {
-			if _, err := prover.Finish(c.vote(testVote)); err == nil {
+			if _, err := prover.Finish(c.vote(testVote), nil); err == nil {
 				made.Add(1)
 			} else {
 				wantError(t, "a later share", err, ErrShareSpent)
@@ -112,9 +113,42 @@ func TestProverMakesOneShare(t *testing.T) {
 
 	discarded := c.prover(1)
 	discarded.Discard()
-	_, err := discarded.Finish(c.vote(testVote))
+	_, err := discarded.Finish(c.vote(testVote), nil)
 	wantError(t, "a discarded prover", err, ErrShareSpent)
 	if deviation(prover.keyShare.x) != 0 || deviation(discarded.keyShare.x) != 0 {
 		t.Error("a key share was not erased")
+	}
+}
+
+func TestSharesOmitAndBindTheWithheldGroups(t *testing.T) {
+	c := newCommittee(Spec{Toy, 3, 2, 100, 100, 3, testQuestions})
+	p, withheld := c.params, []uint32{0, 2}
+	total, block := c.verifiedVote(t, Voter{Weight: 1}, testAnswers), p.Slots/4
+	anchored, anchor := c.anchoredProver(1)
+	for prover, verifier := range map[*ShareProver]*ShareVerifier{c.prover(1): c.verifier(1), anchored: must(c.verifier(1).VerifyAnchor(anchor))} {
+		for _, bad := range [][]uint32{{3}, {2, 0}, {1, 1}} {
+			_, err := prover.Finish(total, bad)
+			wantError(t, "no list of groups", err, ErrMalformed)
+		}
+		share := must(prover.Finish(total, withheld))
+		for slot, d := range refOfBytes(share.Value) {
+			if (d == 0) != (slot/block%2 == 1) {
+				t.Errorf("slot %d is %d", slot, d)
+			}
+		}
+		wantError(t, "the same groups", verifier.Verify(total, withheld, share), nil)
+		for _, other := range [][]uint32{nil, {0}, {0, 1, 2}} {
+			wantError(t, "other groups", verifier.Verify(total, other, share), ErrBadProof)
+		}
+	}
+
+	// A member cannot pass off a share that discloses a withheld group.
+	trits := make([]int8, p.shareWitnessLen())
+	value := must(p.openSlice(c.secrets[0], c.slices[0], trits)).decrypt(&rings, total, nil)
+	proved := must(proof.Prove(proof.Toy, must(c.verifier(1).statement(testRing(t, Toy), total, withheld, value)), trits))
+	checkCheat(t, c.shareSystem(c.bySlice(1, c.slices[0]), total, value, withheld...), trits, c.verifier(1).Verify(total, withheld, Share{value, proved}), "d_j")
+
+	if counts := must(p.interpolate(total.C0(), c.verifiedShares(t, total, span(1, 2), withheld...))); slices.Equal(counts[block:2*block], testVote) {
+		t.Error("the shares give a withheld group's counts")
 	}
 }

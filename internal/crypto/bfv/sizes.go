@@ -3,6 +3,7 @@ package bfv
 import (
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/crypto/proof"
+	"github.com/quorumglass/quorumglass/internal/crypto/shortproof"
 )
 
 // SeedSize is the length of the secret from which a key, or an encryption's randomness, is derived.
@@ -18,7 +19,7 @@ func (p *Params) CiphertextSize() int { return field.PackedLen(p.width()) }
 func (p *Params) SliceSize() int { return field.PackedLen(p.sliceLen()) }
 
 // ShareValueSize is the exact size of a share's value, and of a ciphertext's C0.
-func (p *Params) ShareValueSize() int { return field.PackedLen(p.Counters) }
+func (p *Params) ShareValueSize() int { return field.PackedLen(p.Slots) }
 
 // MaxDealingSize bounds a dealing with its proof. Proofs vary a little in length.
 func (p *Params) MaxDealingSize() int {
@@ -26,7 +27,9 @@ func (p *Params) MaxDealingSize() int {
 }
 
 // MaxVoteProofSize bounds the proof that [Job.EncryptVote] makes.
-func (p *Params) MaxVoteProofSize() int { return proof.MaxSize(p.Profile.proofs(), p.voteWitnessLen()) }
+func (p *Params) MaxVoteProofSize() int {
+	return shortproof.MaxSize(p.Profile.voteProofs(), p.committedLen(), p.checkedLen())
+}
 
 // AnchorBodySize is the exact size of an anchor without its proof.
 func (p *Params) AnchorBodySize() int { return field.PackedLen(p.anchorBodyLen()) }
@@ -44,8 +47,8 @@ func (p *Params) MaxShareProofSize() int {
 // dealingBodySize is the size of a dealing without its proof.
 func (p *Params) dealingBodySize() int { return p.Profile.KeySize() + p.Members*p.SliceSize() }
 
-// width is N + k, the length of a polynomial followed by one entry for each counter.
-func (p *Params) width() int { return p.Profile.Degree() + p.Counters }
+// width is N + k, the length of a polynomial followed by one entry for each slot.
+func (p *Params) width() int { return p.Profile.Degree() + p.Slots }
 
 // sliceLen is the number of elements in C1‖C2‖C3.
 func (p *Params) sliceLen() int { return p.Profile.Degree() + 2*p.width() }

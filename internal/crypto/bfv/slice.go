@@ -66,8 +66,8 @@ func (p *Params) AddSlices(dealt [][]byte) ([]byte, error) {
 
 // A keyShare is a member's Shamir share of a job's secret key and smudging noise.
 type keyShare struct {
-	profile Profile
-	x       vector // x_s‖x_E
+	params *Params
+	x      vector // x_s‖x_E
 }
 
 // openSlice decrypts a member's slice, and writes the witness of its share.
@@ -104,18 +104,19 @@ func (p *Params) openSlice(secret *OperatorSecret, data []byte, witness []int8) 
 	}
 	noiseDigits.split(w.v2, v2)
 	noiseDigits.split(w.v3, v3)
-	return &keyShare{profile: p.Profile, x: x}, nil
+	return &keyShare{params: p, x: x}, nil
 }
 
 // decrypt returns d_j = [c1·x_s] + x_E, the value of a share of c, with no
 // proof. c must be of the key share's job. Two values from one key share
 // cancel its smudging, so whoever publishes them gives the key share away.
-func (s *keyShare) decrypt(pool *field.Pool, c *Ciphertext) []byte {
-	r := ring{pool.Get(), s.profile.Degree()}
+func (s *keyShare) decrypt(pool *field.Pool, c *Ciphertext, withheld []uint32) []byte {
+	r := ring{pool.Get(), s.params.Profile.Degree()}
 	defer r.Release()
 	xs, xE := s.x[:r.degree], s.x[r.degree:]
 	d := r.product(r.ntt(c.c1()), r.ntt(xs))[:len(xE)]
 	field.AddVec(d, d, xE)
+	s.params.withhold(d, withheld)
 	return field.AppendPacked(nil, d)
 }
 

@@ -13,13 +13,21 @@ type MemberValue struct {
 	Value  []byte
 }
 
-// Tally returns the k counts from the total's [Ciphertext.C0] and the values
-// of exactly t verified shares. Any t give the same counts.
-func (p *Params) Tally(c0 []byte, shares []MemberValue) ([]uint64, error) {
+// Tally returns the [Params.CountsLen] counts from the total's [Ciphertext.C0] and the values of
+// exactly t verified shares. Any t give the same counts. Those of withheld groups are zero.
+func (p *Params) Tally(c0 []byte, withheld []uint32, shares []MemberValue) ([]uint64, error) {
 	if len(shares) != p.Threshold {
 		return nil, fmt.Errorf("%w: %d shares, and a tally takes %d", ErrThreshold, len(shares), p.Threshold)
 	}
-	return p.interpolate(c0, shares)
+	if err := p.checkWithheld(withheld); err != nil {
+		return nil, err
+	}
+	counts, err := p.interpolate(c0, shares)
+	if err != nil {
+		return nil, err
+	}
+	p.withhold(counts, withheld)
+	return counts, nil
 }
 
 // interpolate is [Params.Tally] for any number of values. From fewer than t it returns noise.
@@ -34,7 +42,7 @@ func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) 
 		}
 		members = append(members, share.Member)
 	}
-	sum, value := make(vector, p.Counters), make(vector, p.Counters)
+	sum, value := make(vector, p.Slots), make(vector, p.Slots)
 	if err := unpack("the total's c0", sum, c0); err != nil {
 		return nil, err
 	}
@@ -47,12 +55,12 @@ func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) 
 	return p.round(sum), nil
 }
 
-// round takes the noise off Δ·count + noise. The sum modulo q brings a count
-// of zero with negative noise back from just below q.
+// round takes the noise off every slot.
 func (p *Params) round(noisy vector) []uint64 {
-	counts := make([]uint64, len(noisy))
-	for i, x := range noisy {
-		counts[i] = field.Add(x, p.Delta/2) / p.Delta
+	counts := make([]uint64, p.CountsLen())
+	for i := range counts {
+		c := p.counters[i%len(p.counters)]
+		counts[i] = c.decode(take(&noisy, c.slots))
 	}
 	return counts
 }

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/crypto/question/questiontest"
 )
 
 func TestEveryCommitteeSizeTallies(t *testing.T) {
@@ -24,7 +27,7 @@ func TestEveryCommitteeSizeTallies(t *testing.T) {
 func TestMostCounters(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		spec := testSpec(profile, 3, 2)
-		spec.Questions = []Question{{Options: profile.MaxCounters(), Max: profile.MaxCounters()}}
+		spec.Questions = []question.Question{{Options: profile.MaxSlots(), Max: profile.MaxSlots()}}
 		testOnePoll(t, spec)
 	})
 }
@@ -32,32 +35,80 @@ func TestMostCounters(t *testing.T) {
 // testOnePoll takes one weighted vote through every proof, and has the last t members decrypt it.
 func testOnePoll(t *testing.T, spec Spec) {
 	c := newCommittee(spec)
-	p := c.params
-	vote := randomVote(p)
-	ciphertext, proved, err := c.EncryptVote(c.key, testCredential, vote, randomSeed())
-	if err != nil {
-		t.Fatal(err)
-	}
-	total := must(NewCiphertext(p.Profile, p.Counters))
-	total.AddWeighted(must(c.VerifyVote(c.key, testCredential, ciphertext, proved)), 7)
-
-	counts := must(p.Tally(total.C0(), c.verifiedShares(t, total, span(p.Members-p.Threshold+1, p.Members))))
-	for i, picked := range vote {
-		if counts[i] != 7*picked {
-			t.Fatalf("counted %v from 7 times %v", counts, vote)
-		}
+	p, answers := c.params, randomAnswers(c.params)
+	total := c.verifiedVote(t, Voter{Weight: 7}, answers)
+	counts := must(p.Tally(total.C0(), nil, c.verifiedShares(t, total, span(p.Members-p.Threshold+1, p.Members))))
+	if want := plainCounts(p, answers).scaled(7); !slices.Equal(counts, want) {
+		t.Fatalf("counted %v, want %v", counts, want)
 	}
 }
 
-func randomVote(p *Params) (vote Vote) {
-	for _, q := range p.Questions {
-		counters := make(Vote, q.Options)
-		for _, option := range rand.Perm(q.Options)[:q.Min+rand.IntN(q.Max-q.Min+1)] {
-			counters[option] = 1
-		}
-		vote = append(vote, counters...)
+func (c *committee) verifiedVote(t *testing.T, v Voter, answers []question.Answer) *Ciphertext {
+	t.Helper()
+	ciphertext, proved, err := c.EncryptVote(c.key, v, answers, randomSeed())
+	if err != nil {
+		t.Fatal(err)
 	}
-	return vote
+	return must(c.VerifyVote(c.key, v, ciphertext, proved))
+}
+
+func randomAnswers(p *Params) (answers []question.Answer) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	for _, q := range p.Questions {
+		answers = append(answers, questiontest.Random(random, q))
+	}
+	return answers
+}
+
+// plainCounts returns one block of counts.
+func plainCounts(p *Params, answers []question.Answer) (counts ref) {
+	for i, q := range p.Questions {
+		counts = append(counts, questiontest.Counters(q, answers[i])...)
+	}
+	return counts
+}
+
+func randomVote(p *Params) []uint64 { return must(p.Counts(testVoter, randomAnswers(p))) }
+
+// Each poll has real dealings, ballots with their proofs, and shares. Its weights add up to M exactly.
+func TestEveryKindTalliesByGroup(t *testing.T) {
+	bothProfiles(t, func(t *testing.T, profile Profile) {
+		for _, q := range questiontest.EveryKind {
+			const ballots, heavy = 9, 1 << 36
+			c := newCommittee(Spec{profile, 3, 2, ballots, heavy + ballots - 1, 3, []question.Question{q}})
+			p, withheld := c.params, []uint32{1}
+			total, blocks := must(NewCiphertext(profile, p.Slots)), slices.Repeat([]ref{make(ref, len(p.counters))}, 4)
+			for i := range uint32(ballots) {
+				v, answers := Voter{Weight: 1, Group: i % 3}, randomAnswers(p)
+				if i == 5 {
+					v.Weight = heavy
+				}
+				total.Add(c.verifiedVote(t, v, answers))
+				counts := plainCounts(p, answers).scaled(v.Weight)
+				blocks[0] = blocks[0].plus(counts)
+				if v.Group != withheld[0] {
+					blocks[1+v.Group] = blocks[1+v.Group].plus(counts)
+				}
+			}
+			got := must(p.Tally(total.C0(), withheld, c.verifiedShares(t, total, span(2, 3), withheld...)))
+			if want := slices.Concat(blocks...); !slices.Equal(got, want) || p.Slots == len(got) {
+				t.Errorf("%+v in %d slots: counted %v, want %v", q, p.Slots, got, want)
+			}
+		}
+	})
+}
+
+func TestTheLargestQuestionsTally(t *testing.T) {
+	for _, q := range []question.Question{
+		{Kind: question.Ranking, Options: 23},
+		{Kind: question.Ranking, Options: 16, Ties: true},
+		{Kind: question.Borda, Options: 40},
+		{Kind: question.Number, Options: 1, Max: 212_000, Variance: true},
+		{Kind: question.Budget, Options: 16, Max: question.MaxValue},
+		{Kind: question.Quadratic, Options: 16, Max: question.MaxCredits},
+	} {
+		testOnePoll(t, Spec{Standard, 3, 2, 50000, 50000, 0, []question.Question{q}})
+	}
 }
 
 // Members 7 to 10 deal nothing. The ballots carry no proofs here, which the
@@ -70,7 +121,7 @@ func TestAnyThresholdTalliesAFullPoll(t *testing.T) {
 		}
 		c := newCommittee(testSpec(profile, 10, 6))
 		p := c.params
-		total, want := must(NewCiphertext(profile, p.Counters)), make([]uint64, p.Counters)
+		total, want := must(NewCiphertext(profile, p.Slots)), make([]uint64, p.CountsLen())
 		for range ballots {
 			vote := randomVote(p)
 			total.Add(c.vote(vote))
@@ -81,7 +132,7 @@ func TestAnyThresholdTalliesAFullPoll(t *testing.T) {
 		tried := 0
 		for _, shares := range subsets(c.verifiedShares(t, total, span(1, 10)), 6) {
 			rand.Shuffle(len(shares), func(a, b int) { shares[a], shares[b] = shares[b], shares[a] })
-			if got := must(p.Tally(total.C0(), shares)); !slices.Equal(got, want) {
+			if got := must(p.Tally(total.C0(), nil, shares)); !slices.Equal(got, want) {
 				t.Fatalf("shares %v tally %v, want %v", shares, got, want)
 			}
 			tried++
@@ -122,7 +173,7 @@ func TestTallyRefusals(t *testing.T) {
 		"a short value":  {total.C0(), []MemberValue{s[0], s[1], {3, s[2].Value[1:]}}, ErrMalformed},
 		"c1 as well":     {total.Bytes(), s[:3], ErrMalformed},
 	} {
-		_, err := c.params.Tally(test.c0, test.shares)
+		_, err := c.params.Tally(test.c0, nil, test.shares)
 		wantError(t, name, err, test.want)
 	}
 }

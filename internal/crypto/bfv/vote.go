@@ -4,138 +4,159 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
-	"github.com/quorumglass/quorumglass/internal/crypto/proof"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+	"github.com/quorumglass/quorumglass/internal/crypto/shortproof"
+	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
-// A Vote has one entry for each counter, over all questions in order: 1 if picked, else 0.
-type Vote []uint64
+// A Voter is whom a vote is proved for.
+type Voter struct {
+	// Credential is only bound to the proof, so that nobody can cast a copy as their own.
+	Credential []byte
+	Weight     uint64
+	Group      uint32 // 0 in a job without groups
+}
 
-func (p *Params) checkVoteLen(vote Vote) error {
-	if len(vote) != p.Counters {
-		return fmt.Errorf("%w: %d entries for %d counters", ErrIllegalVote, len(vote), p.Counters)
+// CheckVoter refuses with [ErrIllegalVote] a weight or a group that the job does not have.
+func (p *Params) CheckVoter(v Voter) error {
+	if v.Weight < 1 || v.Weight > p.MaxWeight {
+		return fmt.Errorf("%w: weight %d is not in 1…%d", ErrIllegalVote, v.Weight, p.MaxWeight)
+	}
+	if uint64(v.Group) >= uint64(max(p.Groups, 1)) {
+		return fmt.Errorf("%w: group %d is not one of the job's %d", ErrIllegalVote, v.Group, p.Groups)
 	}
 	return nil
 }
 
-// CheckVote refuses with [ErrIllegalVote] a vote that the questions do not
-// allow. It takes the same path through every legal vote.
-func (p *Params) CheckVote(vote Vote) error {
-	if err := p.checkVoteLen(vote); err != nil {
-		return err
-	}
-	rest := []uint64(vote)
-	for i, q := range p.Questions {
-		picks := 0
-		for _, picked := range take(&rest, q.Options) {
-			if picked > 1 {
-				return fmt.Errorf("%w: question %d has a counter above 1", ErrIllegalVote, i+1)
-			}
-			picks += int(picked)
-		}
-		if picks < q.Min || picks > q.Max {
-			return fmt.Errorf("%w: question %d takes %d to %d picks", ErrIllegalVote, i+1, q.Min, q.Max)
+// eachCount gives the one or two counts that each of a block's counters adds to: everyone's, and the voter's group's.
+func (p *Params) eachCount(v Voter, visit func(counter, count int)) {
+	for counter := range p.counters {
+		visit(counter, counter)
+		if p.Groups > 0 {
+			visit(counter, (1+int(v.Group))*len(p.counters)+counter)
 		}
 	}
-	return nil
 }
 
-// Encrypt encrypts any k values, taken modulo q, and proves nothing. Its
-// randomness is derived from seed, which must be secret and used for one vote.
-func (j *Job) Encrypt(key *Key, vote Vote, seed [SeedSize]byte) (*Ciphertext, error) {
+// Counts returns what a voter's answers add to the tally.
+func (p *Params) Counts(v Voter, answers []question.Answer) ([]uint64, error) {
+	vote, err := p.encode(v, answers)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(vote)
+	return p.countsOf(v, vote), nil
+}
+
+func (p *Params) encode(v Voter, answers []question.Answer) (question.Vote, error) {
+	if err := p.CheckVoter(v); err != nil {
+		return nil, err
+	}
+	return question.Encode(p.Questions, answers)
+}
+
+func (p *Params) countsOf(v Voter, vote question.Vote) vector {
+	counts, forms := make(vector, p.CountsLen()), p.rule().Counters
+	p.eachCount(v, func(counter, count int) { counts[count] = field.Mul(v.Weight, valueOf(forms[counter], vote)) })
+	return counts
+}
+
+// Encrypt encrypts any counts below q, and proves nothing. Its randomness is
+// derived from seed, which must be secret and used for one vote.
+func (j *Job) Encrypt(key *Key, counts []uint64, seed [SeedSize]byte) (*Ciphertext, error) {
 	if err := j.params.checkKey(key); err != nil {
 		return nil, err
 	}
-	if err := j.params.checkVoteLen(vote); err != nil {
-		return nil, err
+	if len(counts) != j.params.CountsLen() {
+		return nil, fmt.Errorf("%w: %d counts for a tally of %d", ErrIllegalVote, len(counts), j.params.CountsLen())
 	}
-	witness := j.deriveVoteWitness(key, seed)
-	defer clear(witness)
-	return j.encrypt(key, vote, witness), nil
+	r := newRing(j.params.Profile)
+	defer r.Release()
+	return j.encrypt(key, counts, j.deriveVoteNoise(r, key, seed)), nil
 }
 
-// EncryptVote is [Job.Encrypt] with a proof that the vote is legal. The proof
-// is bound to the credential, so that nobody can cast a copy as their own.
-func (j *Job) EncryptVote(key *Key, credential []byte, vote Vote, seed [SeedSize]byte) (ciphertext, proved []byte, err error) {
+// EncryptVote encrypts a voter's answers, with a proof that they are legal. Both
+// follow from the arguments alone. seed must be secret and used for one vote.
+func (j *Job) EncryptVote(key *Key, v Voter, answers []question.Answer, seed [SeedSize]byte) (ciphertext, proved []byte, err error) {
 	p := j.params
 	if err := p.checkKey(key); err != nil {
 		return nil, nil, err
 	}
-	if err := p.CheckVote(vote); err != nil {
+	vote, err := p.encode(v, answers)
+	if err != nil {
 		return nil, nil, err
 	}
-	witness := j.deriveVoteWitness(key, seed)
-	defer clear(witness)
-	p.writeVoteBits(witness, vote)
+	defer clear(vote)
+	r := newRing(p.Profile)
+	defer r.Release()
+	noise, counts := j.deriveVoteNoise(r, key, seed), p.countsOf(v, vote)
+	defer clear(counts)
 
-	c := j.encrypt(key, vote, witness)
+	c := j.encrypt(key, counts, noise)
 	ciphertext = c.Bytes()
-	proved, err = proof.Prove(p.Profile.proofs(), j.voteStatement(key, credential, c, ciphertext), witness)
+	statement, z := j.voteStatement(key, v, c, ciphertext), p.voteTrits(r, noise, vote)
+	// The masks follow from the statement too, so two ballots from one seed never share them.
+	bound := statement.Chain.Digest()
+	random := secretStream(labelVoteMasks, bound[:], seed[:])
+	defer random.Wipe()
+	proved, err = shortproof.Prove(p.Profile.voteProofs(), statement, z[:p.committedLen()], z, random)
 	return ciphertext, proved, err
 }
 
 // VerifyVote checks what [Job.EncryptVote] made, and returns the decoded ciphertext.
-func (j *Job) VerifyVote(key *Key, credential, ciphertext, proved []byte) (*Ciphertext, error) {
+func (j *Job) VerifyVote(key *Key, v Voter, ciphertext, proved []byte) (*Ciphertext, error) {
 	p := j.params
 	if err := p.checkKey(key); err != nil {
 		return nil, err
 	}
-	c, err := ParseCiphertext(p.Profile, p.Counters, ciphertext)
+	if err := p.CheckVoter(v); err != nil {
+		return nil, err
+	}
+	c, err := ParseCiphertext(p.Profile, p.Slots, ciphertext)
 	if err != nil {
 		return nil, err
 	}
-	if err := p.Profile.verify("vote", j.voteStatement(key, credential, c, ciphertext), proved); err != nil {
-		return nil, err
+	if err := shortproof.Verify(p.Profile.voteProofs(), j.voteStatement(key, v, c, ciphertext), proved); err != nil {
+		return nil, fmt.Errorf("%w: vote: %w", ErrBadProof, err)
 	}
 	return c, nil
 }
 
-// deriveVoteWitness returns a witness with the encryption's randomness in place, but not yet the vote.
-func (j *Job) deriveVoteWitness(key *Key, seed [SeedSize]byte) []int8 {
+// voteNoise is the randomness of an encryption.
+type voteNoise struct {
+	u, e1 vector
+	e0    vector // its digits
+}
+
+// deriveVoteNoise returns vectors that live as long as r.
+func (j *Job) deriveVoteNoise(r ring, key *Key, seed [SeedSize]byte) voteNoise {
 	random := secretStream(labelEncryption, j.digest[:], key.digest[:], seed[:])
 	defer random.Wipe()
-	witness := make([]int8, j.params.voteWitnessLen())
-	w := cutVoteWitness(j.params, witness)
-	random.Trits(w.u)
-	random.Trits(w.e1)
-	random.Trits(w.e0)
-	return witness
+	trits := make([]int8, 2*r.degree+voteNoiseDigits.count*j.params.Slots)
+	defer clear(trits)
+	random.Trits(trits)
+	all := r.fromTrits(trits)
+	return voteNoise{u: take(&all, r.degree), e1: take(&all, r.degree), e0: all}
 }
 
-// writeVoteBits writes a legal vote, and the slack that tops each question up to its Max.
-func (p *Params) writeVoteBits(witness []int8, vote []uint64) {
-	w := cutVoteWitness(p, witness)
-	counter, slack := 0, 0
-	for _, q := range p.Questions {
-		missing := int64(q.Max)
-		for _, picked := range take(&vote, q.Options) {
-			setBit(w.vote, counter, int64(picked))
-			missing -= int64(picked)
-			counter++
-		}
-		for i := range int64(q.Max - q.Min) {
-			setBit(w.slack, slack, below(i, missing))
-			slack++
-		}
-	}
-}
-
-func setBit(b bits[int8], i int, bit int64) { b.x[i], b.xPrime[i] = int8(bit), int8(bit-1) }
-
-// encrypt returns c1 = a·u + e1 and c0 = [b·u] + e0 + Δ·m.
-func (j *Job) encrypt(key *Key, vote Vote, witness []int8) *Ciphertext {
+// encrypt returns c1 = a·u + e1 and c0 = [b·u] + e0 + m, where m spreads each count over its slots.
+func (j *Job) encrypt(key *Key, counts vector, noise voteNoise) *Ciphertext {
 	p := j.params
 	r := newRing(p.Profile)
 	defer r.Release()
-	w := cutVoteWitness(p, witness)
-	m := r.Vector(p.Counters)
-	for i, value := range vote {
-		m[i] = value % field.Q
-	}
-	u := r.ntt(r.fromTrits(w.u))
+	u, m := r.ntt(noise.u), r.Vector(p.Slots)
+	field.Combine(m, voteNoiseDigits.places(), field.AsMatrix(noise.e0, p.Slots))
+	p.eachSlot(func(slot, count int, scale field.Element) {
+		m[slot] = field.Add(m[slot], field.Mul(scale, counts[count]))
+	})
 
 	c := &Ciphertext{profile: p.Profile, elements: make(vector, p.width())}
-	field.AddVec(c.c1(), r.product(j.a().forward, u), r.fromTrits(w.e1))
-	field.AddVec(c.c0(), r.product(key.b().forward, u)[:p.Counters], voteNoiseDigits.join(r, w.e0))
-	field.ScaleAddVec(c.c0(), m, p.Delta)
+	field.AddVec(c.c1(), r.product(j.a().forward, u), noise.e1)
+	field.AddVec(c.c0(), r.product(key.b().forward, u)[:p.Slots], m)
 	return c
+}
+
+// secretStream expands a secret seed, which is the last of the fields. The caller must Wipe it.
+func secretStream(label string, fields ...[]byte) *transcript.Stream {
+	return transcript.Expand(chainOf(label, fields...).Digest())
 }

@@ -28,12 +28,6 @@ type Stream struct {
 func Secret() *Stream {
 	var seed [32]byte
 	rand.Read(seed[:])
-	defer clear(seed[:])
-	return SecretFrom(seed)
-}
-
-// SecretFrom is Secret with a given seed, for secrets that must be derived again.
-func SecretFrom(seed [32]byte) *Stream {
 	source := mathrand.NewChaCha8(seed)
 	clear(seed[:])
 	return &Stream{

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 var network = [32]byte{1}
@@ -33,13 +34,13 @@ func (q *quorumglass) makeKey() {
 		seats = append(seats, bfv.Member{Identity: identity, KeyDigest: key.Digest()})
 	}
 	params := must(bfv.NewParams(bfv.Spec{
-		Profile: bfv.Standard, Members: members, Threshold: threshold, MaxWeight: maxVoters,
-		Questions: []bfv.Question{{Options: options, Min: 1, Max: 1}},
+		Profile: bfv.Standard, Members: members, Threshold: threshold, MaxBallots: maxVoters, MaxWeight: maxVoters,
+		Questions: []question.Question{{Options: options, Min: 1, Max: 1}},
 	}))
 	registrar, signer, err := ed25519.GenerateKey(nil)
 	check(err)
 	q.signer = signer
-	q.poll = ballot.Poll{Job: must(bfv.NewJob(network, [32]byte{2}, params, seats)), Registrar: registrar, MaxVoters: maxVoters}
+	q.poll = ballot.Poll{Job: must(bfv.NewJob(network, [32]byte{2}, params, seats)), Registrar: registrar}
 	for dealer := 1; dealer <= threshold; dealer++ {
 		q.dealings = append(q.dealings, must(q.poll.Job.Deal(dealer, q.keys)))
 	}
@@ -58,28 +59,26 @@ func (q *quorumglass) sumDealings() {
 
 func (q *quorumglass) makeBallot(voter, choice int) []byte {
 	if _, issued := q.passes[voter]; !issued {
-		q.passes[voter] = ballot.IssuePass(q.signer, network, q.poll.Number, uint32(voter), 1)
+		q.passes[voter] = ballot.IssuePass(q.signer, network, ballot.Terms{Job: q.poll.Number, Serial: uint32(voter), Weight: 1})
 	}
-	vote := make(bfv.Vote, options)
-	vote[choice] = 1
-	data, _, err := q.poll.Make(q.passes[voter], vote)
+	data, _, err := q.poll.Make(q.passes[voter], []question.Answer{{choice}})
 	return must(data, err)
 }
 
 func (q *quorumglass) verifyBallot(data []byte) { must(q.poll.Verify(data)) }
 
 func (q *quorumglass) add(ballots [][]byte) {
-	q.total = must(bfv.NewCiphertext(bfv.Standard, options))
+	q.total = must(bfv.NewCiphertext(bfv.Standard, q.poll.Job.Params().Slots))
 	for _, data := range ballots {
 		parts := must(ballot.Split(q.poll.Job.Params(), data))
-		q.total.Add(must(bfv.ParseCiphertext(bfv.Standard, options, parts.Ciphertext)))
+		q.total.Add(must(bfv.ParseCiphertext(bfv.Standard, q.poll.Job.Params().Slots, parts.Ciphertext)))
 	}
 }
 
 func (q *quorumglass) decrypt() []uint64 {
 	for member := members - threshold + 1; member <= members; member++ {
 		prover := must(q.poll.Job.PrepareShare(q.poll.Key.Digest(), member, q.secrets[member-1], q.slices[member-1]))
-		q.shares[member] = must(prover.Finish(q.total))
+		q.shares[member] = must(prover.Finish(q.total, nil))
 	}
 	return q.tally(q.total)
 }
@@ -88,24 +87,24 @@ func (q *quorumglass) tally(total *bfv.Ciphertext) []uint64 {
 	var values []bfv.MemberValue
 	for member, share := range q.shares {
 		verifier := must(q.poll.Job.NewShareVerifier(q.poll.Key.Digest(), member, q.keys[member-1], q.slices[member-1]))
-		check(verifier.Verify(total, share))
+		check(verifier.Verify(total, nil, share))
 		values = append(values, bfv.MemberValue{Member: member, Value: share.Value})
 	}
-	return must(q.poll.Job.Params().Tally(total.C0(), values))
+	return must(q.poll.Job.Params().Tally(total.C0(), nil, values))
 }
 
 // audit redoes every proof, signature and sum of the poll. It leaves out the
 // ledger's log, the draw and the fee, which the other systems do not have.
 func (q *quorumglass) audit(ballots [][]byte) []uint64 {
 	q.sumDealings()
-	total, voted := must(bfv.NewCiphertext(bfv.Standard, options)), map[uint32]bool{}
+	total, voted := must(bfv.NewCiphertext(bfv.Standard, q.poll.Job.Params().Slots)), map[uint32]bool{}
 	for _, data := range ballots {
 		b := must(q.poll.Verify(data))
 		if voted[b.Serial] {
 			panic("a voter voted twice")
 		}
 		voted[b.Serial] = true
-		total.AddWeighted(b.Ciphertext, b.Weight)
+		total.Add(b.Ciphertext)
 	}
 	return q.tally(total)
 }

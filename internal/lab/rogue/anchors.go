@@ -77,9 +77,9 @@ func (g *gang) attackAnchors(ctx context.Context, t, other *target) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	right, err1 := set[0].Finish(total)
-	unset, err2 := second.Finish(total)
-	ofOther, err3 := set[1].Finish(stuffed)
+	right, err1 := set[0].Finish(total, nil)
+	unset, err2 := second.Finish(total, nil)
+	ofOther, err3 := set[1].Finish(stuffed, nil)
 	if err := errors.Join(err1, err2, err3); err != nil {
 		return err
 	}

@@ -150,7 +150,7 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 	}
 	send := func(rogue int, share bfv.Share) error { return g.sendShare(ctx, g.identities[rogue], t.record, share) }
 	g.ExpectRefusal("a share of one voter's ballot, before the close", send(0, ofBallot), tooEarly)
-	g.ExpectRefusal("a result before the close", g.sendResult(ctx, t.record, t.vote(1)), tooEarly)
+	g.ExpectRefusal("a result before the close", g.sendResult(ctx, t.record, t.forFirst(1)), tooEarly)
 
 	for _, poll := range []int{forged, seized} {
 		if _, err := trial.Reach(ctx, g.scene, poll, api.Stage_STAGE_DECRYPTING); err != nil {
@@ -184,7 +184,7 @@ func (g *gang) attackShares(ctx context.Context, t, other *target) error {
 	}
 	g.Expect(true, "five true shares, made in the same way, for another poll", "accepted: a rogue is its combiner")
 	g.ExpectRefusal("a sixth share from the five", g.sendShare(ctx, g.identities[0], other.record, foreign), api.Reason_REASON_DUPLICATE)
-	g.ExpectRefusal("a result from five shares", g.sendResult(ctx, other.record, other.vote(1)), tooEarly)
+	g.ExpectRefusal("a result from five shares", g.sendResult(ctx, other.record, other.forFirst(1)), tooEarly)
 	return nil
 }
 

@@ -122,7 +122,7 @@ func (g *gang) shareAs(ctx context.Context, job *api.Job, identity []byte, of *b
 	if err != nil {
 		return bfv.Share{}, err
 	}
-	return prover.Finish(of)
+	return prover.Finish(of, job.GetClosed().GetWithheld())
 }
 
 // seatOf returns what a member needs to open its key share.

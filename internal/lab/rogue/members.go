@@ -211,7 +211,7 @@ func (g *gang) total(ctx context.Context, job *api.Job) (*bfv.Ciphertext, error)
 	if err != nil {
 		return nil, err
 	}
-	return bfv.ParseCiphertext(params.Profile, params.Counters, response.GetTotal())
+	return bfv.ParseCiphertext(params.Profile, params.Slots, response.GetTotal())
 }
 
 func (g *gang) review(j *check.Judgement) {

@@ -54,18 +54,19 @@ func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error)
 
 // pass returns the real credential of a corrupt voter: one of the last two serials.
 func (t *target) pass(which uint32) client.Pass {
-	return t.scene.Client.Issue(t.scene.Registrar, t.Number, t.MaxVoters-1-which, 1)
+	return t.scene.Client.Issue(t.scene.Registrar, t.Number, t.Job.Params().MaxBallots-1-which, 1)
 }
 
-func (t *target) vote(first uint64) bfv.Vote {
-	vote := make(bfv.Vote, t.Job.Params().Counters)
-	vote[0] = first
-	return vote
+// forFirst returns counts in which only the first option has votes.
+func (t *target) forFirst(votes uint64) []uint64 {
+	counts := make([]uint64, t.Job.Params().CountsLen())
+	counts[0] = votes
+	return counts
 }
 
 // validBallot makes a corrupt voter's ballot, with nothing wrong with it.
 func (t *target) validBallot(which uint32) ([]byte, *ballot.Ballot, error) {
-	data, _, err := t.Make(t.pass(which), t.vote(1))
+	data, _, err := t.Make(t.pass(which), []client.Answer{{0}})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -77,7 +78,7 @@ func (t *target) validBallot(which uint32) ([]byte, *ballot.Ballot, error) {
 func (t *target) thousandVotes() (*bfv.Ciphertext, error) {
 	var seed [bfv.SeedSize]byte
 	rand.Read(seed[:])
-	return t.Job.Encrypt(t.Key, t.vote(1000), seed)
+	return t.Job.Encrypt(t.Key, t.forFirst(1000), seed)
 }
 
 // honest returns the numbers of the members who run the product's own code.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -125,7 +126,7 @@ type thief struct {
 	ballots []*ballot.Ballot
 
 	secrets []*bfv.OperatorSecret // by member, from 0
-	votes   map[uint32]bfv.Vote
+	votes   map[uint32][]uint64
 }
 
 func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, error) {
@@ -134,7 +135,7 @@ func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, erro
 		return nil, err
 	}
 	crypto := opened.Crypto()
-	t := &thief{job: job, context: crypto.Job, votes: map[uint32]bfv.Vote{}}
+	t := &thief{job: job, context: crypto.Job, votes: map[uint32][]uint64{}}
 	request := &api.GetSlicesRequest{Job: job.GetId()}
 	for i, m := range job.GetDrawn().GetCommittee() {
 		key, err := PinnedKey(scene, m)
@@ -162,7 +163,9 @@ func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, erro
 				return nil, err
 			}
 			t.ballots = append(t.ballots, b)
-			if t.votes[b.Serial], err = ballot.Encode(records.Contests(job.Spec()), []ballot.Answer{submissions[b.Serial].Answer}); err != nil {
+			voter, answers := bfv.Voter{Weight: b.Weight, Group: b.Group}, []client.Answer{submissions[b.Serial].Answer}
+			t.votes[b.Serial], err = t.context.Params().Counts(voter, answers)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -219,7 +222,7 @@ func (t *thief) open(members []int) (opened int, err error) {
 			if err != nil {
 				return 0, err
 			}
-			share, err := prover.Finish(b.Ciphertext)
+			share, err := prover.Finish(b.Ciphertext, nil)
 			if err != nil {
 				return 0, err
 			}
@@ -233,8 +236,8 @@ func (t *thief) open(members []int) (opened int, err error) {
 		}
 		if slices.ContainsFunc([][]bfv.MemberValue{values[:alone], values}, func(values []bfv.MemberValue) bool {
 			params := *t.context.Params()
-			params.Threshold = len(values)                       // or it would not even try
-			counts, _ := params.Tally(b.Ciphertext.C0(), values) // what it cannot decode it has not opened
+			params.Threshold = len(values)                            // or it would not even try
+			counts, _ := params.Tally(b.Ciphertext.C0(), nil, values) // what it cannot decode it has not opened
 			return slices.Equal(counts, t.votes[b.Serial])
 		}) {
 			opened++

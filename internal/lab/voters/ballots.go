@@ -8,7 +8,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // makeBallots returns the bytes of each of a voter's submissions.
@@ -41,20 +40,16 @@ func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
 // will not do.
 func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
 	crypto := p.Crypto()
-	vote, err := ballot.Encode(records.Contests(p.Job.Spec()), answers)
-	if err != nil {
-		return nil, err
-	}
 	switch kind {
 	case plan.Illegal:
-		return illegal(crypto, pass, vote)
+		return illegal(crypto, pass, answers)
 	case plan.Forged:
 		rand.Read(pass.Seed[:])
 	case plan.Ineligible:
 		_, stranger, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
-		pass = c.Client.Issue(stranger, pass.Job, pass.Serial, pass.Weight)
+		pass = c.Client.IssueInGroup(stranger, pass.Job, pass.Serial, pass.Weight, pass.Group)
 	}
-	data, _, err := crypto.Make(pass, vote)
+	data, _, err := crypto.Make(pass, answers)
 	if err == nil && kind == plan.Garbage {
 		// Half of the garbage hides behind a good credential.
 		rand.Read(data[pass.Serial%2*ballot.CredentialSize:])
@@ -64,15 +59,19 @@ func (c *Crowd) spoil(kind plan.Kind, p *client.Poll, pass client.Pass, answers 
 
 // illegal encrypts a vote that is stuffed, and signs it with the proof of the
 // honest vote that has the same randomness.
-func illegal(crypto *ballot.Poll, pass client.Pass, vote bfv.Vote) ([]byte, error) {
+func illegal(crypto *ballot.Poll, pass client.Pass, answers []client.Answer) ([]byte, error) {
 	var seed [bfv.SeedSize]byte
 	rand.Read(seed[:])
-	_, proof, err := crypto.Job.EncryptVote(crypto.Key, pass.Credential.Bytes(), vote, seed)
+	_, proof, err := crypto.Job.EncryptVote(crypto.Key, pass.AsVoter(), answers, seed)
 	if err != nil {
 		return nil, err
 	}
-	vote[0] += 2
-	stuffed, err := crypto.Job.Encrypt(crypto.Key, vote, seed)
+	counts, err := crypto.Job.Params().Counts(pass.AsVoter(), answers)
+	if err != nil {
+		return nil, err
+	}
+	counts[0] += 2
+	stuffed, err := crypto.Job.Encrypt(crypto.Key, counts, seed)
 	if err != nil {
 		return nil, err
 	}

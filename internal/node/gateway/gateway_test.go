@@ -63,7 +63,7 @@ func (f *fixture) must(err error) {
 	}
 }
 
-func (f *fixture) weighted(serial, weight uint32, choice int) []byte {
+func (f *fixture) weighted(serial uint32, weight uint64, choice int) []byte {
 	b, err := f.poll.Make(f.client.Issue(f.network.Treasury, f.poll.Job.Id, serial, weight), []client.Answer{{choice}})
 	f.must(err)
 	return b.Data

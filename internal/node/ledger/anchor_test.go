@@ -124,7 +124,7 @@ func TestOfRacingAnchorsOnlyTheRecordedOneCounts(t *testing.T) {
 			continue
 		}
 		wantRefusal(t, "a losing anchor", verdicts[i], api.Reason_REASON_DUPLICATE)
-		share := must(rival.prover.Finish(p.total))
+		share := must(rival.prover.Finish(p.total, nil))
 		_, err := c.client.Submit(c.at(i), p.giveOn(rival.anchor, signer, share))
 		wantRefusal(t, "a share on a losing anchor", err, api.Reason_REASON_MALFORMED)
 		_, err = c.client.Submit(c.at(i), p.giveOn(rivals[winner].anchor, signer, share))
@@ -153,8 +153,8 @@ func TestAnchoredShares(t *testing.T) {
 	}
 	p.close()
 
-	share, unanchored := must(first.prover.Finish(p.total)), must(late.prover.Finish(p.total))
-	ofAnotherTotal := must(third.prover.Finish(p.encrypt(0, 1, 0, 0)))
+	share, unanchored := must(first.prover.Finish(p.total, nil)), must(late.prover.Finish(p.total, nil))
+	ofAnotherTotal := must(third.prover.Finish(p.encrypt(0, 1, 0, 0), nil))
 	c.refuseAll([]refusedWrite{
 		{"a late anchor", p.setAnchor(key(4), late.anchor), api.Reason_REASON_TOO_LATE},
 		{"a share on it", p.giveOn(late.anchor, key(4), unanchored), api.Reason_REASON_MALFORMED},
@@ -171,7 +171,7 @@ func TestAnchoredShares(t *testing.T) {
 		r.stop()
 		c.start(i)
 	}
-	acceptAt(2, p.giveOn(second.anchor, key(2), must(second.prover.Finish(p.total))))
+	acceptAt(2, p.giveOn(second.anchor, key(2), must(second.prover.Finish(p.total, nil))))
 	acceptAt(0, p.shareBy(3)) // plain, though its member has an anchor
 	final := c.accept(p.publish(0, 1, 0, 0)).Final
 	for i, want := range [][]byte{hashOf(first.anchor), hashOf(second.anchor), nil} {

@@ -220,7 +220,7 @@ func (w *world) request(spec *api.JobSpec) *play {
 	p := &play{world: w, job: &api.Job{Id: outcome.Job}}
 	p.await(api.Stage_STAGE_KEYGEN)
 	p.crypto = must(w.network.Job(p.job))
-	p.total = must(bfv.NewCiphertext(w.network.Profile, p.crypto.Params().Counters))
+	p.total = must(bfv.NewCiphertext(w.network.Profile, p.crypto.Params().Slots))
 	return p
 }
 
@@ -322,7 +322,7 @@ func (p *play) vote(counts []uint64, serials ...uint32) (*api.SubmitBatchRequest
 
 func (p *play) share(number int) bfv.Share {
 	slices := must(p.client.GetSlices(p.ctx, &api.GetSlicesRequest{Job: p.job.Id, Members: []uint32{uint32(number)}})).Slices
-	return must(must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0])).Finish(p.total))
+	return must(must(p.crypto.PrepareShare(p.key.Digest(), number, p.member(number).secret, slices[0])).Finish(p.total, nil))
 }
 
 func (p *play) give(signer ed25519.PrivateKey, share bfv.Share) *api.SubmitRequest {

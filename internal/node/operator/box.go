@@ -156,7 +156,7 @@ func (b *ballotBox) reread(entry ballot.Entry, data []byte) (*ballot.Ballot, err
 	if err != nil {
 		return nil, err
 	}
-	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, parts.Ciphertext)
+	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Slots, parts.Ciphertext)
 	return &ballot.Ballot{Entry: entry, Ciphertext: ciphertext}, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
@@ -48,7 +49,7 @@ func TestCertify(t *testing.T) {
 	spoiled := slices.Clone(good)
 	spoiled[3], spoiled[40] = forge(3), forge(40)
 	_, stranger, _ := ed25519.GenerateKey(nil)
-	ineligible, _, err := p.Crypto().Make(n.client.Issue(stranger, p.id, 7, 1), []uint64{1, 0})
+	ineligible, _, err := p.Crypto().Make(n.client.Issue(stranger, p.id, 7, 1), []client.Answer{{0}})
 	n.check(err)
 
 	tests := map[string]struct {

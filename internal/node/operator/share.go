@@ -110,7 +110,7 @@ func (s *seat) makeShare(now stage) (share bfv.Share, err error) {
 	if !bytes.Equal(digest[:], now.Closed.GetTotalDigest()) {
 		return bfv.Share{}, errors.New("the total is not the one that the job committed")
 	}
-	total, err := bfv.ParseCiphertext(s.network.Profile, s.job.Params().Counters, now.total)
+	total, err := bfv.ParseCiphertext(s.network.Profile, s.job.Params().Slots, now.total)
 	if err != nil {
 		return bfv.Share{}, err
 	}
@@ -141,7 +141,7 @@ func (s *seat) prove(now stage, key *keyring.Key, total *bfv.Ciphertext) (share 
 				return err
 			}
 		}
-		share, err = prover.Finish(total)
+		share, err = prover.Finish(total, now.Closed.GetWithheld())
 		return err
 	})
 	return share, err

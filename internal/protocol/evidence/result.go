@@ -39,6 +39,7 @@ type verifiedShare struct {
 	value       []byte
 	totalDigest bfv.Digest
 	totalC0     []byte
+	withheld    []uint32
 }
 
 // NewResultCheck starts to check the result of a job that has its key.
@@ -104,22 +105,22 @@ func (r *ResultCheck) verifier(f footing) *bfv.ShareVerifier {
 	return r.verifiers[f]
 }
 
-// VerifyShare checks the proof of a prepared member's share of total. If it
-// rests on an anchor, that must have been verified.
-func (r *ResultCheck) VerifyShare(total []byte, share *api.Share, proof []byte) error {
+// VerifyShare checks the proof of a prepared member's share of total, less the
+// withheld groups. If it rests on an anchor, that must have been verified.
+func (r *ResultCheck) VerifyShare(total []byte, withheld []uint32, share *api.Share, proof []byte) error {
 	member, verifier := share.GetMember(), r.verifier(footingOf(share))
 	if verifier == nil {
 		return fmt.Errorf("%w: member %d's key, slice or anchor was not given", ErrWrongShare, member)
 	}
 	params := r.job.Crypto.Params()
-	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)
+	ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Slots, total)
 	if err != nil {
 		return fmt.Errorf("%w: %v", ErrWrongTotal, err)
 	}
-	if err := verifier.Verify(ciphertext, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
+	if err := verifier.Verify(ciphertext, withheld, bfv.Share{Value: share.GetValue(), Proof: proof}); err != nil {
 		return fmt.Errorf("%w: member %d: %v", ErrWrongShare, member, err)
 	}
-	verified := verifiedShare{share.GetValue(), bfv.CiphertextDigest(total), ciphertext.C0()}
+	verified := verifiedShare{share.GetValue(), bfv.CiphertextDigest(total), ciphertext.C0(), withheld}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.verified[member] = verified
@@ -142,6 +143,9 @@ func (r *ResultCheck) Finish(record *api.Job) error {
 		}
 		if !bytes.Equal(verified.totalDigest[:], closed.GetTotalDigest()) || !bytes.Equal(verified.totalC0, closed.GetTotalC0()) {
 			return fmt.Errorf("%w: member %d's share is not of the committed total", ErrWrongTotal, share.GetMember())
+		}
+		if !slices.Equal(verified.withheld, closed.GetWithheld()) {
+			return fmt.Errorf("%w: member %d's share withholds other groups than the record", ErrWrongTotal, share.GetMember())
 		}
 	}
 	return CheckCounts(r.job.Crypto.Params(), record)

@@ -2,7 +2,6 @@ package records
 
 import (
 	"crypto/sha256"
-	"math"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
@@ -17,7 +16,7 @@ func Certificate(batch ballot.Batch, signatures []ballot.Signature) *api.Certifi
 		certificate.Entries = append(certificate.Entries, &api.Certificate_Entry{
 			Serial:           entry.Serial,
 			Group:            entry.Group,
-			Weight:           uint64(entry.Weight),
+			Weight:           entry.Weight,
 			BallotDigest:     entry.Digest[:],
 			CiphertextDigest: entry.CiphertextDigest[:],
 		})
@@ -49,13 +48,13 @@ func Batch(job *api.Job, certificate *api.Certificate) (ballot.Batch, error) {
 		Entries:    make([]ballot.Entry, len(certificate.Entries)),
 	}
 	for i, entry := range certificate.Entries {
-		if len(entry.GetBallotDigest()) != sha256.Size || len(entry.CiphertextDigest) != sha256.Size || entry.Weight > math.MaxUint32 {
-			return ballot.Batch{}, badCertificate("serial %d has no digest or an impossible weight", entry.GetSerial())
+		if len(entry.GetBallotDigest()) != sha256.Size || len(entry.CiphertextDigest) != sha256.Size {
+			return ballot.Batch{}, badCertificate("serial %d lacks a digest", entry.GetSerial())
 		}
 		batch.Entries[i] = ballot.Entry{
 			Serial:           entry.Serial,
 			Group:            entry.Group,
-			Weight:           uint32(entry.Weight),
+			Weight:           entry.Weight,
 			Digest:           bfv.Digest(entry.BallotDigest),
 			CiphertextDigest: bfv.Digest(entry.CiphertextDigest),
 		}

@@ -90,8 +90,7 @@ func (n Network) Poll(job *api.Job, key []byte) (*ballot.Poll, error) {
 	if digest := parsed.Digest(); !bytes.Equal(digest[:], job.Keyed.KeyDigest) {
 		return nil, malformed("this is not the key of job %d", job.Id)
 	}
-	spec := job.Spec()
-	return &ballot.Poll{Job: context, Key: parsed, Number: job.Id, Registrar: spec.Registrar, MaxVoters: spec.MaxVoters}, nil
+	return &ballot.Poll{Job: context, Key: parsed, Number: job.Id, Registrar: job.Spec().Registrar}, nil
 }
 
 // AnchorLead is how long before its close a keyed job should have its anchors.
@@ -109,6 +108,6 @@ func Tally(params *bfv.Params, closed *api.Closed, shares []*api.Share) ([]uint6
 	for i, share := range shares {
 		values[i] = bfv.MemberValue{Member: int(share.GetMember()), Value: share.GetValue()}
 	}
-	counts, err := params.Tally(closed.GetTotalC0(), values)
+	counts, err := params.Tally(closed.GetTotalC0(), closed.GetWithheld(), values)
 	return counts, Refusal(err)
 }

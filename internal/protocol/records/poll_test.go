@@ -33,7 +33,7 @@ func newSpec() *api.JobSpec {
 		Title: "Déjeuner",
 		Questions: []*api.Question{
 			{Text: "What?", Options: []string{"soup", "pie"}, Min: 1, Max: 1},
-			{Text: "How good?", Options: []string{"cook", "room"}, MaxScore: 4},
+			{Text: "How good?", Options: []string{"cook", "room"}, Kind: api.Question_KIND_SCALE, Max: 4},
 		},
 		Committee: 3, Threshold: 2,
 		Registrar: make([]byte, 32),
@@ -43,29 +43,36 @@ func newSpec() *api.JobSpec {
 }
 
 func TestParams(t *testing.T) {
-	if params := must(records.Params(bfv.Toy, newSpec())); params.Counters != 12 || len(params.Questions) != 3 {
+	if params := must(records.Params(bfv.Toy, newSpec())); params.Slots != 12 || len(params.Questions) != 2 {
 		t.Errorf("got %+v", params)
 	}
 	long := func(n int) string { return strings.Repeat("x", n) }
 	for name, spoil := range map[string]func(*api.JobSpec){
-		"nothing at all":       func(s *api.JobSpec) { s.Reset() },
-		"no question":          func(s *api.JobSpec) { s.Questions = nil },
-		"a nil question":       func(s *api.JobSpec) { s.Questions[0] = nil },
-		"too many picks":       func(s *api.JobSpec) { s.Questions[0].Max = math.MaxUint32 },
-		"too many scores":      func(s *api.JobSpec) { s.Questions[1].MaxScore = 200 },
-		"a minority threshold": func(s *api.JobSpec) { s.Threshold = 1 },
-		"a huge committee":     func(s *api.JobSpec) { s.Committee, s.Threshold = math.MaxUint32, math.MaxUint32 },
-		"too much weight":      func(s *api.JobSpec) { s.MaxWeight = math.MaxUint64 },
-		"no voter":             func(s *api.JobSpec) { s.MaxVoters = 0 },
-		"too many voters":      func(s *api.JobSpec) { s.MaxVoters = records.MaxVoters + 1 },
-		"a short registrar":    func(s *api.JobSpec) { s.Registrar = s.Registrar[1:] },
-		"no key window":        func(s *api.JobSpec) { s.KeygenWindowMs = 0 },
-		"an endless window":    func(s *api.JobSpec) { s.DecryptWindowMs = math.MaxInt64 },
-		"a long title":         func(s *api.JobSpec) { s.Title = long(records.MaxTitle + 1) },
-		"a long question":      func(s *api.JobSpec) { s.Questions[0].Text = long(records.MaxQuestion + 1) },
-		"a long option":        func(s *api.JobSpec) { s.Questions[0].Options[1] = long(records.MaxOption + 1) },
-		"a terminal escape":    func(s *api.JobSpec) { s.Title = "\x1b[2J" },
-		"broken UTF-8":         func(s *api.JobSpec) { s.Title = "\xff" },
+		"nothing at all":         func(s *api.JobSpec) { s.Reset() },
+		"no question":            func(s *api.JobSpec) { s.Questions = nil },
+		"a nil question":         func(s *api.JobSpec) { s.Questions[0] = nil },
+		"too many picks":         func(s *api.JobSpec) { s.Questions[0].Max = math.MaxUint32 },
+		"too many scores":        func(s *api.JobSpec) { s.Questions[1].Max = 200 },
+		"a minority threshold":   func(s *api.JobSpec) { s.Threshold = 1 },
+		"a huge committee":       func(s *api.JobSpec) { s.Committee, s.Threshold = math.MaxUint32, math.MaxUint32 },
+		"too much weight":        func(s *api.JobSpec) { s.MaxWeight = math.MaxUint64 },
+		"an unknown kind":        func(s *api.JobSpec) { s.Questions[0].Kind = 256 },
+		"too few labels":         func(s *api.JobSpec) { s.Questions[1].Labels = []string{"bad", "good"} },
+		"labels on picks":        func(s *api.JobSpec) { s.Questions[0].Labels = []string{"one"} },
+		"one group":              func(s *api.JobSpec) { s.Groups, s.GroupMinimum = []string{"a"}, 5 },
+		"a group twice":          func(s *api.JobSpec) { s.Groups, s.GroupMinimum = []string{"a", "a"}, 5 },
+		"groups of one voter":    func(s *api.JobSpec) { s.Groups, s.GroupMinimum = []string{"a", "b"}, 1 },
+		"a minimum of no groups": func(s *api.JobSpec) { s.GroupMinimum = 5 },
+		"no voter":               func(s *api.JobSpec) { s.MaxVoters = 0 },
+		"too many voters":        func(s *api.JobSpec) { s.MaxVoters = records.MaxVoters + 1 },
+		"a short registrar":      func(s *api.JobSpec) { s.Registrar = s.Registrar[1:] },
+		"no key window":          func(s *api.JobSpec) { s.KeygenWindowMs = 0 },
+		"an endless window":      func(s *api.JobSpec) { s.DecryptWindowMs = math.MaxInt64 },
+		"a long title":           func(s *api.JobSpec) { s.Title = long(records.MaxTitle + 1) },
+		"a long question":        func(s *api.JobSpec) { s.Questions[0].Text = long(records.MaxQuestion + 1) },
+		"a long option":          func(s *api.JobSpec) { s.Questions[0].Options[1] = long(records.MaxOption + 1) },
+		"a terminal escape":      func(s *api.JobSpec) { s.Title = "\x1b[2J" },
+		"broken UTF-8":           func(s *api.JobSpec) { s.Title = "\xff" },
 		"too much text": func(s *api.JobSpec) {
 			s.Questions = slices.Repeat([]*api.Question{{Text: long(records.MaxQuestion), Options: []string{"yes"}, Max: 1}}, 32)
 		},
@@ -82,6 +89,7 @@ func TestParams(t *testing.T) {
 func TestRequestDigestCoversEveryField(t *testing.T) {
 	requested := &api.Requested{Spec: newSpec(), Gateways: []*api.Gateway{{}}}
 	requested.Spec.Groups, requested.Spec.Gateways = []string{"north"}, []*api.Gateway{{}}
+	requested.Spec.Questions[1].Labels = []string{"poor"}
 	seen := map[[32]byte]string{network.RequestDigest(1, requested): "nothing"}
 	expectNew := func(change string, digest [32]byte) {
 		if earlier, ok := seen[digest]; ok {
@@ -113,6 +121,7 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 		protoreflect.Uint32Kind: uint32(77),
 		protoreflect.Uint64Kind: uint64(77),
 		protoreflect.BoolKind:   true,
+		protoreflect.EnumKind:   protoreflect.EnumNumber(5),
 		protoreflect.Int64Kind:  int64(77),
 	}[field.Kind()]))
 }
@@ -147,7 +156,7 @@ func keyedJob() (job *api.Job, key []byte) {
 
 func TestPollIsBoundToItsRecord(t *testing.T) {
 	honest, key := keyedJob()
-	if p := must(network.Poll(honest, key)); p.Number != 1 || p.MaxVoters != 10 {
+	if p := must(network.Poll(honest, key)); p.Number != 1 || p.Job.Params().MaxBallots != 10 {
 		t.Errorf("got %+v", p)
 	}
 	for name, forge := range map[string]func(*api.Job){

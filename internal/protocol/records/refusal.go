@@ -6,6 +6,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
 // reasons is searched in order, since an error of package ballot may wrap one of bfv.
@@ -16,7 +17,7 @@ var reasons = []struct {
 	{ballot.ErrIneligible, api.Reason_REASON_INELIGIBLE},
 	{ballot.ErrBadSignature, api.Reason_REASON_BAD_SIGNATURE},
 	{ballot.ErrBadProof, api.Reason_REASON_BAD_PROOF},
-	{ballot.ErrInvalidContest, api.Reason_REASON_INVALID_JOB},
+	{question.ErrInvalid, api.Reason_REASON_INVALID_JOB},
 	{ballot.ErrInvalidBatch, api.Reason_REASON_BAD_CERTIFICATE},
 	{ballot.ErrBadCertificate, api.Reason_REASON_BAD_CERTIFICATE},
 	{bfv.ErrInvalidJob, api.Reason_REASON_INVALID_JOB},

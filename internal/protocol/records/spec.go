@@ -1,17 +1,17 @@
 package records
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
-	"math"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
@@ -38,32 +38,18 @@ const (
 
 const requestLabel = "quorumglass/v2/request"
 
-// Contests returns a job's questions in the form that package ballot takes.
-// They are valid if [Params] accepts the spec.
-func Contests(spec *api.JobSpec) []ballot.Contest {
-	// An int may have only 32 bits.
-	small := func(x uint32) int { return int(min(x, math.MaxInt32)) }
-	contests := make([]ballot.Contest, len(spec.GetQuestions()))
-	for i, q := range spec.GetQuestions() {
-		contests[i] = ballot.Contest{
-			Options:  len(q.GetOptions()),
-			Min:      small(q.GetMin()),
-			Max:      small(q.GetMax()),
-			TopScore: small(q.GetMaxScore()),
-		}
-	}
-	return contests
-}
-
 // Params checks all of a request that does not depend on the ledger's state or
 // time, and returns the job's parameters. It refuses as InvalidJob.
 func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 	if err := checkLimits(spec); err != nil {
 		return nil, err
 	}
-	questions, err := ballot.Questions(Contests(spec))
-	if err != nil {
+	questions := Questions(spec)
+	if err := question.Check(questions); err != nil {
 		return nil, Refusal(err)
+	}
+	if err := cmp.Or(checkLabels(spec), checkGroups(spec)); err != nil {
+		return nil, err
 	}
 	if err := checkTexts(spec); err != nil {
 		return nil, err
@@ -72,11 +58,13 @@ func Params(profile bfv.Profile, spec *api.JobSpec) (*bfv.Params, error) {
 		return nil, err
 	}
 	params, err := bfv.NewParams(bfv.Spec{
-		Profile:   profile,
-		Members:   int(spec.Committee),
-		Threshold: int(spec.Threshold),
-		MaxWeight: spec.MaxWeight,
-		Questions: questions,
+		Profile:    profile,
+		Members:    int(spec.Committee),
+		Threshold:  int(spec.Threshold),
+		MaxBallots: spec.MaxVoters,
+		MaxWeight:  spec.MaxWeight,
+		Groups:     len(spec.Groups),
+		Questions:  questions,
 	})
 	return params, Refusal(err)
 }
@@ -130,6 +118,12 @@ func checkTexts(spec *api.JobSpec) error {
 			}
 			total += len(option)
 		}
+		for j, label := range q.Labels {
+			if err := checkText(label, MaxOption); err != nil {
+				return invalid("label %d of question %d %v", j+1, i+1, err)
+			}
+			total += len(label)
+		}
 	}
 	if total > MaxText {
 		return invalid("the poll's texts have %d bytes in all; the limit is %d", total, MaxText)
@@ -179,7 +173,11 @@ func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
 		for _, option := range q.GetOptions() {
 			state.AbsorbString(option)
 		}
-		absorb(uint64(q.GetMin()), uint64(q.GetMax()), uint64(q.GetMaxScore()))
+		absorb(uint64(q.GetMin()), uint64(q.GetMax()), uint64(q.GetKind()), bit(q.GetOptional()), bit(q.GetVariance()), bit(q.GetTies()))
+		absorb(uint64(len(q.GetLabels())))
+		for _, label := range q.GetLabels() {
+			state.AbsorbString(label)
+		}
 	}
 	absorb(uint64(spec.GetCommittee()), uint64(spec.GetThreshold()))
 	state.Absorb(spec.GetRegistrar())

@@ -107,7 +107,7 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 		j.key = record.Key
 	}
 	if j.record.Turnout.GetBatches() > 0 {
-		if j.sum, err = bfv.ParseCiphertext(params.Profile, params.Counters, record.Sum); err != nil {
+		if j.sum, err = bfv.ParseCiphertext(params.Profile, params.Slots, record.Sum); err != nil {
 			return nil, err
 		}
 	}

@@ -74,20 +74,20 @@ func (j *openJob) checkBallots(entries []ballot.Entry) error {
 	room := spec.MaxWeight - j.record.Turnout.GetWeight()
 	for _, entry := range entries {
 		switch {
-		case entry.Serial >= spec.MaxVoters:
+		case entry.Serial >= spec.MaxVoters || entry.Group >= uint32(max(len(spec.Groups), 1)):
 			unknown = append(unknown, entry.Serial)
 		case j.serials.has(entry.Serial):
 			repeated = append(repeated, entry.Serial)
-		case uint64(entry.Weight) > room:
+		case entry.Weight > room:
 			heavy = append(heavy, entry.Serial)
 		default:
-			room -= uint64(entry.Weight)
+			room -= entry.Weight
 		}
 	}
 	var refusal *api.Refusal
 	switch id := j.record.Id; {
 	case unknown != nil:
-		refusal = api.Refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", id, spec.MaxVoters-1)
+		refusal = api.Refuse(api.Reason_REASON_INELIGIBLE, "job %d has serials up to %d, and %d groups", id, spec.MaxVoters-1, len(spec.Groups))
 		refusal.Serials = unknown
 	case repeated != nil:
 		refusal = api.Refuse(api.Reason_REASON_ALREADY_VOTED, "job %d has already counted a ballot with this serial", id)
@@ -103,7 +103,7 @@ func (j *openJob) checkBallots(entries []ballot.Entry) error {
 
 // addBatch is the acknowledgement: it marks the serials and adds the sum in one step.
 func (s *State) addBatch(j *openJob, batch ballot.Batch, command *rulespb.Batch) error {
-	sum, err := bfv.ParseCiphertext(j.params.Profile, j.params.Counters, command.Sum)
+	sum, err := bfv.ParseCiphertext(j.params.Profile, j.params.Slots, command.Sum)
 	if err != nil {
 		return records.Refusal(err)
 	}
@@ -123,6 +123,12 @@ func (s *State) addBatch(j *openJob, batch ballot.Batch, command *rulespb.Batch)
 		Ballots: before.GetBallots() + uint32(len(batch.Entries)),
 		Weight:  before.GetWeight() + batch.Weight(),
 		Batches: before.GetBatches() + 1,
+
+		Groups:       slices.Clone(before.GetGroups()),
+		GroupWeights: slices.Clone(before.GetGroupWeights()),
+	}
+	for _, entry := range batch.Entries {
+		records.CountInGroup(record.Spec(), record.Turnout, entry.Group, entry.Weight)
 	}
 	record.BatchesSigned = slices.Clone(record.BatchesSigned)
 	for _, signature := range command.Certificate.Signatures {
@@ -158,6 +164,7 @@ func (s *State) close(j *openJob) {
 	digest := j.sum.Digest()
 	record := s.edit(j)
 	record.Closed = &api.Closed{TimeMs: s.step.now, Turnout: record.Turnout, TotalDigest: digest[:], TotalC0: j.sum.C0()}
+	record.Closed.Withheld = records.Withheld(spec, record.Turnout)
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Closed{Closed: record.Closed}})
 	s.advance(j, api.Stage_STAGE_DECRYPTING, deadline)
 }

@@ -182,7 +182,7 @@ func (c *commands) batch(id uint64, spec *api.JobSpec, serials, weights, signers
 		}
 		certificate.Entries = append(certificate.Entries, entry)
 		counter := &sum[c.profile.Degree()+int(serial%options)]
-		*counter = (*counter + entry.Weight*params.Delta) % field.Q
+		*counter = (*counter + entry.Weight*(field.Q/(params.MaxWeight+1))) % field.Q
 	}
 	for _, member := range signers {
 		certificate.Signatures = append(certificate.Signatures, &api.Certificate_Signature{Member: uint32(member)})

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -93,7 +93,7 @@ func reasonOf(err error) string {
 	switch {
 	case isFalse:
 		return "FalseAnswer"
-	case errors.Is(err, ballot.ErrInvalidAnswer):
+	case errors.Is(err, question.ErrInvalidAnswer):
 		return "InvalidAnswer"
 	case api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED:
 		return api.ReasonOf(err).Name()

@@ -47,7 +47,7 @@ func (given resultEvidence) check(job *evidence.Job, total []byte) error {
 			}
 			given.Anchors = given.Anchors[1:]
 		}
-		if err := check.VerifyShare(total, share, given.Proofs[i]); err != nil {
+		if err := check.VerifyShare(total, job.Record.GetClosed().GetWithheld(), share, given.Proofs[i]); err != nil {
 			return err
 		}
 	}

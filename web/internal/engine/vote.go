@@ -9,13 +9,14 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 type voterView struct {
 	Poll   uint64 `json:"poll"`
 	Serial uint32 `json:"serial"`
-	Weight uint32 `json:"weight"`
+	Weight uint64 `json:"weight"`
 }
 
 func newVoterView(c ballot.Credential) voterView { return voterView{c.Job, c.Serial, c.Weight} }
@@ -42,15 +43,14 @@ func fingerprint(data []byte) string {
 
 type voteRequest struct {
 	fetchedPoll
-	Pass    string          `json:"pass"`
-	Answers []ballot.Answer `json:"answers"`
+	Pass    string            `json:"pass"`
+	Answers []question.Answer `json:"answers"`
 }
 
 // A booth is a poll whose key and questions are in the log, and a pass that it admits.
 type booth struct {
-	poll     *ballot.Poll
-	contests []ballot.Contest
-	pass     ballot.Pass
+	poll *ballot.Poll
+	pass ballot.Pass
 }
 
 func (e *Engine) admit(request voteRequest) (booth, error) {
@@ -64,7 +64,7 @@ func (e *Engine) admit(request voteRequest) (booth, error) {
 	case stage > api.Stage_STAGE_VOTING:
 		return booth{}, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed", request.ID)
 	}
-	b := booth{contests: records.Contests(job.Record.Spec())}
+	var b booth
 	if b.poll, err = job.Poll(response.GetKey()); err != nil {
 		return booth{}, falseAnswer{err}
 	}
@@ -93,12 +93,8 @@ func (e *Engine) makeBallot(request voteRequest) (madeBallot, error) {
 	return b.make(request.Answers)
 }
 
-func (b booth) make(answers []ballot.Answer) (madeBallot, error) {
-	vote, err := ballot.Encode(b.contests, answers)
-	if err != nil {
-		return madeBallot{}, err
-	}
-	data, opening, err := b.poll.Make(b.pass, vote)
+func (b booth) make(answers []question.Answer) (madeBallot, error) {
+	data, opening, err := b.poll.Make(b.pass, answers)
 	if err != nil {
 		return madeBallot{}, err
 	}
@@ -112,16 +108,11 @@ func (e *Engine) warmUp(request voteRequest) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	answers := make([]ballot.Answer, len(b.contests))
-	for i, contest := range b.contests {
-		if contest.Scored() {
-			answers[i] = make(ballot.Answer, contest.Options)
-		}
-		for option := range contest.Min {
-			answers[i] = append(answers[i], option)
-		}
+	var answers []question.Answer
+	for _, q := range b.poll.Job.Params().Questions {
+		answers = append(answers, q.Least())
 	}
-	b.pass = ballot.Pass{}
+	b.pass = ballot.Pass{Credential: ballot.Credential{Terms: b.pass.Terms}}
 	_, err = b.make(answers)
 	return err == nil, err
 }

@@ -28,7 +28,7 @@ func CertifyFalseSum(ctx context.Context, network *devnet.Network, id uint64, se
 	if err != nil {
 		return err
 	}
-	vote := make(bfv.Vote, len(amounts))
+	vote := make([]uint64, len(amounts))
 	for i, amount := range amounts {
 		vote[i] = uint64(field.Q+int64(amount)) % field.Q
 	}

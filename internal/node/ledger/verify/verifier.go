@@ -193,11 +193,11 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member
 	}
 	verifier, err := verifierOf(ctx, job, member)
 	check := func() error {
-		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Counters, total)
+		ciphertext, err := bfv.ParseCiphertext(params.Profile, params.Slots, total)
 		if err != nil {
 			return err
 		}
-		return records.Refusal(verifier.Verify(ciphertext, share))
+		return records.Refusal(verifier.Verify(ciphertext, job.GetClosed().GetWithheld(), share))
 	}
 	return Proof{Class: workpool.Urgent, Check: check}, err
 }
