@@ -69,8 +69,6 @@ func (a ref) dot(b ref) (sum uint64) {
 	return sum
 }
 
-func (a ref) sum() uint64 { return a.dot(slices.Repeat(ref{1}, len(a))) }
-
 // next cuts n entries off the front.
 func (a *ref) next(n int) ref {
 	head := (*a)[:n]

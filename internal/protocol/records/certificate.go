@@ -51,6 +51,9 @@ func Batch(job *api.Job, certificate *api.Certificate) (ballot.Batch, error) {
 		if len(entry.GetBallotDigest()) != sha256.Size || len(entry.CiphertextDigest) != sha256.Size {
 			return ballot.Batch{}, badCertificate("serial %d lacks a digest", entry.GetSerial())
 		}
+		if entry.Group >= uint32(max(len(job.Spec().GetGroups()), 1)) {
+			return ballot.Batch{}, badCertificate("serial %d is in a group that the job does not have", entry.Serial)
+		}
 		batch.Entries[i] = ballot.Entry{
 			Serial:           entry.Serial,
 			Group:            entry.Group,

@@ -74,7 +74,7 @@ func (j *openJob) checkBallots(entries []ballot.Entry) error {
 	room := spec.MaxWeight - j.record.Turnout.GetWeight()
 	for _, entry := range entries {
 		switch {
-		case entry.Serial >= spec.MaxVoters || entry.Group >= uint32(max(len(spec.Groups), 1)):
+		case entry.Serial >= spec.MaxVoters:
 			unknown = append(unknown, entry.Serial)
 		case j.serials.has(entry.Serial):
 			repeated = append(repeated, entry.Serial)
@@ -87,7 +87,7 @@ func (j *openJob) checkBallots(entries []ballot.Entry) error {
 	var refusal *api.Refusal
 	switch id := j.record.Id; {
 	case unknown != nil:
-		refusal = api.Refuse(api.Reason_REASON_INELIGIBLE, "job %d has serials up to %d, and %d groups", id, spec.MaxVoters-1, len(spec.Groups))
+		refusal = api.Refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", id, spec.MaxVoters-1)
 		refusal.Serials = unknown
 	case repeated != nil:
 		refusal = api.Refuse(api.Reason_REASON_ALREADY_VOTED, "job %d has already counted a ballot with this serial", id)

@@ -53,7 +53,7 @@ test("refusals have names", async () => {
   await assert.rejects(poll.makeBallot(passes[1], [[0, 1], [0], [0, 0]]), { reason: "InvalidAnswer" });
   await assert.rejects(poll.makeBallot(closedPass, answers), { reason: "Ineligible" });
   await assert.rejects((await network.poll(closedPoll)).makeBallot(closedPass, answers), { reason: "TooLate" });
-  await assert.rejects(network.readPass("qg1"), { reason: "Malformed" });
+  await assert.rejects(network.readPass("qg2"), { reason: "Malformed" });
   await assert.rejects(network.poll(999), { reason: "NotFound" });
   await assert.rejects(network.verifyResult(poll.id), { reason: "TooEarly" });
 });
