@@ -270,115 +270,20 @@ func (x *GetGenesisResponse) GetGenesis() string {
 	return ""
 }
 
-type CertifyRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// At most 64, by rising serial. None at all is a probe, answered with no
-	// signature once the member is ready for this job's ballots.
-	Ballots       [][]byte `protobuf:"bytes,2,rep,name=ballots,proto3" json:"ballots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CertifyRequest) Reset() {
-	*x = CertifyRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CertifyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CertifyRequest) ProtoMessage() {}
-
-func (x *CertifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CertifyRequest.ProtoReflect.Descriptor instead.
-func (*CertifyRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CertifyRequest) GetJob() uint64 {
-	if x != nil {
-		return x.Job
-	}
-	return 0
-}
-
-func (x *CertifyRequest) GetBallots() [][]byte {
-	if x != nil {
-		return x.Ballots
-	}
-	return nil
-}
-
-type CertifyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Signature     []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CertifyResponse) Reset() {
-	*x = CertifyResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CertifyResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CertifyResponse) ProtoMessage() {}
-
-func (x *CertifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CertifyResponse.ProtoReflect.Descriptor instead.
-func (*CertifyResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *CertifyResponse) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
-	}
-	return nil
-}
-
+// GetPieceRequest asks an operator for its piece of a batch.
 type GetPieceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	BatchDigest   []byte                 `protobuf:"bytes,2,opt,name=batch_digest,json=batchDigest,proto3" json:"batch_digest,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	BatchDigest []byte                 `protobuf:"bytes,2,opt,name=batch_digest,json=batchDigest,proto3" json:"batch_digest,omitempty"`
+	// Whom to ask, when one gateway relays for another.
+	Operator      []byte `protobuf:"bytes,3,opt,name=operator,proto3" json:"operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPieceRequest) Reset() {
 	*x = GetPieceRequest{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +295,7 @@ func (x *GetPieceRequest) String() string {
 func (*GetPieceRequest) ProtoMessage() {}
 
 func (x *GetPieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +308,7 @@ func (x *GetPieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPieceRequest.ProtoReflect.Descriptor instead.
 func (*GetPieceRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetPieceRequest) GetJob() uint64 {
@@ -420,28 +325,38 @@ func (x *GetPieceRequest) GetBatchDigest() []byte {
 	return nil
 }
 
-type GetPieceResponse struct {
+func (x *GetPieceRequest) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+// RebuildRequest asks a gateway to make one seat's piece of a batch from the others.
+type RebuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Piece         []byte                 `protobuf:"bytes,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Batch         uint32                 `protobuf:"varint,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Seat          uint32                 `protobuf:"varint,3,opt,name=seat,proto3" json:"seat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *GetPieceResponse) Reset() {
-	*x = GetPieceResponse{}
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
+func (x *RebuildRequest) Reset() {
+	*x = RebuildRequest{}
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *GetPieceResponse) String() string {
+func (x *RebuildRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*GetPieceResponse) ProtoMessage() {}
+func (*RebuildRequest) ProtoMessage() {}
 
-func (x *GetPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ballots_proto_msgTypes[8]
+func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ballots_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,16 +367,30 @@ func (x *GetPieceResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use GetPieceResponse.ProtoReflect.Descriptor instead.
-func (*GetPieceResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{8}
+// Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
+func (*RebuildRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ballots_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *GetPieceResponse) GetPiece() []byte {
+func (x *RebuildRequest) GetJob() uint64 {
 	if x != nil {
-		return x.Piece
+		return x.Job
 	}
-	return nil
+	return 0
+}
+
+func (x *RebuildRequest) GetBatch() uint32 {
+	if x != nil {
+		return x.Batch
+	}
+	return 0
+}
+
+func (x *RebuildRequest) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
 }
 
 var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
@@ -481,25 +410,20 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x11GetGenesisRequest\x12\x14\n" +
 	"\x05brief\x18\x01 \x01(\bR\x05brief\".\n" +
 	"\x12GetGenesisResponse\x12\x18\n" +
-	"\agenesis\x18\x01 \x01(\tR\agenesis\"<\n" +
-	"\x0eCertifyRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aballots\x18\x02 \x03(\fR\aballots\"/\n" +
-	"\x0fCertifyResponse\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\"F\n" +
+	"\agenesis\x18\x01 \x01(\tR\agenesis\"b\n" +
 	"\x0fGetPieceRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12!\n" +
-	"\fbatch_digest\x18\x02 \x01(\fR\vbatchDigest\"(\n" +
-	"\x10GetPieceResponse\x12\x14\n" +
-	"\x05piece\x18\x01 \x01(\fR\x05piece2\xba\x01\n" +
+	"\fbatch_digest\x18\x02 \x01(\fR\vbatchDigest\x12\x1a\n" +
+	"\boperator\x18\x03 \x01(\fR\boperator\"L\n" +
+	"\x0eRebuildRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x12\n" +
+	"\x04seat\x18\x03 \x01(\rR\x04seat2\xba\x01\n" +
 	"\x0eGatewayService\x12S\n" +
 	"\n" +
 	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\x12S\n" +
 	"\n" +
-	"GetGenesis\x12!.quorumglass.v1.GetGenesisRequest\x1a\".quorumglass.v1.GetGenesisResponse2\xaa\x01\n" +
-	"\rMemberService\x12J\n" +
-	"\aCertify\x12\x1e.quorumglass.v1.CertifyRequest\x1a\x1f.quorumglass.v1.CertifyResponse\x12M\n" +
-	"\bGetPiece\x12\x1f.quorumglass.v1.GetPieceRequest\x1a .quorumglass.v1.GetPieceResponseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"GetGenesis\x12!.quorumglass.v1.GetGenesisRequest\x1a\".quorumglass.v1.GetGenesisResponseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_ballots_proto_rawDescOnce sync.Once
@@ -513,36 +437,30 @@ func file_quorumglass_v1_ballots_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ballots_proto_rawDescData
 }
 
-var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quorumglass_v1_ballots_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorumglass_v1_ballots_proto_goTypes = []any{
 	(*CastResponse)(nil),       // 0: quorumglass.v1.CastResponse
 	(*GetBallotsRequest)(nil),  // 1: quorumglass.v1.GetBallotsRequest
 	(*GetBallotsResponse)(nil), // 2: quorumglass.v1.GetBallotsResponse
 	(*GetGenesisRequest)(nil),  // 3: quorumglass.v1.GetGenesisRequest
 	(*GetGenesisResponse)(nil), // 4: quorumglass.v1.GetGenesisResponse
-	(*CertifyRequest)(nil),     // 5: quorumglass.v1.CertifyRequest
-	(*CertifyResponse)(nil),    // 6: quorumglass.v1.CertifyResponse
-	(*GetPieceRequest)(nil),    // 7: quorumglass.v1.GetPieceRequest
-	(*GetPieceResponse)(nil),   // 8: quorumglass.v1.GetPieceResponse
-	(*Receipt)(nil),            // 9: quorumglass.v1.Receipt
-	(*Refusal)(nil),            // 10: quorumglass.v1.Refusal
+	(*GetPieceRequest)(nil),    // 5: quorumglass.v1.GetPieceRequest
+	(*RebuildRequest)(nil),     // 6: quorumglass.v1.RebuildRequest
+	(*Receipt)(nil),            // 7: quorumglass.v1.Receipt
+	(*Refusal)(nil),            // 8: quorumglass.v1.Refusal
 }
 var file_quorumglass_v1_ballots_proto_depIdxs = []int32{
-	9,  // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
-	10, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
-	1,  // 2: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
-	3,  // 3: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
-	5,  // 4: quorumglass.v1.MemberService.Certify:input_type -> quorumglass.v1.CertifyRequest
-	7,  // 5: quorumglass.v1.MemberService.GetPiece:input_type -> quorumglass.v1.GetPieceRequest
-	2,  // 6: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
-	4,  // 7: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
-	6,  // 8: quorumglass.v1.MemberService.Certify:output_type -> quorumglass.v1.CertifyResponse
-	8,  // 9: quorumglass.v1.MemberService.GetPiece:output_type -> quorumglass.v1.GetPieceResponse
-	6,  // [6:10] is the sub-list for method output_type
-	2,  // [2:6] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	7, // 0: quorumglass.v1.CastResponse.receipt:type_name -> quorumglass.v1.Receipt
+	8, // 1: quorumglass.v1.CastResponse.refusal:type_name -> quorumglass.v1.Refusal
+	1, // 2: quorumglass.v1.GatewayService.GetBallots:input_type -> quorumglass.v1.GetBallotsRequest
+	3, // 3: quorumglass.v1.GatewayService.GetGenesis:input_type -> quorumglass.v1.GetGenesisRequest
+	2, // 4: quorumglass.v1.GatewayService.GetBallots:output_type -> quorumglass.v1.GetBallotsResponse
+	4, // 5: quorumglass.v1.GatewayService.GetGenesis:output_type -> quorumglass.v1.GetGenesisResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ballots_proto_init() }
@@ -558,9 +476,9 @@ func file_quorumglass_v1_ballots_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ballots_proto_rawDesc), len(file_quorumglass_v1_ballots_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_quorumglass_v1_ballots_proto_goTypes,
 		DependencyIndexes: file_quorumglass_v1_ballots_proto_depIdxs,

@@ -1147,11 +1147,9 @@ func (x *Beacon) GetRound() uint64 {
 }
 
 type Member struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Operator []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
-	// Where the operator listened at the time of the draw.
-	Address       string    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Key           *EpochKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Key           *EpochKey              `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,13 +1189,6 @@ func (x *Member) GetOperator() []byte {
 		return x.Operator
 	}
 	return nil
-}
-
-func (x *Member) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
 }
 
 func (x *Member) GetKey() *EpochKey {
@@ -2883,7 +2874,6 @@ func (x *Transferred) GetWriteId() []byte {
 type Operator struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	Address  string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Stake    uint64                 `protobuf:"varint,3,opt,name=stake,proto3" json:"stake,omitempty"`
 	Key      *EpochKey              `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Away     bool                   `protobuf:"varint,5,opt,name=away,proto3" json:"away,omitempty"`
@@ -2937,13 +2927,6 @@ func (x *Operator) GetIdentity() []byte {
 		return x.Identity
 	}
 	return nil
-}
-
-func (x *Operator) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
 }
 
 func (x *Operator) GetStake() uint64 {
@@ -3604,10 +3587,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"job_digest\x18\x04 \x01(\fR\tjobDigest\"<\n" +
 	"\x06Beacon\x12\x1c\n" +
 	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"j\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\"P\n" +
 	"\x06Member\x12\x1a\n" +
-	"\boperator\x18\x01 \x01(\fR\boperator\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12*\n" +
+	"\boperator\x18\x01 \x01(\fR\boperator\x12*\n" +
 	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"L\n" +
 	"\bEpochKey\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
@@ -3748,10 +3730,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xfa\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xe0\x02\n" +
 	"\bOperator\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
 	"\x03key\x18\x04 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\x12\x12\n" +
 	"\x04away\x18\x05 \x01(\bR\x04away\x12\x18\n" +

@@ -439,11 +439,10 @@ func (x *Transfer) GetAmount() uint64 {
 }
 
 // Register makes the signer an operator, with stake from its account, and has
-// the public epoch key attached. With no key, it changes the address of an
-// operator that is already registered and raises its stake to this amount.
+// the public epoch key attached. With no key, it raises the stake of an operator
+// that is already registered to this amount.
 type Register struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Stake         uint64                 `protobuf:"varint,2,opt,name=stake,proto3" json:"stake,omitempty"`
 	Key           *EpochKey              `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -478,13 +477,6 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Register) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
 }
 
 func (x *Register) GetStake() uint64 {
@@ -1163,9 +1155,8 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"f\n" +
-	"\bRegister\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"L\n" +
+	"\bRegister\x12\x14\n" +
 	"\x05stake\x18\x02 \x01(\x04R\x05stake\x12*\n" +
 	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"4\n" +
 	"\x06Rotate\x12*\n" +

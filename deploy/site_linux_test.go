@@ -167,7 +167,6 @@ func (m *machine) adapt(text string) string {
 		"= :443", "= "+m.host+":8443",
 		"= :", "= "+m.host+":",
 		"127.0.0.1", m.host,
-		"op.example.org", m.host,
 		"l6.example.org", m.host,
 	).Replace(text)
 }

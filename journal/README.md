@@ -26,6 +26,7 @@ before this repository and is not in it.
 |---|---|
 | [operator-keys](operator-keys.md) | an operator decrypts one total for each job |
 | [keeping-ballots](keeping-ballots.md) | pieces, not copies |
+| [members-dial-out](members-dial-out.md) | streams from operators to gateways; who works out the root of the pieces |
 | [owed-receipts](owed-receipts.md) | two ways in which ballots that were owed a receipt were lost |
 | [gateway-batches](gateway-batches.md) | how a gateway batches ballots and chooses members |
 | [failover](failover.md) | one retry loop under every client |

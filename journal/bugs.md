@@ -95,3 +95,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - client: a dead gateway's voters all went to its neighbour. Test: `voter.TestADeadGatewaysVotersSpreadOverTheRest`.
 - cli: every link named the first gateway. Test: `TestLinksNameEveryGatewayAndHaveASecond`.
 - hedge: a leader that was cut off from its peers, but not from clients, kept its place and its watches. Tests: `TestOneRefusalMovesAClientOffALeaderThatIsCutOff`, and the workload `split-at-close`.
+- operator: a stranger that declared bodies to the members and sent none chose a poll's winner. [Now](members-dial-out.md) they listen on nothing. Tests: `TestOperatorsListenOnNothing`, `TestAPollsOwnGateway`, `stream.TestAGatewayThatBreaksTheRulesLosesItsStream`.
+- gateway: a member that came back at a new address was not found for 3 s. Tests: `members.TestTheLatestStreamIsUsed`, `stream.TestADeadStreamIsReplacedNearAClose`.
+- gateway: it dialled any address that an operator registered, and showed the voter the error. Nobody dials an operator now. Test of the members' side: `stream.TestPrivateAddressesAreNotDialled`.

@@ -1,5 +1,7 @@
 # Keeping ballots: pieces, not copies
 
+The cap of three pieces and the quota have since changed: see [members-dial-out](members-dial-out.md).
+
 **The problem.** The tally does not need the ballots, but the full audit does, and they cannot be replaced. They must survive
 the loss of any three members' disks at t = 6, within 130 KB of disk a ballot. A ballot is 53 KB, so even the least number of
 whole copies that survives three losses, four, is 212 KB.

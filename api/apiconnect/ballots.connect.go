@@ -23,8 +23,6 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// GatewayServiceName is the fully-qualified name of the GatewayService service.
 	GatewayServiceName = "quorumglass.v1.GatewayService"
-	// MemberServiceName is the fully-qualified name of the MemberService service.
-	MemberServiceName = "quorumglass.v1.MemberService"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -41,10 +39,6 @@ const (
 	// GatewayServiceGetGenesisProcedure is the fully-qualified name of the GatewayService's GetGenesis
 	// RPC.
 	GatewayServiceGetGenesisProcedure = "/quorumglass.v1.GatewayService/GetGenesis"
-	// MemberServiceCertifyProcedure is the fully-qualified name of the MemberService's Certify RPC.
-	MemberServiceCertifyProcedure = "/quorumglass.v1.MemberService/Certify"
-	// MemberServiceGetPieceProcedure is the fully-qualified name of the MemberService's GetPiece RPC.
-	MemberServiceGetPieceProcedure = "/quorumglass.v1.MemberService/GetPiece"
 )
 
 // GatewayServiceClient is a client for the quorumglass.v1.GatewayService service.
@@ -155,114 +149,4 @@ func (UnimplementedGatewayServiceHandler) GetBallots(context.Context, *api.GetBa
 
 func (UnimplementedGatewayServiceHandler) GetGenesis(context.Context, *api.GetGenesisRequest) (*api.GetGenesisResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.GatewayService.GetGenesis is not implemented"))
-}
-
-// MemberServiceClient is a client for the quorumglass.v1.MemberService service.
-type MemberServiceClient interface {
-	// Certify verifies every ballot, syncs the member's piece of the batch to
-	// disk, and signs the batch. A refusal names the offending serials.
-	Certify(context.Context, *api.CertifyRequest) (*api.CertifyResponse, error)
-	// GetPiece returns this member's piece of a batch.
-	GetPiece(context.Context, *api.GetPieceRequest) (*api.GetPieceResponse, error)
-}
-
-// NewMemberServiceClient constructs a client for the quorumglass.v1.MemberService service. By
-// default, it uses the Connect protocol with the binary Protobuf Codec, asks for gzipped responses,
-// and sends uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the
-// connect.WithGRPC() or connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewMemberServiceClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) MemberServiceClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	memberServiceMethods := api.File_quorumglass_v1_ballots_proto.Services().ByName("MemberService").Methods()
-	return &memberServiceClient{
-		certify: connect.NewClient[api.CertifyRequest, api.CertifyResponse](
-			httpClient,
-			baseURL+MemberServiceCertifyProcedure,
-			connect.WithSchema(memberServiceMethods.ByName("Certify")),
-			connect.WithClientOptions(opts...),
-		),
-		getPiece: connect.NewClient[api.GetPieceRequest, api.GetPieceResponse](
-			httpClient,
-			baseURL+MemberServiceGetPieceProcedure,
-			connect.WithSchema(memberServiceMethods.ByName("GetPiece")),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// memberServiceClient implements MemberServiceClient.
-type memberServiceClient struct {
-	certify  *connect.Client[api.CertifyRequest, api.CertifyResponse]
-	getPiece *connect.Client[api.GetPieceRequest, api.GetPieceResponse]
-}
-
-// Certify calls quorumglass.v1.MemberService.Certify.
-func (c *memberServiceClient) Certify(ctx context.Context, req *api.CertifyRequest) (*api.CertifyResponse, error) {
-	response, err := c.certify.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// GetPiece calls quorumglass.v1.MemberService.GetPiece.
-func (c *memberServiceClient) GetPiece(ctx context.Context, req *api.GetPieceRequest) (*api.GetPieceResponse, error) {
-	response, err := c.getPiece.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// MemberServiceHandler is an implementation of the quorumglass.v1.MemberService service.
-type MemberServiceHandler interface {
-	// Certify verifies every ballot, syncs the member's piece of the batch to
-	// disk, and signs the batch. A refusal names the offending serials.
-	Certify(context.Context, *api.CertifyRequest) (*api.CertifyResponse, error)
-	// GetPiece returns this member's piece of a batch.
-	GetPiece(context.Context, *api.GetPieceRequest) (*api.GetPieceResponse, error)
-}
-
-// NewMemberServiceHandler builds an HTTP handler from the service implementation. It returns the
-// path on which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewMemberServiceHandler(svc MemberServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	memberServiceMethods := api.File_quorumglass_v1_ballots_proto.Services().ByName("MemberService").Methods()
-	memberServiceCertifyHandler := connect.NewUnaryHandlerSimple(
-		MemberServiceCertifyProcedure,
-		svc.Certify,
-		connect.WithSchema(memberServiceMethods.ByName("Certify")),
-		connect.WithHandlerOptions(opts...),
-	)
-	memberServiceGetPieceHandler := connect.NewUnaryHandlerSimple(
-		MemberServiceGetPieceProcedure,
-		svc.GetPiece,
-		connect.WithSchema(memberServiceMethods.ByName("GetPiece")),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/quorumglass.v1.MemberService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case MemberServiceCertifyProcedure:
-			memberServiceCertifyHandler.ServeHTTP(w, r)
-		case MemberServiceGetPieceProcedure:
-			memberServiceGetPieceHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedMemberServiceHandler returns CodeUnimplemented from all methods.
-type UnimplementedMemberServiceHandler struct{}
-
-func (UnimplementedMemberServiceHandler) Certify(context.Context, *api.CertifyRequest) (*api.CertifyResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.MemberService.Certify is not implemented"))
-}
-
-func (UnimplementedMemberServiceHandler) GetPiece(context.Context, *api.GetPieceRequest) (*api.GetPieceResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.MemberService.GetPiece is not implemented"))
 }

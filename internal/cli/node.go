@@ -34,12 +34,15 @@ type node struct {
 	ready    func(check func() error)
 }
 
-// serveNode makes cmd run a node until it is signalled to stop.
+// serveNode makes cmd run a node until it is signalled to stop. With no address
+// to listen on by default, the node has no listener.
 func serveNode(cmd *cobra.Command, listen string, run func(context.Context, node) error) *cobra.Command {
 	var f nodeFlags
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", "genesis.json", "the network's genesis `file`")
-	flags.StringVar(&f.listen, "listen", listen, "the `address` to serve on")
+	if listen != "" {
+		flags.StringVar(&f.listen, "listen", listen, "the `address` to serve on")
+	}
 	flags.StringVar(&f.admin, "admin", "", "serve metrics, health and profiles on this private `address`")
 	flags.StringVar(&f.proxy, "proxy", "", proxyHelp)
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
@@ -61,10 +64,13 @@ func (f *nodeFlags) serve(signalled context.Context, run func(context.Context, n
 	if n.proxy, err = parseProxy(f.proxy); err != nil {
 		return err
 	}
-	if n.listener, err = net.Listen("tcp", f.listen); err != nil {
-		return fmt.Errorf("%w; choose another address with --listen", err)
+	if f.listen != "" {
+		n.listener, err = net.Listen("tcp", f.listen)
+		if err != nil {
+			return fmt.Errorf("%w; choose another address with --listen", err)
+		}
+		defer n.listener.Close()
 	}
-	defer n.listener.Close()
 
 	ctx, stop := context.WithCancel(signalled)
 	defer stop()

@@ -17,7 +17,6 @@ import (
 type operatorView struct {
 	Identity   hexBytes `json:"identity"`
 	Status     string   `json:"status"`
-	Address    string   `json:"address"`
 	Stake      uint64   `json:"stake"`
 	Epoch      uint64   `json:"epoch"`
 	Committees uint64   `json:"committees"`
@@ -49,7 +48,6 @@ func (v operatorView) writeText(w io.Writer) {
 	table(w, func(w io.Writer) {
 		fmt.Fprintf(w, "Operator\t%s\n", v.Identity)
 		fmt.Fprintf(w, "Status\t%s: %s\n", v.Status, statusMeanings[v.Status])
-		fmt.Fprintf(w, "Address\t%s\n", v.Address)
 		fmt.Fprintf(w, "Stake\t%d\n", v.Stake)
 		fmt.Fprintf(w, "Key epoch\t%d\n", v.Epoch)
 		fmt.Fprintf(w, "Committees\t%d, of which %d open\n", v.Committees, v.OpenPolls)
@@ -114,7 +112,6 @@ func showOperator(ctx context.Context, s *session, c *client.Client, identity []
 	return s.print(operatorView{
 		Identity:   identity,
 		Status:     operatorStatus(o),
-		Address:    plain(o.GetAddress()),
 		Stake:      o.GetStake(),
 		Epoch:      o.GetKey().GetEpoch(),
 		Committees: o.GetCommittees(),

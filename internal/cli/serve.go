@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,24 +76,21 @@ func operatorCommand() *cobra.Command {
 		Use:   "operator",
 		Short: "Run an operator, who sits on committees and earns fees",
 		Long: `Run an operator. It registers itself, with stake from the account of the file
-identity.key in its keys folder, and then serves on the committees it is drawn for.`,
+identity.key in its keys folder, and then serves on the committees it is drawn for.
+It dials the ledger and the gateways, and needs no open port.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&config.KeysDir, "keys", "keys", "the `folder` for its keys; never back it up or roll it back")
 	flags.StringVar(&config.DataDir, "data", "data", "the `folder` for the ballots that it keeps")
-	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which gateways reach it")
 	flags.Uint64Var(&config.Stake, "stake", 0, "how much to stake")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.DurationVar(&config.Epoch, "epoch", operator.DefaultEpoch, "how often to replace its lattice key")
 	flags.DurationVar(&config.SpareDelay, "spare-delay", operator.DefaultSpareDelay, "how long to wait when others may well do the work")
 	flags.DurationVar(&config.BackupDelay, "backup-delay", operator.DefaultBackupDelay, "how long to wait for each member ahead in line to publish")
 	flags.DurationVar(&config.RepairEvery, "repair-every", operator.DefaultRepairEvery, "how often to look for stored ballots that need repair")
-	return serveNode(cmd, ":7401", func(ctx context.Context, n node) error {
-		config.Genesis, config.Listener, config.Proxy = n.genesis, n.listener, n.proxy
+	return serveNode(cmd, "", func(ctx context.Context, n node) error {
+		config.Genesis, config.Proxy = n.genesis, n.proxy
 		config.Log, config.Metrics, config.Ready = n.log, n.metrics, n.ready
-		if err := checkAddress("advertise", cmp.Or(config.Advertise, n.listener.Addr().String())); err != nil {
-			return err
-		}
 		return operator.Run(ctx, config)
 	})
 }
@@ -112,6 +108,7 @@ polls that name that key, which is all of them if the network names it.`,
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.StringVar(&keys, "keys", "keys", "the `folder` that holds identity.key")
 	flags.StringVar(&members, "listen-members", ":7402", "the `address` that members dial")
+	flags.StringVar(&config.Advertise, "advertise", "", "for a poll's own gateway: the `address` for members that its request lists")
 	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "requests a second allowed to each client address but loopback; 0 for no limit")

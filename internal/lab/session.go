@@ -99,12 +99,14 @@ func (s *session) flags(node *devnet.Node) []string {
 	if proxy := s.proxy(node.Name, node.Kind == devnet.Operator); proxy != nil {
 		flags = append(flags, "--proxy", proxy.String())
 	}
-	if _, port, _ := net.SplitHostPort(node.Address); s.listenAnywhere {
+	if _, port, _ := net.SplitHostPort(node.Address); s.listenAnywhere && node.Kind != devnet.Operator {
 		flags = append(flags, "--listen", ":"+port)
 	}
 	if node.Kind == devnet.Gateway && s.listenAnywhere {
 		// One machine's address stands for thousands of voters, as loopback does.
 		flags = append(flags, "--rate", "0")
+		_, port, _ := net.SplitHostPort(node.MemberAddress)
+		flags = append(flags, "--listen-members", ":"+port)
 	}
 	if s.Flags != nil {
 		flags = append(flags, s.Flags(node)...)
@@ -157,8 +159,8 @@ func (s *session) relayConfig() (relay.Config, error) {
 	var links int
 	for _, node := range s.local {
 		links += len(s.network.Ledgers)
-		if node.Kind == devnet.Gateway && s.relaysEverything() {
-			links += len(s.network.Operators)
+		if node.Kind != devnet.Ledger {
+			links += len(s.network.Gateways)
 		}
 	}
 	config := relay.Config{Switches: 1 + links/linksPerSwitch, RoundTrip: s.roundTrip()}

@@ -3,7 +3,6 @@ package browsertest
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -88,9 +87,8 @@ func (n *network) register(t testing.TB, operators int) {
 			key := secret.Public()
 			digest, hash := key.Digest(), sha256.Sum256(key.Bytes())
 			register := &api.Register{
-				Address: fmt.Sprintf("operator-%d.example.org:7000", i),
-				Stake:   stake,
-				Key:     &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hash[:]},
+				Stake: stake,
+				Key:   &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hash[:]},
 			}
 			_, err = ledger.Write(t.Context(), identity, &api.Write{Action: &api.Write_Register{Register: register}}, key.Bytes())
 			return err

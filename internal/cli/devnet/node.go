@@ -32,8 +32,9 @@ const (
 type Node struct {
 	Kind Kind `json:"kind"`
 	// Index counts the nodes of one kind from 0, and Name from 1.
-	Index   int    `json:"index"`
-	Name    string `json:"name"`
+	Index int    `json:"index"`
+	Name  string `json:"name"`
+	// An operator listens on nothing, so its address only says which machine it is on.
 	Address string `json:"address"`
 	// MemberAddress is where members dial a gateway.
 	MemberAddress string `json:"member_address,omitempty"`
@@ -76,14 +77,14 @@ func (n *Node) makeIdentity() error {
 }
 
 func (n *Node) args() []string {
-	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--listen", n.Address, "--keys", n.KeysDir}
-	if n.Kind == Gateway {
-		args = append(args, "--listen-members", n.MemberAddress)
-	} else {
-		args = append(args, "--data", n.DataDir, "--advertise", n.Address)
-	}
-	if n.Kind == Operator {
-		args = append(args, "--stake", strconv.FormatUint(n.Stake, 10))
+	args := []string{string(n.Kind), "--genesis", n.genesisPath, "--keys", n.KeysDir}
+	switch n.Kind {
+	case Gateway:
+		args = append(args, "--listen", n.Address, "--listen-members", n.MemberAddress)
+	case Ledger:
+		args = append(args, "--listen", n.Address, "--advertise", n.Address, "--data", n.DataDir)
+	case Operator:
+		args = append(args, "--data", n.DataDir, "--stake", strconv.FormatUint(n.Stake, 10))
 	}
 	if n.config.Flags != nil {
 		args = append(args, n.config.Flags(n)...)

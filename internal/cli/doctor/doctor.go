@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -175,21 +175,31 @@ func (e examination) identity(ctx context.Context) []Finding {
 	case operator.Left:
 		return []Finding{ill("identity", "its stake is back in its account", "operator %x has left", public)}
 	case operator.Away:
-		return []Finding{ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public), e.address(ctx, operator)}
+		return append(e.streams(ctx, key), ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public))
 	default:
-		return []Finding{well("identity", "operator %x, with stake %d", public, operator.Stake), e.address(ctx, operator)}
+		return append(e.streams(ctx, key), well("identity", "operator %x, with stake %d", public, operator.Stake))
 	}
 }
 
-// address calls an operator as a gateway would. Any named answer will do.
-func (e examination) address(ctx context.Context, operator *api.Operator) Finding {
-	client := e.Dialer.Client(operator.Identity)
-	defer client.CloseIdleConnections()
-	member := apiconnect.NewMemberServiceClient(client, "https://"+operator.Address, rpc.ClientOptions())
-	_, err := member.GetPiece(ctx, &api.GetPieceRequest{})
-	if api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE {
-		return ill("address", "start the operator with an --advertise address that gateways can reach, and open its port",
-			"unreachable at %s: %v", operator.Address, err)
+// streams dials the network's gateways as the operator would. It says no hello,
+// so the running operator keeps its own streams.
+func (e examination) streams(ctx context.Context, identity ed25519.PrivateKey) []Finding {
+	dialer := stream.NewDialer(identity, e.Dialer.Proxy, e.Genesis.AllowPrivate)
+	findings := make([]Finding, len(e.Genesis.Gateways))
+	var dialling sync.WaitGroup
+	for i, gateway := range records.Gateways(e.Genesis.Gateways, nil) {
+		dialling.Go(func() {
+			check := fmt.Sprintf("stream %d", i+1)
+			s, err := dialer.Dial(ctx, gateway)
+			if err != nil {
+				findings[i] = ill(check, "let this machine connect to that address; if others cannot either, tell the gateway's owner",
+					"unreachable at %s: %v", gateway.Address, err)
+				return
+			}
+			s.Close()
+			findings[i] = well(check, "gateway %s takes members at %s", gateway.Url, gateway.Address)
+		})
 	}
-	return well("address", "reachable from here at %s", operator.Address)
+	dialling.Wait()
+	return findings
 }

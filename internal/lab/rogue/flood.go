@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A siege is one rogue's requests to one node. Each declares a length, sends a
@@ -31,8 +32,8 @@ type siege struct {
 
 const besiegeAgain = 2 * time.Second
 
-// Flood has five members do no work, and instead tie up the ledger, the gateways
-// and the honest members with requests that never end. Each has an address of its own.
+// Flood has five members do no work, and instead tie up the ledger and the gateway, at
+// both of its ports, with requests that never end. Each has an address of its own.
 func Flood(profile string) *trial.Trial {
 	group := trial.Polls(1, 12, 20)
 	group.Requested, group.Windows = workload.Range{6, 6}, workload.Windows{KeyGen: 10, Decrypt: 10}
@@ -46,6 +47,11 @@ func Flood(profile string) *trial.Trial {
 		ctx, stop := context.WithDeadline(ctx, scene.Log.Time(scene.Plan.LastDeadline()))
 		defer stop()
 		for rogue := range rogues {
+			for range loiterers {
+				requests.Go(func() {
+					loiter(ctx, net.IPv4(127, 66, 0, byte(1+rogue)), scene.Network.Gateways[0].MemberAddress, &made, &turnedAway)
+				})
+			}
 			for _, s := range sieges(scene) {
 				client := s.client(net.IPv4(127, 66, 0, byte(1+rogue)))
 				defer client.CloseIdleConnections()
@@ -74,10 +80,28 @@ func sieges(scene *lab.Scene) []siege {
 		{url: gateway + apiconnect.LedgerServiceSubmitProcedure, requests: 900, declared: 1 << 10},
 		{url: gateway + rpc.CastPath, requests: 900, declared: 50 << 10},
 	}
-	for _, member := range scene.Network.Operators[rogues:] {
-		all = append(all, siege{"https://" + member.Address + apiconnect.MemberServiceCertifyProcedure, member.Identity, 40, 4 << 20, 0})
-	}
 	return all
+}
+
+// loiterers is how many connections each rogue holds at the gateway's port for
+// members. Together they are more than it has room for.
+const loiterers = 900
+
+// loiter connects and says nothing, and comes back whenever it is sent away.
+func loiter(ctx context.Context, from net.IP, address string, made, turnedAway *atomic.Int64) {
+	for ; ctx.Err() == nil; sleep.For(ctx, besiegeAgain) {
+		conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).DialContext(ctx, "tcp", address)
+		if err != nil {
+			continue
+		}
+		made.Add(1)
+		stop := context.AfterFunc(ctx, func() { conn.Close() })
+		conn.Read(make([]byte, 1))
+		if stop() {
+			turnedAway.Add(1)
+			conn.Close()
+		}
+	}
 }
 
 // client makes all of a siege's requests on one connection.

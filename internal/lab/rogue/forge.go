@@ -108,7 +108,7 @@ func (g *gang) attackCertificates(ctx context.Context, t, other *target) error {
 	g.ExpectRefusal("honest members are asked to sign a copy of another voter's ballot", t.sixthSignature(ctx, copied), badProof)
 
 	verified.Digest, verified.Ciphertext = ballot.Digest(illegal), stuffed
-	batch, sum, err := t.NewBatch([]*ballot.Ballot{verified})
+	batch, sum, err := t.batchOf(illegal, verified)
 	if err != nil {
 		return err
 	}

@@ -14,17 +14,19 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// A gang has taken over some operators: their keys and their addresses. The
+// A gang has taken over some operators: their keys and their streams, and one gateway. The
 // history has them as dead, so the checker counts on the honest members alone.
 type gang struct {
 	*trial.Trial
 	scene      *lab.Scene
 	network    records.Network
 	identities []ed25519.PrivateKey
+	hub        *members.Hub
 
 	stopServing func()
 	// These are by poll.
@@ -36,7 +38,7 @@ type gang struct {
 	seen [len(conducts) + 1]chan []byte
 }
 
-func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
+func newGang(ctx context.Context, t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
 	g := &gang{Trial: t, scene: scene, stopServing: func() {}}
 	scene.Begin(workload.Kill, trial.Operators(scene, 1, rogues)...)
 	for _, operator := range scene.Network.Operators[:rogues] {
@@ -49,6 +51,10 @@ func newGang(t *trial.Trial, scene *lab.Scene) (_ *gang, err error) {
 	for i := range g.seen {
 		g.seen[i] = make(chan []byte, 1)
 	}
+	g.hub, err = poseAsGateway(ctx, scene)
+	if err != nil {
+		return nil, err
+	}
 	g.network, err = records.NewNetwork(scene.Network.Genesis)
 	return g, err
 }
@@ -57,7 +63,7 @@ func (g *gang) target(ctx context.Context, poll int) (*target, error) {
 	if t, ok := g.targets.Load(poll); ok {
 		return t.(*target), nil
 	}
-	t, err := newTarget(ctx, g.scene, poll)
+	t, err := newTarget(ctx, g.scene, g.hub, poll)
 	if err == nil {
 		g.targets.Store(poll, t)
 	}

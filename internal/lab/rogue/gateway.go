@@ -44,6 +44,7 @@ func Gateway(profile string) *trial.Trial {
 	const closes = 15
 	g := &gateway{ready: make(chan struct{})}
 	g.Trial = trial.New("dishonest-gateway", profile, polls(2, 30, closes))
+	g.Workload.Network.Gateways++ // whose key the liar has
 	g.Script.Play, g.Script.Cast = g.play, g.cast
 	return g.Trial
 }
@@ -57,8 +58,12 @@ func (g *gateway) newLiar(tell lie) *liar {
 
 func (g *gateway) play(ctx context.Context, scene *lab.Scene) (err error) {
 	g.scene, g.Review = scene, g.review
+	hub, err := poseAsGateway(ctx, scene)
+	if err != nil {
+		return err
+	}
 	for poll := range g.targets {
-		if g.targets[poll], err = newTarget(ctx, scene, poll); err != nil {
+		if g.targets[poll], err = newTarget(ctx, scene, hub, poll); err != nil {
 			return err
 		}
 	}
@@ -119,7 +124,7 @@ func (g *gateway) cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if credential.Job == g.targets[liedTo].Number {
 		l = g.casting[int(credential.Serial)%len(g.casting)]
 	}
-	c, err := g.client(l, credential.Job, g.scene.Network.GatewayURLs()...) // the job's home gateway
+	c, err := g.client(l, credential.Job, honestURLs(g.scene)...) // the job's home gateway
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +145,7 @@ func (g *gateway) offerFalseSums(ctx context.Context, t, other *target) error {
 	if err := errors.Join(err1, err2); err != nil {
 		return err
 	}
-	batch, sum, err1 := t.NewBatch([]*ballot.Ballot{verified})
+	batch, sum, err1 := t.batchOf(data, verified)
 	signatures, err2 := t.certifyHonestly(ctx, data)
 	if err := errors.Join(err1, err2); err != nil {
 		return err

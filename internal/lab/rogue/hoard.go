@@ -16,7 +16,7 @@ const hoardSize = 6
 
 // A hoard keeps voters' ballots back, and has members sign them in one batch after
 // another until they will store no more of those serials. Then it sends the voters
-// away together, so that an honest gateway puts them in one more batch.
+// away together. An honest gateway's batch of them must still be taken.
 type hoard struct {
 	*target
 	full, spent chan struct{}

@@ -182,7 +182,7 @@ func (g *gateway) probe(ctx context.Context, name string, read reading, tell lie
 	}
 	alone := try()
 	told := l.told.Load()
-	accompanied := try(g.scene.Network.GatewayURLs()...)
+	accompanied := try(honestURLs(g.scene)...)
 	seen := fmt.Sprintf("alone: %.60v; beside honest gateways: ", alone)
 	if errors.Is(alone, client.ErrFalseAnswer) {
 		seen = "alone: a false answer; beside honest gateways: "
@@ -203,7 +203,7 @@ func (g *gateway) awaitPastSilence(ctx context.Context, t *target) {
 		r.Job, r.Proof, r.Total = stale.GetJob(), stale.GetProof(), nil
 		return true
 	}))
-	c, clientErr := g.client(l, 0, g.scene.Network.GatewayURLs()...)
+	c, clientErr := g.client(l, 0, honestURLs(g.scene)...)
 	if err = errors.Join(err, clientErr); err == nil {
 		defer c.Close()
 		observer := c.NewObserver()

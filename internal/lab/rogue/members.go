@@ -34,6 +34,7 @@ func Members(profile string) *trial.Trial {
 	const closes = 15
 	lonely := trial.Polls(1, 1, closes)
 	t := trial.New("dishonest-members", profile, polls(len(conducts), 10, closes), lonely)
+	t.Workload.Network.Gateways++ // for the rogues to seize
 	for job := range uint64(t.Workload.PollCount()) {
 		for _, work := range allWork {
 			t.Script.Holds = append(t.Script.Holds, relay.Hold{Job: job + 1, Work: work})
@@ -42,7 +43,7 @@ func Members(profile string) *trial.Trial {
 	var g *gang
 	formed := make(chan struct{})
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) (err error) {
-		if g, err = newGang(t, scene); err != nil {
+		if g, err = newGang(ctx, t, scene); err != nil {
 			return err
 		}
 		close(formed)
@@ -61,9 +62,7 @@ func Members(profile string) *trial.Trial {
 }
 
 func (g *gang) play(ctx context.Context) error {
-	if err := g.serve(ctx); err != nil {
-		return err
-	}
+	g.serve(ctx)
 	for _, stage := range []struct {
 		attack func(context.Context) error
 		held   relay.Work
@@ -113,7 +112,7 @@ func (g *gang) capture(ctx context.Context, poll int, data []byte) error {
 	if err != nil {
 		return err
 	}
-	batch, sum, err := t.NewBatch([]*ballot.Ballot{verified})
+	batch, sum, err := t.batchOf(data, verified)
 	if err != nil {
 		return err
 	}

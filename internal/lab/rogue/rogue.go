@@ -1,5 +1,5 @@
 // Package rogue has the lab's dishonest nodes, and the trials in which they take
-// part. They share the product's cryptography and nothing else of it. Every
+// part. They share the product's cryptography and streams, and nothing else of it. Every
 // attack is a finding: it must have been made, and have met the check that it
 // was aimed at.
 package rogue
@@ -11,15 +11,14 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 )
 
 // rogues is how many members are dishonest. They are the first operators.
@@ -38,9 +37,11 @@ type target struct {
 	*ballot.Poll
 	scene  *lab.Scene
 	record *api.Job
+	// hub has the members' streams to the gateway that the attacker has seized.
+	hub *members.Hub
 }
 
-func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error) {
+func newTarget(ctx context.Context, scene *lab.Scene, hub *members.Hub, poll int) (*target, error) {
 	job, err := scene.Tracker.Await(ctx, poll, api.Stage_STAGE_VOTING)
 	if err != nil {
 		return nil, err
@@ -49,7 +50,7 @@ func newTarget(ctx context.Context, scene *lab.Scene, poll int) (*target, error)
 	if err != nil {
 		return nil, err
 	}
-	return &target{opened.Crypto(), scene, job}, nil
+	return &target{opened.Crypto(), scene, job, hub}, nil
 }
 
 // pass returns the real credential of a corrupt voter: one of the last two serials.
@@ -91,12 +92,19 @@ func (t *target) honest() (numbers []int) {
 
 // certify asks one member to sign some ballots.
 func (t *target) certify(ctx context.Context, member int, ballots ...[]byte) (ballot.Signature, error) {
-	m := t.record.GetDrawn().GetCommittee()[member-1]
-	connection := transport.Dialer{}.Client(m.GetOperator())
-	defer connection.CloseIdleConnections()
-	service := apiconnect.NewMemberServiceClient(connection, "https://"+m.GetAddress(), rpc.ClientOptions())
-	response, err := service.Certify(ctx, &api.CertifyRequest{Job: t.Number, Ballots: ballots})
-	return ballot.Signature{Member: member, Bytes: response.GetSignature()}, err
+	operator := t.record.GetDrawn().GetCommittee()[member-1].GetOperator()
+	if err := t.awaitMember(ctx, operator); err != nil {
+		return ballot.Signature{}, err
+	}
+	signature, err := t.hub.Certify(ctx, operator, t.Number, ballots)
+	return ballot.Signature{Member: member, Bytes: signature}, err
+}
+
+// batchOf returns the batch that an honest member would sign for one ballot, and its sum.
+func (t *target) batchOf(data []byte, verified *ballot.Ballot) (ballot.Batch, *bfv.Ciphertext, error) {
+	batch, sum, err := t.NewBatch([]*ballot.Ballot{verified})
+	batch.PiecesRoot = pieces.Root([][]byte{data}, trial.Members, trial.Threshold)
+	return batch, sum, err
 }
 
 // certifyHonestly has all the honest members sign some ballots.

@@ -3,18 +3,16 @@ package rogue
 import (
 	"context"
 	"crypto/ed25519"
-	"net"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -59,23 +57,21 @@ func refuse(reason api.Reason) func(context.Context, []byte, []uint32) ([]byte, 
 	}
 }
 
-// serve answers at the rogues' addresses until stopServing. That is after ctx
-// has ended, since the audit must meet them too.
-func (g *gang) serve(ctx context.Context) error {
+// serve keeps the rogues' streams to the honest gateways until stopServing. That is
+// after ctx has ended, since the audit must meet them too.
+func (g *gang) serve(ctx context.Context) {
 	ctx, g.stopServing = context.WithCancel(context.WithoutCancel(ctx))
+	gateways := records.Gateways(g.scene.Network.Genesis.Gateways, nil)
 	for i, identity := range g.identities {
-		listener, err := net.Listen("tcp", g.scene.Network.Operators[i].Address)
-		if err != nil {
-			return err
+		m := &member{g, i, identity}
+		for _, gateway := range gateways[:len(gateways)-1] {
+			handlers := stream.Handlers{stream.Certify: m.certify, stream.GetPiece: m.getPiece}
+			go stream.NewLink(stream.NewDialer(identity, nil, true), gateway, handlers, func() {}).Run(ctx)
 		}
-		mux := http.NewServeMux()
-		mux.Handle(apiconnect.NewMemberServiceHandler(&member{g, i, identity}, rpc.HandlerOptions()))
-		go transport.Serve(ctx, transport.NewServer(mux, identity), listener)
 	}
-	return nil
 }
 
-// A member is one rogue's MemberService.
+// A member is one rogue, as the gateways see it.
 type member struct {
 	*gang
 	index    int
@@ -92,17 +88,21 @@ func (g *gang) pollOf(job uint64) int {
 	return slices.IndexFunc(g.scene.Plan.Polls, func(p *plan.Poll) bool { return g.scene.Tracker.Job(p.Index).GetId() == job })
 }
 
-func (m *member) Certify(ctx context.Context, request *api.CertifyRequest) (*api.CertifyResponse, error) {
-	poll := m.pollOf(request.GetJob())
-	if len(request.GetBallots()) == 0 || poll < 0 {
-		return new(api.CertifyResponse), nil
+func (m *member) certify(ctx context.Context, call *stream.Call) error {
+	job, ballots, err := stream.DecodeBatch(call.Body)
+	poll := m.pollOf(job)
+	if err != nil || len(ballots) == 0 || poll < 0 {
+		return call.Reply(nil)
 	}
-	signature, serials, err := m.keep(ctx, poll, request.GetBallots())
+	signature, serials, err := m.keep(ctx, poll, ballots)
 	if err == nil && poll < len(conducts) {
 		m.attempts[poll].Add(1)
 		signature, err = conducts[poll].answer(ctx, signature, serials)
 	}
-	return &api.CertifyResponse{Signature: signature}, err
+	if err != nil {
+		return err
+	}
+	return call.Reply(signature)
 }
 
 // keep does what an honest member would.
@@ -123,23 +123,28 @@ func (m *member) keep(ctx context.Context, poll int, ballots [][]byte) (signatur
 	if err != nil {
 		return nil, nil, err
 	}
+	piece, root := pieces.Append(nil, ballots, trial.Members, trial.Threshold, t.record.MemberNumber(keyfile.Public(m.identity)))
+	batch.PiecesRoot = root
 	id := batch.ID()
-	piece, err := pieces.Append(nil, ballots, t.Job.Params().Threshold, t.record.MemberNumber(keyfile.Public(m.identity)))
 	m.pieces.Store(pieceKey{m.index, string(id[:])}, piece)
-	return ballot.SignBatch(m.identity, id), serials, err
+	return ballot.SignBatch(m.identity, id), serials, nil
 }
 
-func (m *member) GetPiece(_ context.Context, request *api.GetPieceRequest) (*api.GetPieceResponse, error) {
+func (m *member) getPiece(_ context.Context, call *stream.Call) error {
+	request := new(api.GetPieceRequest)
+	if err := call.Decode(request); err != nil {
+		return err
+	}
 	kept, ok := m.pieces.Load(pieceKey{m.index, string(request.GetBatchDigest())})
 	if !ok {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "no such piece")
+		return api.Refuse(api.Reason_REASON_NOT_FOUND, "no such piece")
 	}
 	piece := slices.Clone(kept.([]byte))
 	if poll := m.pollOf(request.GetJob()); poll >= 0 && poll < len(conducts) && m.rank(poll) < conducts[poll].liars {
 		m.falsePieces[poll].Add(1)
 		piece[len(piece)/2] ^= 1
 	}
-	return &api.GetPieceResponse{Piece: piece}, nil
+	return call.Reply(piece)
 }
 
 // rank returns how many rogues have a lower number than this one in a poll.

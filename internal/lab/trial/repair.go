@@ -3,18 +3,18 @@ package trial
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -58,7 +58,7 @@ func Repair(profile string) *Trial {
 	return t
 }
 
-// awaitPieces waits until some members serve a piece of each batch that they signed.
+// awaitPieces waits until some members have a sound piece of each batch that they signed.
 func awaitPieces(ctx context.Context, scene *lab.Scene, job *api.Job, all []*api.Batch, members []*faults.Node) (pieces int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repairWithin)
 	defer cancel()
@@ -73,19 +73,34 @@ func awaitPieces(ctx context.Context, scene *lab.Scene, job *api.Job, all []*api
 			if !slices.Contains(members, node) {
 				continue
 			}
-			connection := transport.Dialer{}.Client(node.Identity)
-			service := apiconnect.NewMemberServiceClient(connection, "https://"+node.Address, rpc.ClientOptions())
-			err := until(ctx, node.Name+" has its pieces", func() (bool, error) {
-				_, err := service.GetPiece(ctx, &api.GetPieceRequest{Job: job.GetId(), BatchDigest: id[:]})
-				return err == nil, nil
-			})
-			if connection.CloseIdleConnections(); err != nil {
+			err := until(ctx, node.Name+" has its pieces", func() (bool, error) { return holds(node, job.GetId(), id) })
+			if err != nil {
 				return pieces, err
 			}
 			pieces++
 		}
 	}
 	return pieces, nil
+}
+
+// holds looks in a copy of an operator's data folder, since opening a store may change it.
+func holds(node *faults.Node, job uint64, batch piecestore.BatchID) (bool, error) {
+	folders, _ := filepath.Glob(filepath.Join(node.DataDir, "pieces-*"))
+	dir, err := os.MkdirTemp("", "pieces")
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(dir)
+	if len(folders) == 0 || os.CopyFS(dir, os.DirFS(folders[0])) != nil {
+		return false, nil
+	}
+	store, err := piecestore.Open(dir)
+	if err != nil {
+		return false, err
+	}
+	defer store.Close()
+	_, err = store.Get(job, batch)
+	return err == nil, nil
 }
 
 // Loss wipes every member at once, in the middle of the voting.

@@ -1,19 +1,23 @@
 // Package pieces spreads a batch of ballots over the members that sign it.
 //
-// The batch is cut into [Needed] equal parts, and extended by a Reed-Solomon
+// The batch is dealt into [Needed] equal parts, and extended by a Reed-Solomon
 // code to one piece for every seat of the committee. A member keeps only the
-// piece that has its own number. Any Needed pieces give the batch back, so the
-// t signers of a batch can lose three disks between them, and at t = 6 they
-// hold twice its bytes where whole copies would hold six times.
+// piece of its own seat. Any Needed pieces give the batch back, so the t signers
+// of a batch can lose three disks between them. At t = 6 they hold twice its
+// bytes, and at t = 11 under one and a half times.
 //
-// A piece proves nothing by itself. What is rebuilt from pieces is checked
-// against the ballot digests in the batch's certificate.
+// The batch's certificate holds a root of all the pieces' hashes, and each piece
+// carries its path to that root. Every signer works out the root for itself, so
+// one honest signer is enough to make it true. docs/formats.md has the encoding.
 package pieces
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 
@@ -26,9 +30,9 @@ import (
 const (
 	// tolerated is how many of a batch's signers may lose their pieces.
 	tolerated = 3
-	// maxNeeded stops the saving at a third: every further part would cost a
-	// reader one more peer, and far more trials when some of them lie.
-	maxNeeded = 3
+	// stripe is how many bytes go to one part before the next has its turn. So a
+	// batch of any size is coded and hashed within a processor's cache.
+	stripe = 4 * segment
 
 	lengthSize = 4
 )
@@ -36,81 +40,71 @@ const (
 var errMalformed = errors.New("pieces: they do not make up a batch")
 
 // Needed returns how many pieces rebuild a batch of a job with this threshold.
-func Needed(threshold int) int {
-	return max(1, min(maxNeeded, threshold-tolerated))
+func Needed(threshold int) int { return max(1, threshold-tolerated) }
+
+var codes sync.Map // by number of parts and of seats
+
+func codeFor(members, threshold int) reedsolomon.Encoder {
+	key := [2]int{Needed(threshold), members}
+	if code, ok := codes.Load(key); ok {
+		return code.(reedsolomon.Encoder)
+	}
+	code, err := reedsolomon.New(key[0], members-key[0], reedsolomon.WithCauchyMatrix(),
+		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
+	if err != nil || members > bfv.MaxMembers {
+		panic(fmt.Sprintf("pieces: no job has %d of %d members: %v", threshold, members, err))
+	}
+	codes.Store(key, code)
+	return code
 }
 
-// codes holds the code for each number of parts. A seat's piece does not depend
-// on the size of the committee, so all are made for the largest.
-var codes = sync.OnceValue(func() (all [maxNeeded + 1]reedsolomon.Encoder) {
-	for parts := 1; parts <= maxNeeded; parts++ {
-		code, err := reedsolomon.New(parts, bfv.MaxMembers-parts, reedsolomon.WithCauchyMatrix(),
-			reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-		if err != nil {
-			panic(err) // the sizes are constants
-		}
-		all[parts] = code
-	}
-	return all
-})
+// Root returns the root of a batch's pieces, for a job of so many members and this threshold.
+func Root(ballots [][]byte, members, threshold int) [32]byte {
+	return treeOf(encode(ballots, members, threshold, func([][]byte) {})).root()
+}
 
-// weights holds, for each number of parts and each seat, the factor by which
-// each part enters that seat's piece: the code's image of the unit vectors.
-var weights = sync.OnceValue(func() (all [maxNeeded + 1][][]byte) {
-	for parts := 1; parts <= maxNeeded; parts++ {
-		all[parts] = make([][]byte, bfv.MaxMembers)
-		for seat := range all[parts] {
-			all[parts][seat] = make([]byte, parts)
-			if seat < parts {
-				all[parts][seat][seat] = 1
-			}
-		}
-		if err := codes()[parts].Encode(all[parts]); err != nil {
-			panic(err) // the sizes are constants
-		}
-	}
-	return all
-})
-
-// Size returns the length of each piece of a batch.
-func Size(ballots [][]byte, threshold int) int {
-	total := lengthSize
+// Append appends one seat's piece of a batch to dst, and returns the [Root] too. Seats count from 1.
+func Append(dst []byte, ballots [][]byte, members, threshold, seat int) (piece []byte, root [32]byte) {
+	size := pathSize(members)
 	for _, data := range ballots {
-		total += lengthSize + len(data)
+		size += (2*lengthSize+len(data))/Needed(threshold) + 1
 	}
-	parts := Needed(threshold)
-	return (total + parts - 1) / parts
+	dst = slices.Grow(dst, size)
+	t := treeOf(encode(ballots, members, threshold, func(shards [][]byte) { dst = append(dst, shards[seat-1]...) }))
+	return t.appendPath(dst, seat), t.root()
 }
 
-// Append appends one member's piece of a batch to dst, and computes no other.
-func Append(dst []byte, ballots [][]byte, threshold, member int) ([]byte, error) {
-	if member < 1 || member > bfv.MaxMembers {
-		return nil, fmt.Errorf("pieces: there is no member %d", member)
-	}
-	start, size := len(dst), Size(ballots, threshold)
-	dst = slices.Grow(dst, size)[:start+size]
-	piece, factors := dst[start:], weights()[Needed(threshold)][member-1]
-	clear(piece)
+var stripes = sync.Pool{New: func() any { return new([]byte) }}
 
-	// The ballots are read where they lie. Joining them first took longer than the code.
-	offset := 0
-	for _, run := range layOut(ballots) {
-		for len(run) > 0 {
-			part, at := offset/size, offset%size
-			n := min(len(run), size-at)
-			if factors[part] != 0 {
-				reedsolomon.LowLevel{}.GalMulSliceXor(factors[part], run[:n], piece[at:])
-			}
-			run, offset = run[n:], offset+n
+// encode shows each stripe of all the pieces in turn, and returns their leaves.
+func encode(ballots [][]byte, members, threshold int, visit func(shards [][]byte)) []digest {
+	buffer := stripes.Get().(*[]byte)
+	defer stripes.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], members*stripe)
+
+	code, parts := codeFor(members, threshold), Needed(threshold)
+	rest, shards := layOut(ballots), make([][]byte, members)
+	hashes := newHasher(members)
+	for len(rest) > 0 {
+		read, _ := io.ReadFull(&rest, (*buffer)[:parts*stripe]) // the last may be short
+		width := (read + parts - 1) / parts
+		clear((*buffer)[read : parts*width])
+		for i := range shards {
+			shards[i] = (*buffer)[i*width : (i+1)*width]
+		}
+		if width > 0 {
+			code.Encode(shards) // fails only for shards of another shape
+			hashes.add(shards)
+			visit(shards)
 		}
 	}
-	return dst, nil
+	return hashes.leaves()
 }
 
-// layOut returns the bytes that are cut into parts: the number of ballots, and
-// each ballot after its length. Zeros fill up the last part.
-func layOut(ballots [][]byte) [][]byte {
-	runs := [][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(ballots)))}
+// layOut returns the bytes that are dealt into parts: the number of ballots, and
+// each ballot after its length.
+func layOut(ballots [][]byte) net.Buffers {
+	runs := net.Buffers{binary.LittleEndian.AppendUint32(nil, uint32(len(ballots)))}
 	for _, data := range ballots {
 		runs = append(runs, binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data)
 	}
@@ -129,7 +123,8 @@ func split(data []byte) ([][]byte, error) {
 			return nil, errMalformed
 		}
 		size := uint64(binary.LittleEndian.Uint32(data))
-		if data = data[lengthSize:]; size > uint64(len(data)) {
+		data = data[lengthSize:]
+		if size > uint64(len(data)) {
 			return nil, errMalformed
 		}
 		ballots[i], data = data[:size:size], data[size:]
@@ -137,32 +132,34 @@ func split(data []byte) ([][]byte, error) {
 	return ballots, nil
 }
 
-// A piece is what one member gave.
-type piece struct {
-	member int
-	data   []byte
+// Check reports whether a piece is the one that a root fixes for a seat.
+func Check(root []byte, members, seat int, piece []byte) bool {
+	size := len(piece) - pathSize(members)
+	if size <= 0 || seat < 1 || seat > members {
+		return false
+	}
+	hashes := newHasher(1)
+	hashes.add([][]byte{piece[:size]})
+	got := climb(hashes.leaves()[0], seat, piece[size:])
+	return bytes.Equal(got[:], root)
 }
 
-// rebuild returns the ballots that exactly Needed pieces make up.
-func rebuild(from []piece) ([][]byte, error) {
-	parts, size := len(from), len(from[0].data)
-	joined := make([]byte, parts*size)
-	shards := make([][]byte, bfv.MaxMembers)
-	for i := range parts {
-		shards[i] = joined[i*size : i*size : (i+1)*size]
+// rebuild returns the ballots that [Needed] pieces make up, which have passed [Check].
+func rebuild(bySeat map[int][]byte, members, threshold int) ([][]byte, error) {
+	shards := make([][]byte, members)
+	for seat, piece := range bySeat {
+		shards[seat-1] = piece[:len(piece)-pathSize(members)]
 	}
-	for _, p := range from {
-		switch {
-		case len(p.data) != size:
-			return nil, errMalformed
-		case p.member <= parts:
-			shards[p.member-1] = append(shards[p.member-1], p.data...)
-		default:
-			shards[p.member-1] = p.data
-		}
-	}
-	if err := codes()[parts].ReconstructData(shards); err != nil {
+	err := codeFor(members, threshold).ReconstructData(shards)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errMalformed, err)
+	}
+	parts, size := shards[:Needed(threshold)], len(shards[0])
+	joined := make([]byte, 0, len(parts)*size)
+	for from := 0; from < size; from += stripe {
+		for _, part := range parts {
+			joined = append(joined, part[from:min(from+stripe, size)]...)
+		}
 	}
 	return split(joined)
 }

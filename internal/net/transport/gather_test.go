@@ -105,9 +105,9 @@ func TestTLSWritesFullRecords(t *testing.T) {
 	public, identity, _ := ed25519.GenerateKey(nil)
 	near, far := net.Pipe()
 	defer near.Close()
-	go io.Copy(io.Discard, tls.Server(far, serverTLS(identity)))
+	go io.Copy(io.Discard, tls.Server(far, ServerTLS(identity)))
 	wire := &recordingConn{Conn: near}
-	client := tls.Client(wire, clientTLS(public, nil))
+	client := tls.Client(wire, ClientTLS(public, nil))
 	if _, err := client.Write(make([]byte, 16<<10)); err != nil {
 		t.Fatal(err)
 	}

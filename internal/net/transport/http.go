@@ -58,7 +58,7 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 		Transport: &http.Transport{
 			Proxy:               http.ProxyURL(d.Proxy),
 			DialContext:         dial,
-			TLSClientConfig:     clientTLS(server, d.Identity),
+			TLSClientConfig:     ClientTLS(server, d.Identity),
 			TLSHandshakeTimeout: dialTimeout,
 			Protocols:           &protocols,
 			HTTP2:               http2Config(),
@@ -99,7 +99,7 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	if identity != nil {
-		server.TLSConfig = serverTLS(identity)
+		server.TLSConfig = ServerTLS(identity)
 	}
 	return server
 }

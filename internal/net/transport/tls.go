@@ -17,9 +17,9 @@ import (
 // ErrWrongIdentity means that some other node answered at an address.
 var ErrWrongIdentity = errors.New("another identity answered")
 
-// certificate wraps an identity in the form that TLS wants. Peers look at
+// Certificate wraps an identity in the form that TLS wants. Peers look at
 // nothing but the key, so no clock, right or wrong, can expire it.
-func certificate(identity ed25519.PrivateKey) tls.Certificate {
+func Certificate(identity ed25519.PrivateKey) tls.Certificate {
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		NotBefore:    time.Unix(0, 0),
@@ -32,10 +32,11 @@ func certificate(identity ed25519.PrivateKey) tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: identity}
 }
 
-func serverTLS(identity ed25519.PrivateKey) *tls.Config {
+// ServerTLS returns the settings of a server that shows identity.
+func ServerTLS(identity ed25519.PrivateKey) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{certificate(identity)},
+		Certificates: []tls.Certificate{Certificate(identity)},
 		// Most callers are anonymous. One that does send a certificate must
 		// prove that it holds the key; see Caller.
 		ClientAuth:                  tls.RequestClientCert,
@@ -45,29 +46,31 @@ func serverTLS(identity ed25519.PrivateKey) *tls.Config {
 	}
 }
 
-func clientTLS(server ed25519.PublicKey, identity ed25519.PrivateKey) *tls.Config {
+// ClientTLS returns the settings of a client that talks only to server, and shows identity unless that is nil.
+func ClientTLS(server ed25519.PublicKey, identity ed25519.PrivateKey) *tls.Config {
 	config := &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
 		// The pin below takes the place of the usual chain of trust.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if got := peerKey(&state); got == nil || !server.Equal(got) {
+			if got := PeerKey(&state); got == nil || !server.Equal(got) {
 				return fmt.Errorf("%w: want %x, got %x", ErrWrongIdentity, server, got)
 			}
 			return nil
 		},
 	}
 	if identity != nil {
-		config.Certificates = []tls.Certificate{certificate(identity)}
+		config.Certificates = []tls.Certificate{Certificate(identity)}
 	}
 	return config
 }
 
 // Caller returns the identity that a request's sender proved, or nil.
-func Caller(r *http.Request) ed25519.PublicKey { return peerKey(r.TLS) }
+func Caller(r *http.Request) ed25519.PublicKey { return PeerKey(r.TLS) }
 
-func peerKey(state *tls.ConnectionState) ed25519.PublicKey {
+// PeerKey returns the identity that the other end of a connection proved, or nil.
+func PeerKey(state *tls.ConnectionState) ed25519.PublicKey {
 	if state == nil || len(state.PeerCertificates) == 0 {
 		return nil
 	}

@@ -2,55 +2,51 @@ package gateway
 
 import (
 	"context"
-	"time"
+	"crypto/ed25519"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-const gatherTimeout = 20 * time.Second
+// serveMembers takes operators' streams until the gateway stops. changed may be nil.
+func (g *gateway) serveMembers(config Config, changed func(operator ed25519.PublicKey, connected bool)) {
+	network, address := records.Gateways(g.genesis.Gateways, nil), config.Advertise
+	if i := records.GatewayIndex(network, keyfile.Public(config.Identity)); i >= 0 {
+		address = network[i].Address
+	}
+	known := func(ctx context.Context, key ed25519.PublicKey) (bool, error) {
+		if records.GatewayIndex(network, key) >= 0 {
+			return true, nil
+		}
+		response, err := g.relayed.GetOperator(ctx, &api.GetOperatorRequest{Identity: key})
+		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+			return false, nil
+		}
+		return err == nil && !response.GetOperator().GetLeft(), err
+	}
+	g.members = members.New(members.Config{Identity: config.Identity, Address: address, Known: known, Changed: changed})
+	g.reader = members.NewReader(g.members, g.relayed, network, stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate))
+	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "quorumglass_gateway_streams", Help: "Streams that operators and other gateways have open to this one.",
+	}, func() float64 { return float64(g.members.Len()) })
+
+	go g.members.Serve(g.ctx, config.Members, g.reader.Handlers())
+	go g.reader.Run(g.ctx)
+}
 
 // GetBallots implements GatewayService.
 func (g *gateway) GetBallots(ctx context.Context, request *api.GetBallotsRequest) (*api.GetBallotsResponse, error) {
-	if !g.gathering.try() {
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway is fetching too many batches")
-	}
-	defer g.gathering.release()
-	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
-	defer cancel()
-
-	l, err := g.lanes.get(ctx, request.Job)
-	if err != nil {
-		return nil, err
-	}
-	listed, err := g.relayed.ListBatches(ctx, &api.ListBatchesRequest{Job: request.Job, From: request.Batch, Limit: 1})
-	if err != nil {
-		return nil, err
-	}
-	if len(listed.Batches) == 0 {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "poll %d has no batch %d", request.Job, request.Batch)
-	}
-	certificate := listed.Batches[0].Certificate
-	batch, err := records.Batch(l.job, certificate)
-	if err != nil {
-		return nil, err
-	}
-	c, id := l.committee, batch.ID()
-	ballots, err := c.gatherer.Gather(ctx, certificate, func(ctx context.Context, member int) ([]byte, error) {
-		return c.piece(ctx, c.seats[member-1], &api.GetPieceRequest{Job: request.Job, BatchDigest: id[:]})
-	})
+	ballots, err := g.reader.Ballots(ctx, request.Job, request.Batch)
 	if err != nil {
 		return nil, err
 	}
 	return &api.GetBallotsResponse{Ballots: ballots}, nil
-}
-
-func (c *committee) piece(ctx context.Context, s *seat, request *api.GetPieceRequest) ([]byte, error) {
-	response, err := c.client(s).GetPiece(ctx, request)
-	if api.ReasonOf(err).Retryable() && ctx.Err() == nil && c.relocate(ctx, s) {
-		response, err = c.client(s).GetPiece(ctx, request)
-	}
-	return response.GetPiece(), err
 }
 
 // GetGenesis implements GatewayService.

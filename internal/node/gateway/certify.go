@@ -9,7 +9,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 const (
@@ -113,13 +112,11 @@ func (x *certification) ask(ctx context.Context, s *seat) reply {
 	ctx, cancel := context.WithTimeout(ctx, signTimeout)
 	defer cancel()
 	start := time.Now()
-	request := &api.CertifyRequest{Job: x.job}
-	ctx = rpc.Attach(ctx, request.ProtoReflect().Descriptor().Fields().ByName("ballots"), x.ballots)
-	response, err := x.client(s).Certify(ctx, request)
-	if err == nil && !ballot.VerifyBatchSignature(s.identity, x.batch, response.Signature) {
+	signature, err := x.gateway.members.Certify(ctx, s.identity, x.job, x.ballots)
+	if err == nil && !ballot.VerifyBatchSignature(s.identity, x.batch, signature) {
 		err = errors.New("its signature is not of this batch")
 	}
-	return reply{s, response.GetSignature(), time.Since(start), err}
+	return reply{s, signature, time.Since(start), err}
 }
 
 func (x *certification) receive(ctx context.Context, r reply) {

@@ -9,15 +9,11 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/net/pieces"
 )
 
 const (
 	probeTimeout = 3 * time.Second
 	reprobeAfter = 250 * time.Millisecond
-	// relocateAfter spaces the questions to the ledger about a silent member's address.
-	relocateAfter = 3 * time.Second
 
 	// A member that fails a batch goes to the back of the line for a time that
 	// doubles with each failure: it may answer probes and nothing else.
@@ -36,7 +32,6 @@ type committee struct {
 	gateway   *gateway
 	job       uint64
 	threshold int
-	gatherer  *pieces.Gatherer
 	// congestion is that of this job's batches.
 	congestion congestion
 
@@ -50,8 +45,6 @@ type committee struct {
 type seat struct {
 	number   int
 	identity ed25519.PublicKey
-	address  string
-	located  time.Time
 
 	load int // ballots sent and not yet answered
 	// A seat that is down is sent no ballots until it has answered a probe.
@@ -63,18 +56,10 @@ type seat struct {
 
 func newCommittee(g *gateway, job *api.Job) *committee {
 	c := &committee{gateway: g, job: job.Id, threshold: int(job.Spec().Threshold), typical: minPatience}
-	c.gatherer = pieces.NewGatherer(len(job.Drawn.Committee), c.threshold)
 	for i, member := range job.Drawn.Committee {
-		c.seats = append(c.seats, &seat{number: i + 1, identity: member.Operator, address: member.Address})
+		c.seats = append(c.seats, &seat{number: i + 1, identity: member.Operator})
 	}
 	return c
-}
-
-func (c *committee) client(s *seat) apiconnect.MemberServiceClient {
-	c.mu.Lock()
-	address := s.address
-	c.mu.Unlock()
-	return c.gateway.operators.client(s.identity, address)
 }
 
 // choose returns the best wanted seats that are not in skip and adds size to
@@ -150,37 +135,8 @@ func (c *committee) failed(s *seat) {
 func (c *committee) probe(s *seat) {
 	ctx, cancel := context.WithTimeout(c.gateway.ctx, probeTimeout)
 	defer cancel()
-	_, err := c.client(s).Certify(ctx, &api.CertifyRequest{Job: c.job})
-	if err != nil {
-		c.relocate(c.gateway.ctx, s)
-	}
+	_, err := c.gateway.members.Certify(ctx, s.identity, c.job, nil)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.down, s.probing, s.probed = s.down && err != nil, false, time.Now()
-}
-
-// relocate asks the ledger whether a member has moved since the draw, and
-// reports whether it has.
-func (c *committee) relocate(ctx context.Context, s *seat) bool {
-	c.mu.Lock()
-	due := time.Since(s.located) > relocateAfter
-	if due {
-		s.located = time.Now()
-	}
-	c.mu.Unlock()
-	if !due {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	response, _ := c.gateway.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: s.identity})
-	address := response.GetOperator().GetAddress()
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if address == "" || address == s.address {
-		return false
-	}
-	s.address = address
-	return true
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -131,6 +132,7 @@ func (l *lane) certify(ctx context.Context, entries []*entry) (*api.SubmitBatchR
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
+	batch.PiecesRoot = pieces.Root(encoded, len(l.committee.seats), l.committee.threshold)
 	signatures, err := l.committee.certify(ctx, encoded, batch.ID())
 	if err != nil {
 		return nil, err

@@ -21,6 +21,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -35,6 +36,8 @@ type Config struct {
 	Identity ed25519.PrivateKey
 	// Listener serves the public, and Members the operators.
 	Listener, Members net.Listener
+	// Advertise is the address for members that polls list for this gateway, if the genesis does not.
+	Advertise string
 	// Ledgers, if set, are the replicas' addresses in the genesis file's order.
 	Ledgers []string
 	Proxy   *url.URL
@@ -70,15 +73,15 @@ type gateway struct {
 	congestion congestion
 	priority   priority
 	backlog    backlog
-	operators  *operators
+	members    *members.Hub
+	reader     *members.Reader
 
-	verifying, held, standing, queued, gathering, lookingUp slots
+	verifying, held, standing, queued, lookingUp slots
 }
 
 // Limits on work under way. Beyond them, requests are refused as Overloaded.
 const (
-	maxHeld      = 8192 // ballots, 450 MB at most
-	maxGathering = 128  // batches, 450 MB at most
+	maxHeld = 8192 // ballots, 450 MB at most
 	// These are for one client address; all together may have twice as many.
 	maxRelaying = 1500
 	maxWatching = 750
@@ -121,15 +124,14 @@ func Run(ctx context.Context, config Config) error {
 		ledger:    ledger(true),
 		relayed:   ledger(false),
 		watched:   ledger(true),
-		operators: newOperators(dialer),
 		verifying: make(slots, runtime.GOMAXPROCS(0)),
 		held:      make(slots, maxHeld),
 		standing:  make(slots, maxHeld/2),
 		queued:    make(slots, maxHeld),
-		gathering: make(slots, maxGathering),
 		lookingUp: make(slots, maxLookingUp),
 	}
 	g.lanes = newLanes(g)
+	g.serveMembers(config, nil)
 
 	server := transport.NewServer(g.handler(ctx, config), nil)
 	if config.CertFile != "" || config.KeyFile != "" {

@@ -166,7 +166,7 @@ func (w *world) newMember() *member {
 func registration(key []byte) *api.Write {
 	digest := bfv.OperatorKeyDigest(key)
 	epoch := &api.EpochKey{Epoch: 1, Digest: digest[:], Hash: hashOf(key)}
-	return &api.Write{Action: &api.Write_Register{Register: &api.Register{Address: "nowhere:1", Stake: 10, Key: epoch}}}
+	return &api.Write{Action: &api.Write_Register{Register: &api.Register{Stake: 10, Key: epoch}}}
 }
 
 func (w *world) register(count int) []*member {

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -15,20 +14,14 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
-const (
-	// ballotsPerTask is a few milliseconds of work, which is little for a share
-	// to wait behind. A batch's tasks run in turn: spread over processors they
-	// cost more, and a busy member has other batches to fill those.
-	ballotsPerTask = 16
-	// voterPatience is a batch's deadline unless its poll closes sooner, so that
-	// a poll that closes late is not starved by one that closes early.
-	voterPatience = time.Second
-)
+// ballotsPerTask is a few milliseconds of work, which is little for a share
+// to wait behind. A batch's tasks run in turn: spread over processors they
+// cost more, and a busy member has other batches to fill those.
+const ballotsPerTask = 16
 
 var pieceBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// A certifier is the MemberService. It needs nothing from the watch, which may
-// be behind the gateway's.
+// A certifier answers the gateways.
 type certifier struct {
 	*node
 	repairer *repairer
@@ -42,27 +35,21 @@ func newCertifier(n *node, repairer *repairer) *certifier {
 	return &certifier{node: n, repairer: repairer, boxes: make(map[uint64]*ballotBox)}
 }
 
-// Certify implements MemberService. The ballots are only lent: see [rpc.Lend].
-func (c *certifier) Certify(ctx context.Context, request *api.CertifyRequest) (*api.CertifyResponse, error) {
-	signature, err := c.certify(ctx, request)
-	if err != nil {
-		c.metrics.refusals.WithLabelValues(cmp.Or(api.ReasonOf(err), api.Reason_REASON_UNAVAILABLE).Name()).Inc()
-		return nil, err
-	}
-	return &api.CertifyResponse{Signature: signature}, nil
-}
-
-func (c *certifier) certify(ctx context.Context, request *api.CertifyRequest) ([]byte, error) {
-	serials, err := serialsOf(request.Ballots)
+// certify returns the signature of a batch from the gateway with some place among
+// the poll's. The ballots are only lent.
+func (c *certifier) certify(ctx context.Context, job uint64, gateway int, ballots [][]byte) ([]byte, error) {
+	serials, err := serialsOf(ballots)
 	if err != nil {
 		return nil, err
 	}
-	box, err := c.box(ctx, request.Job)
+	box, err := c.box(ctx, job)
 	if err != nil || len(serials) == 0 {
 		return nil, err
 	}
-	deadline := time.UnixMilli(min(box.closesMs, c.ledger.Now().Add(voterPatience).UnixMilli()))
-	verified, err := c.verify(ctx, box, deadline, request.Ballots, serials)
+	// Batches are served as they come. If a poll that closes sooner went first, its
+	// gateway could starve the others. As it is, each can put only its window ahead.
+	deadline := time.Now()
+	verified, err := c.verify(ctx, box, deadline, ballots, serials)
 	if err != nil {
 		return nil, err
 	}
@@ -71,8 +58,10 @@ func (c *certifier) certify(ctx context.Context, request *api.CertifyRequest) ([
 	defer pieceBuffers.Put(buffer)
 	var batch ballot.Batch
 	err = c.cpu.Do(ctx, sched.Ballots, deadline, c.metrics.timed("batch", func() (err error) {
-		if batch, _, err = box.poll.NewBatch(verified); err == nil {
-			*buffer, err = pieces.Append((*buffer)[:0], request.Ballots, box.poll.Job.Params().Threshold, box.member)
+		batch, _, err = box.poll.NewBatch(verified)
+		if err == nil {
+			params := box.poll.Job.Params()
+			*buffer, batch.PiecesRoot = pieces.Append((*buffer)[:0], ballots, params.Members, params.Threshold, box.member)
 		}
 		return records.Refusal(err)
 	}))
@@ -80,7 +69,7 @@ func (c *certifier) certify(ctx context.Context, request *api.CertifyRequest) ([
 		return nil, err
 	}
 	id := batch.ID()
-	if err := c.keep(request.Job, piecestore.Piece{Batch: id, Serials: serials, Data: *buffer}); err != nil {
+	if err := c.keep(job, piecestore.Piece{Batch: id, Serials: serials, Gateway: uint8(gateway), Data: *buffer}); err != nil {
 		return nil, err
 	}
 	c.metrics.ballots.Add(float64(len(serials)))
@@ -89,9 +78,6 @@ func (c *certifier) certify(ctx context.Context, request *api.CertifyRequest) ([
 
 // serialsOf checks the shape of a batch.
 func serialsOf(ballots [][]byte) ([]uint32, error) {
-	if len(ballots) > ballot.MaxBatch {
-		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a batch has at most %d ballots, not %d", ballot.MaxBatch, len(ballots))
-	}
 	serials := make([]uint32, len(ballots))
 	for i, data := range ballots {
 		credential, err := ballot.Peek(data)

@@ -15,13 +15,14 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 )
 
 func TestCertify(t *testing.T) {
-	n := start(t, devnet.Config{}, 3)
+	n := start(t, devnet.Config{Gateways: 2}, 3)
 	p := n.open(2, 2, time.Hour, patience)
-	member := n.service(p.members[0])
+	member := p.ready(p.members[0])
 	var good [][]byte
 	var verified []*ballot.Ballot
 	for serial := range uint32(ballot.MaxBatch) {
@@ -33,9 +34,10 @@ func TestCertify(t *testing.T) {
 
 	batch, _, err := p.Crypto().NewBatch(verified)
 	n.check(err)
+	batch.PiecesRoot = pieces.Root(good, 2, 2)
 	for range 2 { // the second time, from its memory of verified ballots
-		response, err := member.Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: good})
-		if n.check(err); !ballot.VerifyBatchSignature(ed25519.PublicKey(p.members[0].Identity), batch.ID(), response.Signature) {
+		signature, err := member.Certify(n.ctx, p.id, good)
+		if n.check(err); !ballot.VerifyBatchSignature(ed25519.PublicKey(p.members[0].Identity), batch.ID(), signature) {
 			t.Fatal("the signature is not of the batch")
 		}
 	}
@@ -68,31 +70,31 @@ func TestCertify(t *testing.T) {
 		"no such job":  {p.id + 1, good[:1], api.Reason_REASON_NOT_FOUND, nil},
 	}
 	for name, test := range tests {
-		response, err := member.Certify(n.ctx, &api.CertifyRequest{Job: test.job, Ballots: test.ballots})
+		signature, err := member.Certify(n.ctx, test.job, test.ballots)
 		refusal, _ := errors.AsType[*api.Refusal](err)
-		if refusal.GetReason() != test.want || !slices.Equal(refusal.GetSerials(), test.serials) || response.GetSignature() != nil {
+		if refusal.GetReason() != test.want || !slices.Equal(refusal.GetSerials(), test.serials) || len(signature) > 0 {
 			t.Errorf("%s: got %v naming %v, want %v naming %v", name, err, refusal.GetSerials(), test.want, test.serials)
 		}
 	}
 
 	outsider := n.Operators[slices.IndexFunc(n.Operators, func(node *devnet.Node) bool { return !slices.Contains(p.members, node) })]
-	if _, err := n.service(outsider).Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: good}); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED {
-		t.Errorf("an operator outside the committee answered %v", err)
+	if n.hub.Connected(ed25519.PublicKey(outsider.Identity)) {
+		t.Error("an operator outside the committee has a stream")
 	}
 	n.check(n.client.Cancel(n.ctx, n.Treasury, p.id))
 	n.eventually("a cancelled poll took no ballots", func() bool {
-		_, err := member.Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: good[:1]})
-		return api.ReasonOf(err) == api.Reason_REASON_TOO_LATE
+		_, err := member.Certify(n.ctx, p.id, good[:1])
+		return api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND || api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE
 	})
 }
 
 func TestNoSignatureWithoutADisk(t *testing.T) {
-	n := start(t, devnet.Config{}, 2)
+	n := start(t, devnet.Config{Gateways: 2}, 2)
 	p := n.open(2, 2, time.Hour, patience)
 	folders, err := filepath.Glob(filepath.Join(p.members[0].DataDir, "pieces-*"))
 	n.check(err)
 	n.check(os.Mkdir(filepath.Join(folders[0], "1.pieces"), 0o700))
-	_, err = n.service(p.members[0]).Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: [][]byte{p.ballot(0)}})
+	_, err = p.ready(p.members[0]).Certify(n.ctx, p.id, [][]byte{p.ballot(0)})
 	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("a member that cannot store a batch answered %v", err)
 	}
@@ -101,15 +103,15 @@ func TestNoSignatureWithoutADisk(t *testing.T) {
 // A hostile gateway shuffles some voters' ballots into batch after batch. That
 // must neither fill the members' disks nor cost those voters their votes.
 func TestReshuffledBallotsAreBoundedAndStillCount(t *testing.T) {
-	n := start(t, devnet.Config{}, 2)
+	n := start(t, devnet.Config{Gateways: 2}, 2)
 	p := n.open(2, 2, time.Hour, patience)
-	member := n.service(p.members[0])
+	member := p.ready(p.members[0])
 	var victims [][]byte
 	for serial := range uint32(20) {
 		victims = append(victims, p.ballot(serial))
 	}
 	for i := range uint32(piecestore.MaxShared + 1) {
-		_, err := member.Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: append(slices.Clone(victims), p.ballot(100+i))})
+		_, err := member.Certify(n.ctx, p.id, append(slices.Clone(victims), p.ballot(100+i)))
 		if (err != nil) != (i == piecestore.MaxShared) {
 			t.Fatalf("shuffle %d: got %v", i, err)
 		}

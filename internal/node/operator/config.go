@@ -3,7 +3,6 @@ package operator
 import (
 	"cmp"
 	"log/slog"
-	"net"
 	"net/url"
 	"time"
 
@@ -23,7 +22,7 @@ const (
 	DefaultRepairEvery = 30 * time.Minute
 )
 
-// Config is what an operator runs with. Genesis, KeysDir, DataDir and Listener are required.
+// Config is what an operator runs with. Genesis, KeysDir and DataDir are required.
 type Config struct {
 	Genesis *genesis.Genesis
 	// KeysDir holds [IdentityFile], the epoch keys and the record of answered totals.
@@ -31,10 +30,6 @@ type Config struct {
 	// DataDir holds pieces of ballots. It may be empty or out of date.
 	DataDir string
 
-	// Listener is closed by the time that Run returns.
-	Listener net.Listener
-	// Advertise is the address that others dial; by default, the listener's.
-	Advertise string
 	// Stake is taken from the operator's account; by default, the network's minimum.
 	Stake uint64
 	// Ledgers are the replicas' addresses, if not those in the genesis file.
@@ -63,7 +58,6 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Advertise = cmp.Or(c.Advertise, c.Listener.Addr().String())
 	c.Stake = cmp.Or(c.Stake, c.Genesis.MinStake)
 	c.Epoch = cmp.Or(c.Epoch, DefaultEpoch)
 	c.SpareDelay = cmp.Or(c.SpareDelay, DefaultSpareDelay)

@@ -114,16 +114,3 @@ func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 		t.Errorf("the job is %s with %d shares; want it waiting in vain on another total", job.Stage.Name(), len(job.Shares))
 	}
 }
-
-func TestAddressIsUpdated(t *testing.T) {
-	n := start(t, devnet.Config{}, 2)
-	p := n.open(2, 2, time.Hour, patience)
-	mover := p.members[0]
-	// Another name for the same place is a move, as far as the ledger knows.
-	n.restart(func(node *devnet.Node) { node.Address = strings.Replace(node.Address, ":", ":0", 1) }, mover)
-	n.eventually("the new address was registered", func() bool { return n.record(mover).Address == mover.Address })
-	if record := n.record(mover); record.Key.Epoch != 1 || record.Stake != mover.Stake {
-		t.Errorf("moving changed the record to %v", record)
-	}
-	p.vote(1, 1)
-}

@@ -103,11 +103,11 @@ func (m *membership) step(ctx context.Context, me *api.Operator) (time.Duration,
 	switch {
 	case me == nil || me.Left:
 		return 0, m.offerKey(ctx, me)
-	case me.Leaving && me.Address == m.config.Advertise:
+	case me.Leaving:
 		m.markRegistered(me)
 		return maxRecheck, nil // its last job's end, or a refused heartbeat, comes sooner
-	case me.Address != m.config.Advertise || me.Stake < m.config.Stake && !m.registered.Load():
-		register := &api.Register{Address: m.config.Advertise, Stake: max(me.Stake, m.config.Stake)}
+	case me.Stake < m.config.Stake && !m.registered.Load():
+		register := &api.Register{Stake: max(me.Stake, m.config.Stake)}
 		_, err := m.write(ctx, &api.Write{Action: &api.Write_Register{Register: register}}, nil)
 		return 0, err
 	case key == nil || !bytes.Equal(key.Digest[:], me.Key.Digest):
@@ -125,7 +125,7 @@ func (m *membership) step(ctx context.Context, me *api.Operator) (time.Duration,
 
 func (m *membership) markRegistered(me *api.Operator) {
 	if !m.registered.Swap(true) {
-		m.log.Info("registered", "operator", fmt.Sprintf("%x", m.public), "address", me.Address, "stake", me.Stake, "epoch", me.Key.GetEpoch())
+		m.log.Info("registered", "operator", fmt.Sprintf("%x", m.public), "stake", me.Stake, "epoch", me.Key.GetEpoch())
 		sleep.Wake(m.pulse)
 	}
 }
@@ -141,7 +141,7 @@ func (m *membership) offerKey(ctx context.Context, me *api.Operator) error {
 	named := &api.EpochKey{Epoch: key.Epoch, Digest: key.Digest[:], Hash: hash[:]}
 	w := &api.Write{Action: &api.Write_Rotate{Rotate: &api.Rotate{Key: named}}}
 	if me == nil || me.Left {
-		w.Action = &api.Write_Register{Register: &api.Register{Address: m.config.Advertise, Stake: m.config.Stake, Key: named}}
+		w.Action = &api.Write_Register{Register: &api.Register{Stake: m.config.Stake, Key: named}}
 	}
 	m.governor.Stir()
 	_, err = m.write(ctx, w, public)

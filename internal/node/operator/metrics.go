@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	openJobs, epochKeys, tasks, missingPieces prometheus.Gauge
+	links, failingLinks                       prometheus.Gauge
 	ballots, storedBytes, publishes, repaired prometheus.Counter
 	refusals, failures                        *prometheus.CounterVec
 	work                                      *prometheus.HistogramVec
@@ -29,6 +30,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		epochKeys:     gauge("epoch_keys", "Epoch keys in the keys folder."),
 		tasks:         gauge("tasks", "Computations that are running or waiting for a processor."),
 		missingPieces: gauge("missing_pieces", "Pieces that this operator should hold and could not rebuild."),
+		links:         gauge("links", "Gateways that this operator wants a stream to."),
+		failingLinks:  gauge("failing_links", "Those of them that it cannot reach."),
 		ballots:       counter("certified_ballots_total", "Ballots in the batches that this operator signed."),
 		storedBytes:   counter("stored_bytes_total", "Bytes of pieces written to the data folder."),
 		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
@@ -37,7 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Disk or Repair.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",
-			Help:    "Time spent computing: deal, anchor, share, verify, batch or repair.",
+			Help:    "Time spent computing: deal, anchor, share, verify or batch.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}

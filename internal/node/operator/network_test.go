@@ -16,13 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -45,6 +43,8 @@ type network struct {
 	ctx    context.Context
 	client *client.Client
 	ledger *ledgerclient.Client
+	// hub is set once the test has taken the last gateway's place.
+	hub *members.Hub
 }
 
 func start(t *testing.T, config devnet.Config, operators int, flags ...string) *network {
@@ -52,7 +52,7 @@ func start(t *testing.T, config devnet.Config, operators int, flags ...string) *
 		t.Skip("starts processes")
 	}
 	t.Parallel()
-	config.Gateways, config.Stakes = 1, devnet.EqualStakes(operators)
+	config.Gateways, config.Stakes = max(config.Gateways, 1), devnet.EqualStakes(operators)
 	config.Flags = func(node *devnet.Node) []string {
 		if node.Kind == devnet.Operator {
 			return flags
@@ -110,12 +110,6 @@ func (n *network) record(node *devnet.Node) *api.Operator {
 	return record
 }
 
-func (n *network) service(node *devnet.Node) apiconnect.MemberServiceClient {
-	http := transport.Dialer{}.Client(ed25519.PublicKey(node.Identity))
-	n.t.Cleanup(http.CloseIdleConnections)
-	return apiconnect.NewMemberServiceClient(http, "https://"+node.Address, rpc.ClientOptions())
-}
-
 // A testPoll has one question of two options, and every vote is for the second.
 type testPoll struct {
 	*network
@@ -125,13 +119,13 @@ type testPoll struct {
 	votes   uint32
 }
 
-func (n *network) open(committee, threshold uint32, voting, decrypting time.Duration) *testPoll {
+func (n *network) open(committee, threshold uint32, voting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
 	n.t.Helper()
 	id, err := n.client.Request(n.ctx, n.Treasury, &api.JobSpec{
 		Title:     "A test",
 		Questions: []*api.Question{{Text: "Which?", Options: []string{"this", "that"}, Min: 1, Max: 1}},
 		Committee: committee, Threshold: threshold, Registrar: keyfile.Public(n.Treasury),
-		MaxVoters: 200, MaxWeight: 200, MinBallots: 1, Fee: 100,
+		MaxVoters: 200, MaxWeight: 200, MinBallots: 1, Fee: 100, Gateways: own,
 		ClosesMs:       time.Now().Add(voting).UnixMilli(),
 		KeygenWindowMs: voting.Milliseconds(), DecryptWindowMs: decrypting.Milliseconds(),
 	})

@@ -54,6 +54,7 @@ type node struct {
 	head     *logHead
 	keys     *keyring.Ring
 	store    *piecestore.Store
+	links    *links
 	governor *sched.Governor
 	cpu      *sched.Scheduler
 
@@ -65,7 +66,6 @@ type node struct {
 // returns nil. It fails if the ledger will not register it, and with
 // [ErrContradicted] if the ledger goes back on its word.
 func Run(ctx context.Context, config Config) error {
-	defer config.Listener.Close()
 	lock, err := lockFolder(config.KeysDir)
 	if err != nil {
 		return err
@@ -110,6 +110,7 @@ func open(config Config) (*node, error) {
 	n.public = keyfile.Public(n.identity)
 	n.ledger = ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: n.dialer, Addresses: config.Ledgers})
 	n.metrics = newMetrics(config.Metrics)
+	n.links = newLinks(n)
 	n.governor = sched.NewGovernor(config.OwnsProcess)
 	n.cpu = sched.New(sched.Slots(), func(tasks int) {
 		n.metrics.tasks.Set(float64(tasks))
@@ -129,12 +130,11 @@ func (n *node) run(ctx context.Context) error {
 			membership.jobEnded()
 		}
 		repairer.jobChanged(job)
+		n.links.jobChanged(job)
 	})
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return transport.Serve(ctx, transport.NewServer(certifier.handler(), n.identity), n.config.Listener)
-	})
+	group.Go(func() error { return n.links.run(ctx, certifier.handlers()) })
 	group.Go(func() error {
 		// Nothing is erased or dropped on the word of a ledger not yet checked.
 		if err := n.checkLedger(ctx); err != nil {

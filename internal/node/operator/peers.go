@@ -3,15 +3,10 @@ package operator
 import (
 	"context"
 	"maps"
-	"net/http"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/net/pieces"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 )
 
 // peers knows which other operators can no longer be counted on to keep pieces.
@@ -78,68 +73,4 @@ func (p *peers) look(ctx context.Context, identity []byte) (sighting, error) {
 	maps.DeleteFunc(p.sightings, func(_ string, s sighting) bool { return time.Since(s.at) > 3*p.config.RepairEvery })
 	p.sightings[string(identity)] = seen
 	return seen, nil
-}
-
-// A source gathers one job's batches from its members, for the length of one check.
-type source struct {
-	*node
-	job      *api.Job
-	gatherer *pieces.Gatherer
-	members  []*connection
-}
-
-type connection struct {
-	http *http.Client
-
-	mu      sync.Mutex
-	service apiconnect.MemberServiceClient
-}
-
-func (p *peers) sourceFor(job *api.Job) *source {
-	s := &source{node: p.node, job: job, gatherer: pieces.NewGatherer(len(job.Drawn.GetCommittee()), int(job.Spec().GetThreshold()))}
-	for range job.Drawn.GetCommittee() {
-		s.members = append(s.members, new(connection))
-	}
-	return s
-}
-
-func (s *source) gather(ctx context.Context, certificate *api.Certificate, batch piecestore.BatchID) ([][]byte, error) {
-	return s.gatherer.Gather(ctx, certificate, func(ctx context.Context, member int) ([]byte, error) {
-		if member == s.job.MemberNumber(s.public) {
-			return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "that is the piece being rebuilt")
-		}
-		service, err := s.connect(ctx, member)
-		if err != nil {
-			return nil, err
-		}
-		response, err := service.GetPiece(ctx, &api.GetPieceRequest{Job: s.job.Id, BatchDigest: batch[:]})
-		return response.GetPiece(), err
-	})
-}
-
-// connect looks up a member's address, which may have changed since the draw.
-func (s *source) connect(ctx context.Context, member int) (apiconnect.MemberServiceClient, error) {
-	c := s.members[member-1]
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.service == nil {
-		identity := s.job.Drawn.Committee[member-1].Operator
-		response, err := s.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: identity})
-		if err != nil {
-			return nil, err
-		}
-		c.http = s.dialer.Client(identity)
-		c.service = apiconnect.NewMemberServiceClient(c.http, "https://"+response.GetOperator().GetAddress(), rpc.ClientOptions())
-	}
-	return c.service, nil
-}
-
-func (s *source) close() {
-	for _, c := range s.members {
-		c.mu.Lock()
-		if c.http != nil {
-			c.http.CloseIdleConnections()
-		}
-		c.mu.Unlock()
-	}
 }

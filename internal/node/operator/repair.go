@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -18,6 +20,8 @@ const (
 	minRepairRetry = 2 * time.Second
 	// roundsPerScrub is how many rounds pass before a sound job's pieces are read again.
 	roundsPerScrub = 48
+	// scrubRate is in bytes a second, and leaves most of any disk to the ballots.
+	scrubRate = 16 << 20
 	// maxTending is how many jobs are checked at once.
 	maxTending  = 8
 	jobsPerPage = 100
@@ -29,7 +33,9 @@ const (
 type repairer struct {
 	*node
 	peers *peers
-	wake  chan struct{}
+	// reading paces the scrubbing of all jobs together.
+	reading *rate.Limiter
+	wake    chan struct{}
 
 	mu   sync.Mutex
 	jobs map[uint64]*keptJob
@@ -44,7 +50,7 @@ type keptJob struct {
 }
 
 func newRepairer(n *node) *repairer {
-	return &repairer{node: n, peers: newPeers(n), wake: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob)}
+	return &repairer{node: n, peers: newPeers(n), reading: rate.NewLimiter(scrubRate, scrubRate), wake: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob)}
 }
 
 func (r *repairer) jobChanged(job *api.Job) {
@@ -73,6 +79,7 @@ func (r *repairer) plan(job uint64, within time.Duration) {
 	if kept == nil {
 		kept = new(keptJob)
 		r.jobs[job] = kept
+		r.links.setKeeping(true)
 	}
 	if due := time.Now().Add(within); kept.due.IsZero() || due.Before(kept.due) {
 		kept.due = due
@@ -148,6 +155,7 @@ func (r *repairer) take() (ready map[uint64]findings, next time.Duration) {
 		}
 	}
 	r.metrics.missingPieces.Set(float64(missing))
+	r.links.setKeeping(len(r.jobs) > 0)
 
 	ready, next = make(map[uint64]findings), r.config.RepairEvery
 	for _, job := range slices.Backward(slices.Sorted(maps.Keys(r.jobs))) {

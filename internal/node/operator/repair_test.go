@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -27,7 +29,11 @@ func (p *testPoll) holds(node *devnet.Node, batch *api.Batch) bool {
 	statement, err := records.Batch(p.job(), batch.Certificate)
 	p.check(err)
 	id := statement.ID()
-	_, err = p.service(node).GetPiece(p.ctx, &api.GetPieceRequest{Job: p.id, BatchDigest: id[:]})
+	s, err := p.pose().Stream(ed25519.PublicKey(node.Identity))
+	if err != nil {
+		return false
+	}
+	_, err = s.Ask(p.ctx, stream.GetPiece, &api.GetPieceRequest{Job: p.id, BatchDigest: id[:]})
 	return err == nil
 }
 
@@ -72,7 +78,7 @@ func (n *network) files(node *devnet.Node) []string {
 }
 
 func TestWipedMembersRepairThemselves(t *testing.T) {
-	n := start(t, devnet.Config{}, 10)
+	n := start(t, devnet.Config{Gateways: 2}, 10)
 	p := n.open(10, 6, 2*briefly, patience)
 	p.vote(6, 4)
 
@@ -98,9 +104,10 @@ func TestWipedMembersRepairThemselves(t *testing.T) {
 }
 
 func TestDamageIsMendedWithoutARestart(t *testing.T) {
-	n := start(t, devnet.Config{}, 3)
+	n := start(t, devnet.Config{Gateways: 2}, 3)
 	p := n.open(3, 3, time.Hour, patience)
 	p.vote(1, 1)
+	p.ready(p.members[0])
 	file, err := os.OpenFile(n.files(p.members[0])[0], os.O_WRONLY, 0)
 	n.check(err)
 	defer file.Close()
@@ -112,7 +119,7 @@ func TestDamageIsMendedWithoutARestart(t *testing.T) {
 }
 
 func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
-	n := start(t, devnet.Config{}, 9, "--repair-every", "500ms")
+	n := start(t, devnet.Config{Gateways: 2}, 9, "--repair-every", "500ms")
 	p := n.open(9, 6, 2*briefly, patience)
 	p.vote(4, 3)
 	p.expectTally()
@@ -140,7 +147,7 @@ func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
 }
 
 func TestOthersTakeOverFromMembersWhoStayAway(t *testing.T) {
-	n := start(t, devnet.Config{FoundFlags: []string{"--away-after", "5s"}}, 9, "--repair-every", "500ms")
+	n := start(t, devnet.Config{Gateways: 2, FoundFlags: []string{"--away-after", "5s"}}, 9, "--repair-every", "500ms")
 	p := n.open(9, 6, time.Hour, patience)
 	p.vote(4, 3)
 	for _, node := range p.members[:3] {
@@ -154,7 +161,7 @@ func TestOthersTakeOverFromMembersWhoStayAway(t *testing.T) {
 }
 
 func TestUnacceptedAndExpiredPiecesAreDropped(t *testing.T) {
-	n := start(t, devnet.Config{Retention: 10 * time.Second}, 2, "--repair-every", "500ms")
+	n := start(t, devnet.Config{Gateways: 2, Retention: 10 * time.Second}, 2, "--repair-every", "500ms")
 	p := n.open(2, 2, briefly, patience)
 	p.vote(1, 1)
 	member := p.members[0]
@@ -164,7 +171,7 @@ func TestUnacceptedAndExpiredPiecesAreDropped(t *testing.T) {
 		return info.Size()
 	}
 	accepted := size()
-	_, err := n.service(member).Certify(n.ctx, &api.CertifyRequest{Job: p.id, Ballots: [][]byte{p.ballot(50), p.ballot(51)}})
+	_, err := p.ready(member).Certify(n.ctx, p.id, [][]byte{p.ballot(50), p.ballot(51)})
 	if n.check(err); size() <= accepted {
 		t.Fatal("a batch was signed and not stored")
 	}

@@ -13,9 +13,10 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	// parallelRebuilds is how many of one job's batches are gathered at once.
 	parallelRebuilds = 8
 	batchesPerPage   = 500
+	// rebuildTimeout outlasts a gateway's own wait for silent members.
+	rebuildTimeout = time.Minute
 )
 
 // findings are what one check of a job leaves for the next.
@@ -98,19 +101,17 @@ func (r *repairer) scrub(ctx context.Context, job *api.Job, absent []int) (missi
 		r.store.Forget(job.Id)
 	}
 	member, accepted := job.MemberNumber(r.public), make(map[piecestore.BatchID]bool)
-	source := r.peers.sourceFor(job)
-	defer source.close()
 	var failed atomic.Int64
 	var rebuilds errgroup.Group
 	rebuilds.SetLimit(parallelRebuilds)
 
 	err = r.eachBatch(ctx, job, func(batch *api.Batch, piece piecestore.Piece) {
 		accepted[piece.Batch] = true
-		if !slices.Contains(keepers(batch, len(job.Drawn.Committee), absent), member) || r.store.Check(job.Id, piece.Batch) == nil {
+		if !slices.Contains(keepers(batch, len(job.Drawn.Committee), absent), member) || r.isSound(ctx, job, member, batch, piece.Batch) {
 			return
 		}
 		rebuilds.Go(func() error {
-			err := r.rebuild(ctx, job, source, batch.Certificate, piece)
+			err := r.rebuild(ctx, job, member, batch, piece)
 			if err != nil {
 				failed.Add(1)
 			}
@@ -176,15 +177,28 @@ func keepers(batch *api.Batch, members int, absent []int) []int {
 	return append(keeping, others[:min(vacancies, len(others))]...)
 }
 
-func (r *repairer) rebuild(ctx context.Context, job *api.Job, source *source, certificate *api.Certificate, piece piecestore.Piece) error {
-	ballots, err := source.gather(ctx, certificate, piece.Batch)
-	if err != nil {
-		return err
+// isSound reads a piece, and checks it against its batch's root.
+func (r *repairer) isSound(ctx context.Context, job *api.Job, seat int, batch *api.Batch, id piecestore.BatchID) bool {
+	sound, size := false, 0
+	r.store.Read(job.Id, id, func(piece []byte) {
+		sound, size = pieces.Check(batch.Certificate.PiecesRoot, len(job.Drawn.Committee), seat, piece), len(piece)
+	})
+	r.reading.WaitN(ctx, size) // fails only with ctx, and then so does all that follows
+	return sound
+}
+
+// rebuild has a gateway make a piece from those of the others.
+func (r *repairer) rebuild(ctx context.Context, job *api.Job, seat int, batch *api.Batch, piece piecestore.Piece) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	gateways := r.links.homes()
+	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
+		gateways = r.links.homes()
 	}
-	err = r.cpu.Do(ctx, sched.Background, time.Time{}, r.metrics.timed("repair", func() (err error) {
-		piece.Data, err = pieces.Append(nil, ballots, int(job.Spec().Threshold), job.MemberNumber(r.public))
-		return err
-	}))
+	request := &api.RebuildRequest{Job: job.Id, Batch: batch.Number, Seat: uint32(seat)}
+	piece.Data, err = stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool {
+		return pieces.Check(batch.Certificate.PiecesRoot, len(job.Drawn.Committee), seat, reply)
+	})
 	if err == nil {
 		err = r.keep(job.Id, piece)
 	}

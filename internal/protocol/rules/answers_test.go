@@ -41,7 +41,7 @@ func TestAFloodOfWritesShutsOutItsAuthor(t *testing.T) {
 			err := errors.Join(
 				apply(c.transfer("alice", "carol", 10)),
 				apply(c.request("alice", c.spec())),
-				apply(c.register("op1", "op1:1", 100, 1)),
+				apply(c.register("op1", 100, 1)),
 				apply(c.rotate("op1", 2)),
 			)
 			if err != nil {

@@ -24,7 +24,7 @@ func BenchmarkRush(b *testing.B) {
 	r := &rush{b: b, state: state, commands: commands{profile: bfv.Standard, now: epoch}}
 	r.spent, r.entries = make(map[string]time.Duration), make(map[string]int)
 	for i := range 10_000 {
-		r.time("register", r.register(fmt.Sprint("op", i+1), "host:1", uint64(5+i%90), 1))
+		r.time("register", r.register(fmt.Sprint("op", i+1), uint64(5+i%90), 1))
 	}
 	for b.Loop() {
 		r.play()

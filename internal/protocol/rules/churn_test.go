@@ -65,7 +65,7 @@ func TestChurnReachesEveryCase(t *testing.T) {
 func playWithChurn(t *rapid.T) *world {
 	p := &player{world: newWorld(t, newGenesis(bfv.Toy, 6)), rapid: t}
 	for i := range 5 {
-		p.must(p.register(fmt.Sprint("op", i+1), "host:1", 10, 1))
+		p.must(p.register(fmt.Sprint("op", i+1), 10, 1))
 	}
 	for range 70 {
 		name := fmt.Sprint("op", 1+p.below(6))
@@ -74,7 +74,7 @@ func playWithChurn(t *rapid.T) *world {
 		case "leave":
 			p.send(p.leave(name))
 		case "return":
-			p.send(p.register(name, "host:1", 10, epoch+1-p.below(2)))
+			p.send(p.register(name, 10, epoch+1-p.below(2)))
 		case "presence":
 			p.send(p.away(name))
 			p.send(p.heartbeat(p.someone()))

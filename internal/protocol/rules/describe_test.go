@@ -87,7 +87,7 @@ func describeFinal(final *api.Final) string {
 }
 
 func describeOperator(op *api.Operator) string {
-	text := fmt.Sprintf("at %s, stake %d, epoch %d", op.Address, op.Stake, op.Key.Epoch)
+	text := fmt.Sprintf("stake %d, epoch %d", op.Stake, op.Key.Epoch)
 	if op.Away {
 		text += ", away"
 	}

@@ -90,7 +90,7 @@ func (s *State) draw(j *openJob, beacon *api.Beacon) {
 		op.OpenJobs++
 		s.putOperator(op)
 		s.changed.keep = append(s.changed.keep, hash(op.Key.Hash))
-		drawn.Committee = append(drawn.Committee, &api.Member{Operator: identity, Address: op.Address, Key: op.Key})
+		drawn.Committee = append(drawn.Committee, &api.Member{Operator: identity, Key: op.Key})
 		event.Signed = append(event.Signed, op.KeySigned)
 	}
 	context, err := s.network.Bind(j.record.Requested, j.params, drawn.Committee)

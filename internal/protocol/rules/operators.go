@@ -3,17 +3,13 @@ package rules
 import (
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-const (
-	// maxOperators keeps a registry within one response of the API.
-	maxOperators = 50_000
-	maxAddress   = 255
-)
+// maxOperators keeps a registry within one response of the API.
+const maxOperators = 50_000
 
 func isRegistered(op *api.Operator) bool { return op != nil && !op.Left }
 
@@ -38,7 +34,6 @@ func (s *State) latestRecord(identity []byte, former *api.Operator) *api.Operato
 func copyOperator(op *api.Operator) *api.Operator {
 	return &api.Operator{
 		Identity:   op.Identity,
-		Address:    op.Address,
 		Stake:      op.Stake,
 		Key:        op.Key,
 		Away:       op.Away,
@@ -79,10 +74,6 @@ func (s *State) registered(identity []byte) (*api.Operator, error) {
 
 func (s *State) planRegister(w *rulespb.Write, former *api.Operator, register *api.Register) (plan, error) {
 	identity := w.Signer
-	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
-	if address := register.GetAddress(); address == "" || len(address) > maxAddress || strings.ContainsFunc(address, unprintable) {
-		return refuse(api.Reason_REASON_MALFORMED, "an address has 1 to %d printable ASCII characters and no spaces", maxAddress)
-	}
 	if register.Key == nil {
 		return s.planUpdate(identity, register)
 	}
@@ -108,13 +99,13 @@ func (s *State) planRegister(w *rulespb.Write, former *api.Operator, register *a
 		s.changed.keep = append(s.changed.keep, hash(register.Key.Hash))
 		past := &api.Operator{Identity: identity, Earned: old.GetEarned(), Committees: old.GetCommittees()}
 		s.amend(past, func(op *api.Operator) {
-			op.Address, op.Stake, op.Key = register.Address, register.Stake, register.Key
+			op.Stake, op.Key = register.Stake, register.Key
 			op.KeySigned, op.PresentSinceMs = signedPart(w), s.step.now
 		})
 	}), nil
 }
 
-// planUpdate moves an operator or raises its stake. Only leaving lowers a stake.
+// planUpdate raises an operator's stake. Only leaving lowers a stake.
 func (s *State) planUpdate(identity []byte, register *api.Register) (plan, error) {
 	old, err := s.registered(identity)
 	if err != nil {
@@ -125,11 +116,11 @@ func (s *State) planUpdate(identity []byte, register *api.Register) (plan, error
 		return plan{}, err
 	}
 	return will(0, func() {
-		if raise == 0 && register.Address == old.Address {
+		if raise == 0 {
 			return
 		}
 		s.debit(identity, raise)
-		s.amend(old, func(op *api.Operator) { op.Address, op.Stake = register.Address, op.Stake+raise })
+		s.amend(old, func(op *api.Operator) { op.Stake += raise })
 	}), nil
 }
 

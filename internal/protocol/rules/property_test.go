@@ -57,7 +57,7 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 func playRandomly(t *rapid.T) []*api.Event {
 	p := &player{world: newWorld(t, newGenesis(bfv.Toy, 6)), rapid: t}
 	for i := range 4 {
-		p.must(p.register(fmt.Sprint("op", i+1), "host:1", 5+p.below(50), 1))
+		p.must(p.register(fmt.Sprint("op", i+1), 5+p.below(50), 1))
 	}
 	for range 40 + p.below(100) {
 		p.move()
@@ -168,7 +168,7 @@ func (p *player) accountWrite() *rulespb.Command {
 	case 1:
 		return p.transfer(name, p.someone(), p.below(150))
 	case 2:
-		return p.register(name, fmt.Sprint("host:", p.below(2)), p.below(60), p.below(9))
+		return p.register(name, p.below(60), p.below(9))
 	case 3:
 		return p.rotate(name, p.below(9))
 	case 4:
@@ -227,7 +227,7 @@ func TestSplitIsExactAndFair(t *testing.T) {
 func FuzzCommand(f *testing.F) {
 	c := &commands{profile: bfv.Toy, now: epoch, writes: 1000}
 	for _, command := range []*rulespb.Command{
-		c.transfer("alice", "bob", 1), c.register("op4", "host:1", 10, 1), c.rotate("op1", 2), c.leave("op1"),
+		c.transfer("alice", "bob", 1), c.register("op4", 10, 1), c.rotate("op1", 2), c.leave("op1"),
 		c.heartbeat("op1"), c.away("op1"), c.request("alice", c.spec()), c.cancel("alice", 1), draw(1),
 		c.deal(keyOf("op1"), 2, 1), c.batch(3, c.spec(), []uint64{7}, nil, []uint64{1, 2}),
 		c.anchor(keyOf("op1"), 3, 1), restingOn(anchorHash(keyOf("op1"), 4, 1), c.share(keyOf("op1"), 4, 1)),
@@ -253,7 +253,7 @@ func FuzzCommand(f *testing.F) {
 func jobsInEveryStage(t *testing.T) *world {
 	w := newWorld(t, newGenesis(bfv.Toy, 4))
 	for _, name := range []string{"op1", "op2", "op3"} {
-		w.must(w.register(name, "host:1", 10, 1))
+		w.must(w.register(name, 10, 1))
 	}
 	for _, closes := range []time.Duration{time.Minute, time.Minute, time.Minute, time.Second} {
 		spec := w.spec()

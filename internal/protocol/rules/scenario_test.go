@@ -49,7 +49,7 @@ func (s *scenario) play() string {
 	switch s.directive.Cmd {
 	case "operators":
 		for i := range s.number("count", 3) {
-			s.must(s.register(fmt.Sprint("op", i+1), "host:1", 10, 1))
+			s.must(s.register(fmt.Sprint("op", i+1), 10, 1))
 		}
 		return "ok"
 	case "reach":
@@ -76,7 +76,7 @@ func (s *scenario) command() *rulespb.Command {
 	case "transfer":
 		return s.transfer(by, s.text("to", ""), s.number("amount", 0))
 	case "register":
-		return s.register(op, s.text("address", "host:1"), s.number("stake", 10), s.number("epoch", 0))
+		return s.register(op, s.number("stake", 10), s.number("epoch", 0))
 	case "rotate":
 		return s.rotate(op, s.number("epoch", 0))
 	case "leave":

@@ -68,8 +68,8 @@ func epochKey(operator string, epoch uint64) *api.EpochKey {
 	return &api.EpochKey{Epoch: epoch, Digest: hashOf("digest", operator, epoch), Hash: hashOf("key", operator, epoch)}
 }
 
-func (c *commands) register(operator, address string, stake, epoch uint64) *rulespb.Command {
-	register := &api.Register{Address: address, Stake: stake, Key: epochKey(operator, epoch)}
+func (c *commands) register(operator string, stake, epoch uint64) *rulespb.Command {
+	register := &api.Register{Stake: stake, Key: epochKey(operator, epoch)}
 	return c.write(keyOf(operator), &api.Write{Action: &api.Write_Register{Register: register}})
 }
 

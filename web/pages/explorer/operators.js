@@ -1,6 +1,6 @@
 // All operators, and one operator's page.
 
-import { digits, facts, fill, h, patch, quoted } from "../common/dom.js";
+import { digits, facts, fill, h, patch } from "../common/dom.js";
 import { base64, hex, number, percent } from "../common/format.js";
 import { ask, keepFresh, listAll, showMissing, status } from "./live.js";
 import { bar, card, heading, operatorLink, paged, searchBox, table, tiles } from "./parts.js";
@@ -22,7 +22,7 @@ export function operatorsPage(main) {
 
   function draw() {
     const rank = (operator) => Number(orders[view.order](operator) ?? 0);
-    const found = operators.filter(({ name, address }) => name.startsWith(view.search) || address?.toLowerCase().includes(view.search));
+    const found = operators.filter(({ name }) => name.startsWith(view.search));
     const { shown, controls } = paged(found.sort((a, b) => rank(b) - rank(a)), rowsPerPage, view, draw);
     patch(list, operatorTable(shown, operators), controls);
   }
@@ -37,7 +37,7 @@ export function operatorsPage(main) {
     card("Registered",
       h("div.actions",
         h("select", { "aria-label": "Order", onchange }, Object.keys(orders).map((order) => h("option", order))),
-        searchBox("Key or address", view, draw),
+        searchBox("Key", view, draw),
       ),
       list,
     ),
@@ -80,7 +80,6 @@ function operatorTable(shown, all) {
   return table("Operators", [
     ["Operator", ({ identity }) => operatorLink(identity)],
     ["State", presence],
-    ["Address", ({ address }) => h("code.muted", quoted(address)), ".wide"],
     ["Stake", ({ stake = 0 }) => h("div.turnout", bar(Number(stake), largest), number(stake)), ".wide.turnout-column"],
     ["Open polls", ({ openJobs }) => number(openJobs), ".end"],
     ["Committees", ({ committees }) => number(committees), ".end.wide"],
@@ -106,7 +105,7 @@ export function operatorPage(main, name) {
       ),
       card("Identity", presence(operator),
         digits(name),
-        facts(["Address", h("code", quoted(operator.address))], ["Key epoch", number(operator.key?.epoch)]),
+        facts(["Key epoch", number(operator.key?.epoch)]),
       ),
     );
   });

@@ -35,7 +35,7 @@ func storeBatches(b *testing.B, ballots [][]byte, threshold int) {
 		var signers sync.WaitGroup
 		for i, s := range stores {
 			signers.Go(func() {
-				buffers[i] = must(pieces.Append(buffers[i][:0], ballots, threshold, i+1))
+				buffers[i], _ = pieces.Append(buffers[i][:0], ballots, 11, threshold, i+1)
 				if err := s.Put(job, Piece{Batch: BatchID{byte(batches), byte(batches >> 8)}, Data: buffers[i]}); err != nil {
 					b.Error(err)
 				}

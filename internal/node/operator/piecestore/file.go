@@ -15,9 +15,10 @@ import (
 // A file is one job's pieces, open and indexed. Its job's lock guards it.
 type file struct {
 	*os.File
+	opened  os.FileInfo
 	end     int64
 	records map[BatchID]extent
-	uses    map[uint32]uses // by serial
+	uses    map[sender]uses
 
 	syncs durable.Group
 	// listed is whether the file's name is known to be durable. syncs guards it.
@@ -27,20 +28,32 @@ type file struct {
 // An extent is where a record lies.
 type extent struct{ offset, size int64 }
 
-// uses counts the stored batches that a serial is in.
+// A sender is a serial as it comes through one gateway.
+type sender struct {
+	serial  uint32
+	gateway uint8
+}
+
+// uses counts the stored batches that a sender is in.
 type uses struct{ alone, shared uint16 }
 
 func openFile(path string, flags int) (*file, error) {
+	if flags&os.O_CREATE != 0 {
+		// The folder may have been deleted since the start.
+		if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
+			return nil, err
+		}
+	}
 	handle, err := os.OpenFile(path, os.O_RDWR|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	f := &file{File: handle, records: make(map[BatchID]extent), uses: make(map[uint32]uses)}
-	size, err := f.Seek(0, io.SeekEnd)
+	f := &file{File: handle, records: make(map[BatchID]extent), uses: make(map[sender]uses)}
+	f.opened, err = f.Stat()
 	if err == nil {
-		f.end, err = scan(f, size, f.index)
+		f.end, err = scan(f, f.opened.Size(), f.index)
 	}
-	if err == nil && f.end < size {
+	if err == nil && f.end < f.opened.Size() {
 		err = f.Truncate(f.end)
 	}
 	if err != nil {
@@ -49,16 +62,23 @@ func openFile(path string, flags int) (*file, error) {
 	return f, nil
 }
 
+// inPlace reports false if something else has deleted, replaced or cut the file.
+// A piece written to it then would be confirmed and not be on the disk.
+func (f *file) inPlace() bool {
+	now, err := os.Stat(f.Name())
+	return err == nil && os.SameFile(now, f.opened) && now.Size() == f.end
+}
+
 func (f *file) index(offset int64, h header) {
 	f.records[h.batch] = extent{offset, h.size() + int64(h.length)}
 	for _, serial := range h.serials {
-		u := f.uses[serial]
+		u := f.uses[sender{serial, h.gateway}]
 		if len(h.serials) == 1 {
 			u.alone++
 		} else {
 			u.shared++
 		}
-		f.uses[serial] = u
+		f.uses[sender{serial, h.gateway}] = u
 	}
 }
 
@@ -69,7 +89,7 @@ func (f *file) admit(p Piece) error {
 	}
 	var over []uint32
 	for _, serial := range p.Serials {
-		u := f.uses[serial]
+		u := f.uses[sender{serial, p.Gateway}]
 		if alone := len(p.Serials) == 1; alone && u.alone >= MaxAlone || !alone && u.shared >= MaxShared {
 			over = append(over, serial)
 		}

@@ -34,6 +34,9 @@ func (j *jobFile) close() {
 func (s *Store) use(job uint64, flags int, do func(*jobFile) error) error {
 	j := s.lock(job)
 	defer s.unlock(job, j)
+	if j.file != nil && !j.file.inPlace() {
+		j.close()
+	}
 	if j.file == nil {
 		f, err := openFile(s.path(job), flags)
 		if errors.Is(err, fs.ErrNotExist) && flags&os.O_CREATE == 0 {

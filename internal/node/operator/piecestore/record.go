@@ -13,26 +13,33 @@ import (
 // A record is, with integers little-endian:
 //
 //	magic (4) ‖ batch id (32) ‖ piece length (4) ‖ piece checksum (4) ‖
-//	number of serials (1) ‖ serials (4 each) ‖ checksum of all that (4) ‖ piece
+//	gateway (1) ‖ number of serials (1) ‖ serials (4 each) ‖ checksum of all that (4) ‖ piece
 //
 // The header has its own checksum so that a file can be indexed without
 // reading its pieces, and the magic lets a scan find its way past damage.
 const (
 	magic         = "QGP1"
-	fixedSize     = len(magic) + 32 + 4 + 4 + 1
+	fixedSize     = len(magic) + 32 + 4 + 4 + 1 + 1
 	maxHeaderSize = fixedSize + 4*ballot.MaxBatch + crc32.Size
 	maxPieceSize  = 8 << 20
+	// noGateway marks a piece that was rebuilt, and counts toward no quota.
+	noGateway = 0xff
 )
 
 type header struct {
 	batch    BatchID
 	length   uint32
 	checksum uint32
+	gateway  uint8
 	serials  []uint32
 }
 
 func headerOf(p Piece) header {
-	return header{p.Batch, uint32(len(p.Data)), crc32.ChecksumIEEE(p.Data), p.Serials}
+	h := header{p.Batch, uint32(len(p.Data)), crc32.ChecksumIEEE(p.Data), p.Gateway, p.Serials}
+	if p.Accepted {
+		h.gateway = noGateway
+	}
+	return h
 }
 
 func (h header) size() int64 { return int64(fixedSize + 4*len(h.serials) + crc32.Size) }
@@ -42,7 +49,7 @@ func (h header) encode() []byte {
 	data = append(data, h.batch[:]...)
 	data = binary.LittleEndian.AppendUint32(data, h.length)
 	data = binary.LittleEndian.AppendUint32(data, h.checksum)
-	data = append(data, byte(len(h.serials)))
+	data = append(data, h.gateway, byte(len(h.serials)))
 	for _, serial := range h.serials {
 		data = binary.LittleEndian.AppendUint32(data, serial)
 	}
@@ -61,7 +68,7 @@ func decodeHeader(data []byte) (h header, ok bool) {
 		return header{}, false
 	}
 	fields := data[len(magic):]
-	h = header{BatchID(fields), binary.LittleEndian.Uint32(fields[32:]), binary.LittleEndian.Uint32(fields[36:]), make([]uint32, count)}
+	h = header{BatchID(fields), binary.LittleEndian.Uint32(fields[32:]), binary.LittleEndian.Uint32(fields[36:]), fields[40], make([]uint32, count)}
 	for i := range h.serials {
 		h.serials[i] = binary.LittleEndian.Uint32(data[fixedSize+4*i:])
 	}

@@ -16,15 +16,15 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-// Anyone who holds some valid ballots can shuffle them into new batches without
-// end. A cap on the job's bytes would let them lock honest voters out, so the
-// quota is by serial. It has two parts, because a stranger can use up only the
-// first: a ballot alone makes the same batch whoever sends it.
+// A gateway that holds some valid ballots can shuffle them into new batches without
+// end. A cap on the job's bytes would let it lock honest voters out, so the quota
+// is for each serial and gateway, and no gateway can use up another's. It has two
+// parts, so that a ballot whose batches keep failing can still come alone.
 const (
-	// MaxShared is how many batches a serial may share with others.
-	MaxShared = 16
-	// MaxAlone is how many different ballots of one serial may come alone.
-	MaxAlone = 8
+	// MaxShared is how many batches of one gateway a serial may share with others.
+	MaxShared = 8
+	// MaxAlone is how many different ballots of one serial a gateway may send alone.
+	MaxAlone = 4
 )
 
 const (
@@ -59,6 +59,8 @@ type BatchID = [32]byte
 type Piece struct {
 	Batch   BatchID
 	Serials []uint32
+	// Gateway is the sender's place among the job's gateways.
+	Gateway uint8
 	Data    []byte
 	// Accepted says that the ledger has the batch, so that no quota applies.
 	Accepted bool
@@ -134,14 +136,18 @@ func (s *Store) Get(job uint64, batch BatchID) (piece []byte, err error) {
 	return piece, err
 }
 
-// Check is Get for a caller that only wants the error.
-func (s *Store) Check(job uint64, batch BatchID) error {
+// Read is Get for a caller that keeps nothing. It calls use only if the piece is there and whole.
+func (s *Store) Read(job uint64, batch BatchID, use func(piece []byte)) {
 	buffer := s.buffers.Get().(*[]byte)
 	defer s.buffers.Put(buffer)
-	return s.use(job, 0, func(j *jobFile) error {
-		_, err := j.file.read(buffer, batch)
+	var piece []byte
+	err := s.use(job, 0, func(j *jobFile) (err error) {
+		piece, err = j.file.read(buffer, batch)
 		return err
 	})
+	if err == nil {
+		use(piece)
+	}
 }
 
 // Prune drops the pieces of a job that keep does not want. It leaves a little
@@ -173,6 +179,9 @@ func (s *Store) Remove(job uint64) error {
 // Jobs lists the jobs that have a file.
 func (s *Store) Jobs() ([]uint64, error) {
 	entries, err := os.ReadDir(s.dir)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
 	var jobs []uint64
 	for _, entry := range entries {
 		number, ours := strings.CutSuffix(entry.Name(), fileSuffix)

@@ -138,6 +138,10 @@ func TestQuota(t *testing.T) {
 		t.Fatalf("got %v, want a refusal of serials 5 and 6", over)
 	}
 
+	elsewhere := piece(53, 5, 6)
+	elsewhere.Gateway = 1
+	put(t, s, elsewhere) // one gateway cannot use up another's quota
+
 	accepted := piece(51, 4, 5, 6)
 	accepted.Accepted = true
 	put(t, s, accepted, piece(0, 5, 6, 100), piece(52, 4, 7))

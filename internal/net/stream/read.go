@@ -1,0 +1,207 @@
+package stream
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A Call is one that the other end made.
+type Call struct {
+	Method Method
+	// Body is lent until the handler returns.
+	Body []byte
+
+	stream  *Stream
+	header  header
+	replied bool
+}
+
+// A Handler answers a call with [Call.Reply], or else refuses it with its error.
+// Each call has a goroutine of its own. ctx ends with the stream, or when the
+// call is withdrawn.
+type Handler func(ctx context.Context, call *Call) error
+
+// Handlers are the methods that one end serves. A call of any other ends the stream.
+type Handlers map[Method]Handler
+
+// Serve reads the stream until it ends, waits for the handlers, and returns why it ended.
+func (s *Stream) Serve(handlers Handlers) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	for s.ctx.Err() == nil {
+		err := s.readFrame(handlers, &running)
+		if err != nil {
+			s.fail(err)
+		}
+	}
+	return context.Cause(s.ctx)
+}
+
+func (s *Stream) readHeader() (header, error) {
+	var data [headerSize]byte
+	_, err := io.ReadFull(s.tls, data[:])
+	if err != nil {
+		return header{}, err
+	}
+	return decodeHeader(data)
+}
+
+func (s *Stream) readFrame(handlers Handlers, running *sync.WaitGroup) error {
+	h, err := s.readHeader()
+	if err != nil {
+		return err
+	}
+	if h.length > 0 {
+		s.wire.SetReadDeadline(time.Now().Add(frameTimeout))
+		defer s.wire.SetReadDeadline(time.Time{})
+	}
+	switch h.kind {
+	case kindCall:
+		return s.readCall(h, handlers[h.method], running)
+	case kindReply, kindRefusal:
+		return s.readAnswer(h)
+	case kindWithdraw:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if cancel := s.serving[h.number]; cancel != nil {
+			cancel()
+		}
+	case kindPing:
+		s.signal(kindPong, &s.ponging)
+	case kindHello:
+		return errors.New("stream: a second hello")
+	}
+	return nil
+}
+
+func (s *Stream) readAnswer(h header) error {
+	a, wanted := s.settle(h)
+	if a == nil {
+		return errors.New("stream: an answer to no call")
+	}
+	if !wanted {
+		_, err := io.CopyN(io.Discard, s.tls, int64(h.length))
+		return err
+	}
+	body := make([]byte, h.length)
+	_, err := io.ReadFull(s.tls, body)
+	switch {
+	case err != nil:
+		return err
+	case h.kind == kindReply:
+		a.answer <- answer{body: body}
+	default:
+		a.answer <- answer{err: decodeRefusal(body)}
+	}
+	return nil
+}
+
+func decodeRefusal(body []byte) error {
+	refusal := new(api.Refusal)
+	if proto.Unmarshal(body, refusal) != nil || refusal.Reason == api.Reason_REASON_UNSPECIFIED {
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the refusal does not decode")
+	}
+	return refusal
+}
+
+func encodeRefusal(err error) []byte {
+	refusal, ok := errors.AsType[*api.Refusal](err)
+	if !ok {
+		refusal = api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	message := strings.ToValidUTF8(refusal.Message[:min(len(refusal.Message), maxRefusal/2)], "")
+	body, _ := proto.Marshal(&api.Refusal{Reason: refusal.Reason, Message: message, Serials: refusal.Serials})
+	return body
+}
+
+// bodies holds buffers for calls, by the power of two that is their size.
+var bodies [bits.UintSize]sync.Pool
+
+func borrow(length int) (buffer *[]byte, pool *sync.Pool) {
+	class := bits.Len(uint(max(length, small) - 1))
+	buffer, _ = bodies[class].Get().(*[]byte)
+	if buffer == nil {
+		buffer = new(make([]byte, 1<<class))
+	}
+	return buffer, &bodies[class]
+}
+
+func (s *Stream) readCall(h header, handler Handler, running *sync.WaitGroup) error {
+	if handler == nil {
+		return fmt.Errorf("stream: this end does not serve method %d", h.method)
+	}
+	ctx, err := s.admit(h)
+	if err != nil {
+		return err
+	}
+	buffer, pool := borrow(h.length)
+	call := &Call{Method: h.method, Body: (*buffer)[:h.length], stream: s, header: h}
+	_, err = io.ReadFull(s.tls, call.Body)
+	if err != nil {
+		return err
+	}
+	running.Go(func() {
+		defer pool.Put(buffer)
+		err := handler(ctx, call)
+		if !call.replied {
+			call.answer(kindRefusal, encodeRefusal(err))
+		}
+	})
+	return nil
+}
+
+// admit charges a call to its window.
+func (s *Stream) admit(h header) (context.Context, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charged[h.method] += charge(h)
+	if s.charged[h.method] > limits[h.method].window || s.serving[h.number] != nil {
+		return nil, errors.New("stream: the other end has overstepped its window")
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	s.serving[h.number] = cancel
+	return ctx, nil
+}
+
+// Peer returns the key of the caller.
+func (c *Call) Peer() ed25519.PublicKey { return c.stream.peer }
+
+// Reply answers the call, and returns once the reply has left or the stream has ended.
+// So a handler that holds a place for its reply's memory holds it for long enough.
+func (c *Call) Reply(body []byte) error {
+	if len(body) > limits[c.Method].reply {
+		return api.Refuse(api.Reason_REASON_TOO_LARGE, "a reply of %d bytes is over the limit", len(body))
+	}
+	c.answer(kindReply, body)
+	return nil
+}
+
+func (c *Call) answer(kind kind, body []byte) {
+	c.replied = true
+	s, written := c.stream, make(chan struct{})
+	f := newFrame(kind, c.Method, c.header.number, body)
+	// The caller uses the room again as soon as it sees the answer, so it must be free by then.
+	f.before = func() { s.discharge(c.header) }
+	f.after = func() { close(written) }
+	s.post(f)
+	<-written
+}
+
+func (s *Stream) discharge(h header) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charged[h.method] -= charge(h)
+	s.serving[h.number]()
+	delete(s.serving, h.number)
+}

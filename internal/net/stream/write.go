@@ -1,0 +1,82 @@
+package stream
+
+import (
+	"slices"
+	"time"
+)
+
+// post queues a frame, and starts a writer unless one is at work. The windows
+// bound the queues. After the stream's end, writing fails and they drain at once.
+func (s *Stream) post(f *frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f.length > maxRefusal {
+		s.bulky = append(s.bulky, f)
+	} else {
+		s.brief = append(s.brief, f)
+	}
+	if !s.writing {
+		s.writing = true
+		go s.drain()
+	}
+}
+
+// unqueue reports whether a frame was still waiting. It needs s.mu held.
+func (s *Stream) unqueue(f *frame) bool {
+	for _, queue := range []*[]*frame{&s.brief, &s.bulky} {
+		if i := slices.Index(*queue, f); i >= 0 {
+			*queue = slices.Delete(*queue, i, i+1)
+			return true
+		}
+	}
+	return false
+}
+
+// next takes the frames to write next: all the brief ones, and then one that is bulky.
+func (s *Stream) next() []*frame {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	frames := s.brief
+	s.brief = nil
+	if len(s.bulky) > 0 {
+		frames = append(frames, s.bulky[0])
+		s.bulky = slices.Delete(s.bulky, 0, 1)
+	}
+	s.writing = len(frames) > 0
+	return frames
+}
+
+func (s *Stream) drain() {
+	for frames := s.next(); len(frames) > 0; frames = s.next() {
+		for _, f := range frames {
+			if f.before != nil {
+				f.before()
+			}
+		}
+		err := s.write(frames...)
+		if err != nil {
+			s.fail(err)
+		}
+		for _, f := range frames {
+			if f.after != nil {
+				f.after()
+			}
+		}
+	}
+}
+
+func (s *Stream) write(frames ...*frame) error {
+	s.wire.SetWriteDeadline(time.Now().Add(frameTimeout))
+	defer s.wire.SetWriteDeadline(time.Time{})
+	return s.wire.gather(func() error {
+		for _, f := range frames {
+			for _, part := range append([][]byte{f.encode()}, f.body...) {
+				_, err := s.tls.Write(part)
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}

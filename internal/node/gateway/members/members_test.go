@@ -1,0 +1,150 @@
+package members
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
+)
+
+type fixture struct {
+	*Hub
+	t        *testing.T
+	gateway  *api.Gateway
+	operator ed25519.PublicKey
+	dialer   *stream.Dialer
+	changes  chan bool
+}
+
+// start serves a hub that has a small lobby, and knows one operator.
+func start(t *testing.T) *fixture {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, identity, _ := ed25519.GenerateKey(nil)
+	operator, secret, _ := ed25519.GenerateKey(nil)
+	f := &fixture{t: t, operator: operator, dialer: stream.NewDialer(secret, nil, true), changes: make(chan bool, 10)}
+	f.gateway = &api.Gateway{Key: key, Address: listener.Addr().String()}
+	f.Hub = New(Config{
+		Identity: identity, Address: f.gateway.Address,
+		Known: func(_ context.Context, key ed25519.PublicKey) (bool, error) { return key.Equal(operator), nil },
+		Changed: func(key ed25519.PublicKey, connected bool) {
+			if key.Equal(operator) {
+				f.changes <- connected
+			}
+		},
+	})
+	f.lobby = newLobby(8)
+	go f.Serve(t.Context(), listener, stream.Handlers{stream.Rebuild: func(_ context.Context, call *stream.Call) error { return call.Reply(nil) }})
+	return f
+}
+
+// connect opens a stream that signs everything with one letter. The channel closes when it ends.
+func (f *fixture) connect(dialer *stream.Dialer, dialled string, letter byte) (*stream.Stream, chan struct{}) {
+	s, err := dialer.Dial(f.t.Context(), f.gateway)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(s.Close)
+	s.Hello(dialled)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		s.Serve(stream.Handlers{stream.Certify: func(_ context.Context, call *stream.Call) error { return call.Reply([]byte{letter}) }})
+	}()
+	return s, ended
+}
+
+func (f *fixture) expectSignature(letter byte) {
+	f.t.Helper()
+	signature, err := f.Certify(f.t.Context(), f.operator, 1, nil)
+	if err != nil || signature[0] != letter {
+		f.t.Fatalf("got %q, %v; want the answer of stream %c", signature, err, letter)
+	}
+}
+
+// A member that comes back from another address is used from its first word, though its old stream never closed.
+func TestTheLatestStreamIsUsed(t *testing.T) {
+	f := start(t)
+	if _, err := f.Certify(t.Context(), f.operator, 1, nil); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("with no stream: %v", err)
+	}
+	_, firstEnded := f.connect(f.dialer, f.gateway.Address, 'a')
+	<-f.changes
+	f.expectSignature('a')
+
+	second, _ := f.connect(f.dialer, f.gateway.Address, 'b')
+	<-f.changes
+	f.expectSignature('b')
+	<-firstEnded
+
+	_, aliasEnded := f.connect(f.dialer, "attacker.example.org:7402", 'c')
+	<-aliasEnded
+	f.expectSignature('b')
+
+	second.Close()
+	if <-f.changes || f.Connected(f.operator) {
+		t.Error("a member that has gone is connected")
+	}
+}
+
+func TestStrangersCannotCrowdOutMembers(t *testing.T) {
+	f := start(t)
+	crowd := func() {
+		var first chan struct{}
+		for range 30 {
+			_, key, _ := ed25519.GenerateKey(nil)
+			_, ended := f.connect(stream.NewDialer(key, nil, true), f.gateway.Address, 's')
+			if first == nil {
+				first = ended
+			}
+			mute, err := net.Dial("tcp", f.gateway.Address)
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { mute.Close() })
+		}
+		<-first
+	}
+	crowd()
+	s, _ := f.connect(f.dialer, f.gateway.Address, 'a')
+	if _, err := s.Call(t.Context(), stream.Rebuild); err != nil { // answered only once it is known
+		t.Fatal(err)
+	}
+	crowd()
+	f.expectSignature('a')
+
+	_, key, _ := ed25519.GenerateKey(nil)
+	stranger, _ := f.connect(stream.NewDialer(key, nil, true), f.gateway.Address, 's')
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	if _, err := stranger.Call(ctx, stream.Rebuild); err == nil {
+		t.Error("a stranger's call was served")
+	}
+}
+
+type connFrom struct {
+	net.Conn
+	ip     net.IP
+	closed bool
+}
+
+func (c *connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip, Port: 1} }
+func (c *connFrom) Close() error         { c.closed = true; return nil }
+
+func TestAFloodEvictsItself(t *testing.T) {
+	l := newLobby(64)
+	member := &connFrom{ip: net.IPv4(203, 0, 113, 1)}
+	l.enter(member)
+	for i := range 10_000 {
+		l.enter(&connFrom{ip: net.IPv4(198, 51, 100, byte(i%12))})
+	}
+	if member.closed || !l.leave(member) || l.room != 1 {
+		t.Errorf("the member was evicted, or the lobby has room for %d", l.room)
+	}
+}

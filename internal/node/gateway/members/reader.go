@@ -1,0 +1,198 @@
+package members
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/net/stream"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
+)
+
+const (
+	gatherTimeout = 20 * time.Second
+	// These count batches, of 2 MB or so at most. Auditors and operators have
+	// places of their own, so that neither can keep the other out.
+	maxForAuditors  = 128
+	maxForOperators = 64
+	// jobsCached is in bytes.
+	jobsCached = 4 << 20
+)
+
+// A Ledger is what a [Reader] asks about jobs.
+type Ledger interface {
+	GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error)
+	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
+}
+
+// A Reader rebuilds batches from their pieces. Once a poll has ended, its members
+// keep streams to only two gateways, so the network's gateways relay for each other.
+type Reader struct {
+	hub      *Hub
+	ledger   Ledger
+	gatherer pieces.Gatherer
+	jobs     *cache.Cache[jobKey, *api.GetJobResponse]
+
+	network []*api.Gateway
+	peers   map[string]*stream.Link // by key
+
+	auditors, operators *semaphore.Weighted
+}
+
+// A jobKey lasts a second, since a job's keepers can change.
+type jobKey struct {
+	id     uint64
+	second int64
+}
+
+// NewReader returns a reader for one of the network's gateways, or for a poll's
+// own, which reaches only the operators that have a stream to it.
+func NewReader(hub *Hub, ledger Ledger, network []*api.Gateway, dialer *stream.Dialer) *Reader {
+	r := &Reader{
+		hub: hub, ledger: ledger, jobs: cache.New[jobKey, *api.GetJobResponse](jobsCached),
+		network: network, peers: map[string]*stream.Link{},
+		auditors: semaphore.NewWeighted(maxForAuditors), operators: semaphore.NewWeighted(maxForOperators),
+	}
+	self := hub.config.Identity.Public().(ed25519.PublicKey)
+	if records.GatewayIndex(network, self) < 0 {
+		return r
+	}
+	for _, gateway := range network {
+		if !bytes.Equal(gateway.Key, self) {
+			r.peers[string(gateway.Key)] = stream.NewLink(dialer, gateway, nil, func() {})
+		}
+	}
+	return r
+}
+
+// Run keeps streams to the network's other gateways until ctx ends.
+func (r *Reader) Run(ctx context.Context) {
+	var links sync.WaitGroup
+	defer links.Wait()
+	for _, link := range r.peers {
+		link.SetNeed(stream.Open) // they are few, so they can afford to look for each other often
+		links.Go(func() { link.Run(ctx) })
+	}
+}
+
+// Handlers returns what the hub should serve on the reader's behalf.
+func (r *Reader) Handlers() stream.Handlers {
+	return stream.Handlers{stream.RelayPiece: r.serveRelay, stream.Rebuild: r.serveRebuild}
+}
+
+// Ballots returns a batch's ballots, in the order of its certificate's entries.
+func (r *Reader) Ballots(ctx context.Context, job uint64, batch uint32) ([][]byte, error) {
+	if !r.auditors.TryAcquire(1) {
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway is fetching too many batches")
+	}
+	defer r.auditors.Release(1)
+	_, ballots, err := r.gather(ctx, job, batch)
+	return ballots, err
+}
+
+func (r *Reader) gather(ctx context.Context, id uint64, number uint32) (*api.Job, [][]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
+	defer cancel()
+	listed, err := r.ledger.ListBatches(ctx, &api.ListBatchesRequest{Job: id, From: number, Limit: 1})
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(listed.Batches) == 0 {
+		return nil, nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "poll %d has no batch %d", id, number)
+	}
+	found, err := r.job(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	job, certificate := found.GetJob(), listed.Batches[0].GetCertificate()
+	batch, err := records.Batch(job, certificate)
+	if err != nil {
+		return nil, nil, err
+	}
+	digest := batch.ID()
+	ballots, err := r.gatherer.Gather(ctx, job, certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
+		return r.piece(ctx, &api.GetPieceRequest{Job: id, BatchDigest: digest[:], Operator: operator})
+	})
+	return job, ballots, err
+}
+
+func (r *Reader) job(ctx context.Context, id uint64) (*api.GetJobResponse, error) {
+	return r.jobs.Get(ctx, jobKey{id, time.Now().Unix()}, func() (*api.GetJobResponse, int, error) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherTimeout) // others may be waiting too
+		defer cancel()
+		response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_VOTING})
+		if err == nil && !pieces.CanCode(response.GetJob()) {
+			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger shows no committee for poll %d", id)
+		}
+		return response, proto.Size(response), err
+	})
+}
+
+// piece asks an operator over its own stream, or else through the gateways that
+// it would turn to, in its order.
+func (r *Reader) piece(ctx context.Context, request *api.GetPieceRequest) ([]byte, error) {
+	s, err := r.hub.Stream(request.Operator)
+	if err == nil {
+		return s.Ask(ctx, stream.GetPiece, request)
+	}
+	var relays []*stream.Stream
+	for _, gateway := range stream.Rank(request.Operator, r.network) {
+		if link := r.peers[string(gateway.Key)]; link != nil {
+			relays = append(relays, link.Stream())
+		}
+	}
+	relays = slices.DeleteFunc(relays, func(s *stream.Stream) bool { return s == nil })
+	return stream.AskAny(ctx, relays, stream.RelayPiece, request, func(_ []byte, err error) bool { return !api.ReasonOf(err).Retryable() })
+}
+
+func (r *Reader) serveRelay(ctx context.Context, call *stream.Call) error {
+	if records.GatewayIndex(r.network, call.Peer()) < 0 {
+		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "pieces are relayed only for the network's gateways")
+	}
+	request := new(api.GetPieceRequest)
+	err := call.Decode(request)
+	if err != nil {
+		return err
+	}
+	s, err := r.hub.Stream(request.Operator)
+	if err != nil {
+		return err
+	}
+	piece, err := s.Ask(ctx, stream.GetPiece, request)
+	if err != nil {
+		return err
+	}
+	return call.Reply(piece)
+}
+
+// serveRebuild spares an operator's link all but the one piece that it needs.
+func (r *Reader) serveRebuild(ctx context.Context, call *stream.Call) error {
+	request := new(api.RebuildRequest)
+	err := call.Decode(request)
+	if err == nil {
+		err = r.operators.Acquire(ctx, 1)
+	}
+	if err != nil {
+		return err
+	}
+	defer r.operators.Release(1)
+	job, ballots, err := r.gather(ctx, request.Job, request.Batch)
+	if err != nil {
+		return err
+	}
+	members := len(job.Drawn.Committee)
+	if request.Seat < 1 || int(request.Seat) > members {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "poll %d has no seat %d", request.Job, request.Seat)
+	}
+	piece, _ := pieces.Append(nil, ballots, members, int(job.Spec().Threshold), int(request.Seat))
+	return call.Reply(piece)
+}
