@@ -1,0 +1,41 @@
+package client
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/voter"
+)
+
+// A slowLink answers after a delay, with 20 KB at 50 KB a second.
+type slowLink struct{ delay time.Duration }
+
+func (l *slowLink) RoundTrip(*http.Request) (*http.Response, error) {
+	time.Sleep(l.delay)
+	body, out := io.Pipe()
+	go func() {
+		defer out.Close()
+		time.Sleep(400 * time.Millisecond)
+		out.Write(make([]byte, 20_000))
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestTheLinkIsMeasuredByItsBestAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link := new(slowLink)
+		meter := &linkMeter{client: &http.Client{Transport: link}}
+		for _, link.delay = range []time.Duration{time.Second, 300 * time.Millisecond, 5 * time.Second} {
+			request, _ := http.NewRequest(http.MethodGet, "http://gateway", nil)
+			response, _ := meter.Do(request)
+			io.ReadAll(response.Body)
+		}
+		want := voter.Link{RoundTrip: 300 * time.Millisecond, Upload: 2 * time.Second}
+		if got := meter.estimate(50_000); got != want {
+			t.Errorf("got %+v, want %+v", got, want)
+		}
+	})
+}
