@@ -44,7 +44,11 @@ func newPlayer(s *session, part, parts int) (p *player, err error) {
 }
 
 func (s *session) newClient(transport http.RoundTripper) (*client.Client, error) {
-	return client.New(client.Config{Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs(), HTTPClient: &http.Client{Transport: transport}})
+	return client.New(client.Config{
+		Genesis: s.network.Genesis, Gateways: s.network.GatewayURLs(), HTTPClient: &http.Client{Transport: transport},
+		// These are every poll's gateways. Garbage that names no poll must reach them too.
+		CastViaGateways: true,
+	})
 }
 
 func (s *session) gatewayNames() map[string]string {
