@@ -77,10 +77,11 @@ func TestTheBankModelCanFail(t *testing.T) {
 // A bank records what its clients sent and got.
 type bank struct {
 	*world
-	accounts [bankAccounts]ed25519.PrivateKey
-	began    time.Time
-	stopping atomic.Bool
-	clients  sync.WaitGroup
+	accounts  [bankAccounts]ed25519.PrivateKey
+	began     time.Time
+	firstLeaf int // after those that opened the accounts
+	stopping  atomic.Bool
+	clients   sync.WaitGroup
 
 	mu      sync.Mutex
 	history []porcupine.Operation
@@ -93,6 +94,7 @@ func openBank(w *world) *bank {
 		b.accounts[i] = newKey()
 		w.accept(w.signed(w.treasury, transfer(b.accounts[i], bankOpening), nil))
 	}
+	b.firstLeaf = int(w.tree(w.checkpoint()).N)
 	for i := range w.genesis.Replicas {
 		client := w.newClient(ledgerclient.Options{})
 		b.repeat(func() { b.pay(client, i) })
@@ -178,7 +180,7 @@ func (b *bank) audit() {
 	}
 	for replica := range b.genesis.Replicas {
 		logged := map[bankCall]int{}
-		for _, event := range b.wholeLog(replica)[bankAccounts:] {
+		for _, event := range b.wholeLog(replica)[b.firstLeaf:] {
 			moved := event.GetTransferred()
 			logged[bankCall{number[string(moved.From)], number[string(moved.To)], moved.Amount}]++
 		}
