@@ -51,6 +51,7 @@ be old or empty. Restart replicas one at a time.`,
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
 	flags.IntSliceVar(&config.Barred, "bar", nil, "treat the replicas with these `numbers` as gone for good; read the runbook first")
+	flags.Uint64Var(&config.LogMiB, "log-mib", replica.DefaultLogBytes>>20, "how much recent log to keep; a replica that lags by more needs a snapshot")
 	flags.DurationVar(&config.ScrubRest, "scrub-rest", replica.DefaultScrubRest, "the least time between two checks of the whole data folder")
 	return serveNode(cmd, ":7400", func(ctx context.Context, n node) error {
 		if config.Advertise != "" {

@@ -22,7 +22,7 @@ var everyDamage = flag.Bool("every-damage", false, "try every harm to every kind
 // fileKinds has a pattern for each kind of file in a data folder.
 var fileKinds = []string{
 	"db/*.sst", "db/*.log", "db/MANIFEST-*", "db/OPTIONS-*", "db/marker.manifest.*", "db/marker.format-version.*", "db/LOCK",
-	"blobs/*", "PROMISES", "LOCK",
+	"blobs/*", "SNAPSHOT", "PROMISES", "LOCK",
 }
 
 var harms = []struct {
@@ -144,7 +144,7 @@ func newVandal(t *testing.T) *vandal {
 	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(node *devnet.Node) []string {
 		host, port, _ := strings.Cut(node.Address, ":")
 		v.admin[node.Index] = fmt.Sprint(host, ":", must(strconv.Atoi(port))+100)
-		return []string{"--scrub-rest", "100ms", "--admin", v.admin[node.Index]}
+		return []string{"--scrub-rest", "100ms", "--log-mib", "1", "--admin", v.admin[node.Index]}
 	}})
 	w := newWorld(t, network.Genesis, network.Treasury)
 	v.members = w.register(3)

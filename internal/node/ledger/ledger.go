@@ -80,6 +80,8 @@ type Config struct {
 	Ledgers []string
 	// Barred numbers, from 1, the replicas that this one treats as gone for good.
 	Barred []int
+	// LogMiB is about how much of the replicated log to keep for peers that lag, if not the default.
+	LogMiB uint64
 	// ScrubRest is the least time between two readings of the whole data folder.
 	ScrubRest time.Duration
 	// Proxy, if set, carries the connections to the other replicas.
@@ -220,8 +222,9 @@ func open(life context.Context, cfg Config) (*node, error) {
 	settings.Signers, settings.ScrubRest = cfg.Genesis.Signers, cfg.ScrubRest
 	settings.Address = cfg.Advertise
 	settings.NewClient = n.dialer.Client
-	settings.Application = n.state
 	settings.Answer = n.attestForPeer
+	settings.Application, settings.History, settings.Key = n.state, state.History{}, secrets.identity
+	settings.LogBytes = cfg.LogMiB << 20
 	settings.Logger = n.log
 	// A network with a short retention wants its disks back about as soon.
 	settings.BlobGrace = min(max(cfg.Genesis.Retention()/2, time.Minute), replica.DefaultBlobGrace)

@@ -95,6 +95,8 @@ func (n *node) collectors() []prometheus.Collector {
 		gauge("clock_error_seconds", "How far this machine's clock is ahead of ledger time.", func() float64 { return status().ClockError.Seconds() }),
 		gauge("missing_blobs", "Blobs that this replica has yet to fetch.", func() int { return status().MissingBlobs }),
 		boolean("damaged", "Whether part of the database is unreadable, and waits to be copied afresh.", func() bool { return status().Damaged }),
+		gauge("snapshot_index", "The entry of which this replica keeps a signed snapshot.", func() uint64 { return status().Snapshot }),
+		counter("state_disputes_total", "Snapshots at which another replica claimed a different state.", func() uint64 { return status().Disputes }),
 		counter("scrubs_total", "Readings of the whole data folder, to check it.", func() uint64 { return status().Scrubs }),
 		counter("peer_messages_refused_total", "Messages from other replicas that failed their checks.", func() uint64 { return status().Refused }),
 		gauge("log_leaves", "The size of the Merkle log.", func() uint64 { return summary().Leaves }),

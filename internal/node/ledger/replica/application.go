@@ -34,7 +34,8 @@ type Application interface {
 	// Apply executes committed entries in order and returns one result for
 	// each, which Propose hands to the entry's proposer. What it writes to tx
 	// becomes visible atomically with the applied index. How entries are
-	// grouped into calls differs between replicas, and must not matter.
+	// grouped into calls differs between replicas, and must not matter: the
+	// keys must come out the same to the byte, or no snapshot of them can be signed.
 	Apply(tx *Tx, entries []Entry) (results []any, err error)
 
 	// Applied is called once the writes of the last Apply are visible in the

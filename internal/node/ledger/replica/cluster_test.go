@@ -148,6 +148,7 @@ func newCluster(t testing.TB, size int, adjust ...func(*Config)) *cluster {
 			Network:   [32]byte{1},
 			Members:   members,
 			Identity:  member.Identity,
+			Key:       c.keys[i],
 			Address:   member.Address,
 			NewClient: transport.Dialer{Identity: c.keys[i]}.Client,
 			Logger:    slog.New(slog.DiscardHandler),

@@ -18,6 +18,9 @@ import (
 // DefaultBlobGrace is what a zero Config.BlobGrace stands for.
 const DefaultBlobGrace = 10 * time.Minute
 
+// DefaultLogBytes is what a zero Config.LogBytes stands for.
+const DefaultLogBytes = 256 << 20
+
 // DefaultScrubRest is what a zero Config.ScrubRest stands for.
 const DefaultScrubRest = 30 * time.Second
 
@@ -41,8 +44,8 @@ type Config struct {
 	// Identity says which member this is.
 	Identity ed25519.PublicKey
 
-	// Signers is how many replicas must be serving for ledger time to run. It is at
-	// least a majority, which is the default.
+	// Signers is how many replicas must be serving for ledger time to run, and must
+	// sign a snapshot. It is at least a majority, which is the default.
 	Signers int
 	// Address is where peers and clients reach this replica, if that is no
 	// longer the address in Members.
@@ -55,13 +58,17 @@ type Config struct {
 	// Answer, if set, answers the question that a peer has sent with a blob. It is
 	// called for many at once, and must not keep the blob. Nil declines.
 	Answer func(ctx context.Context, from int, question []byte, hash Hash, blob []byte) []byte
+	// History, if set, keeps part of the application's keys out of its snapshots.
+	History History
+	// Key is Identity's, and signs snapshots.
+	Key ed25519.PrivateKey
 
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// BlobGrace is the least time for which a blob with no reference is kept.
 	BlobGrace time.Duration
 	// LogBytes is roughly how much applied log is kept for peers that lag.
-	// One that lags by more gets a snapshot. It defaults to 256 MiB.
+	// One that lags by more gets a snapshot.
 	LogBytes uint64
 	// LogAge, if set, is roughly the longest that applied log is kept, however little.
 	LogAge time.Duration
@@ -89,7 +96,11 @@ func (cfg Config) withDefaults() (_ Config, self int, err error) {
 	cfg.Address = cmp.Or(cfg.Address, cfg.Members[self].Address)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
 	cfg.BlobGrace = cmp.Or(cfg.BlobGrace, DefaultBlobGrace)
-	cfg.LogBytes = cmp.Or(cfg.LogBytes, 256<<20)
+	cfg.LogBytes = cmp.Or(cfg.LogBytes, DefaultLogBytes)
+	cfg.Signers = max(cfg.Signers, len(cfg.Members)/2+1)
+	if cfg.History == nil {
+		cfg.History = noHistory{}
+	}
 	if cfg.FS == nil {
 		cfg.FS = vfs.Default
 	}

@@ -102,7 +102,7 @@ func (r *Replica) open() (err error) {
 	}, state, r.cfg.Application.NextDeadline(), r.instant()))
 
 	r.network = peer.New(r.ctx, r.networkConfig())
-	r.network.Handle("GET", "snapshot", r.serveSnapshot)
+	r.openShelf(state)
 	r.blobs, err = blob.Open(blob.Config{
 		Disk:    r.disk,
 		Dir:     r.disk.PathJoin(r.cfg.Dir, "blobs"),
@@ -160,6 +160,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	running.Go(r.loop.run)
 	running.Go(func() { r.network.Run(r.stop) })
 	running.Go(func() { r.blobs.Run(r.ctx) })
+	running.Go(func() { r.shelf.Run(r.ctx) })
 	running.Go(r.scrubLoop)
 	running.Go(r.reportDamage)
 
@@ -174,6 +175,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	go func() {
 		running.Wait()
 		r.calls.Lock() // for good
+		r.shelf.Discard()
 		r.cfg.Application.Unload()
 		closed <- r.store.Close()
 	}()

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
 )
 
@@ -30,6 +31,7 @@ type Replica struct {
 
 	disk    *store.Disk
 	store   *store.Store
+	shelf   *snapshot.Shelf
 	blobs   *blob.Store
 	network *peer.Network
 	loop    *loop
@@ -66,6 +68,10 @@ type Status struct {
 	Damaged bool
 	// Scrubs counts the readings of the whole data folder by this process.
 	Scrubs uint64
+	// Snapshot is the index of the signed snapshot that it keeps, or zero.
+	Snapshot uint64
+	// Disputes counts the times that a peer has signed another state than its own.
+	Disputes uint64
 	// Refused counts the messages from peers that no honest one would have sent.
 	Refused uint64
 	// MissingBlobs counts the blobs that are kept but not yet held here.
@@ -150,6 +156,8 @@ func (r *Replica) Status() Status {
 		RoundTrip:     view.RoundTrip,
 		Damaged:       view.Damaged,
 		Scrubs:        r.scrubs.Load(),
+		Snapshot:      r.shelf.Kept().Index,
+		Disputes:      r.shelf.Disputes(),
 		Refused:       view.Refused,
 		MissingBlobs:  r.blobs.Missing(),
 		LogCacheBytes: view.CacheBytes,

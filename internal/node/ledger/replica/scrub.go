@@ -28,6 +28,7 @@ func (r *Replica) scrubLoop() {
 	for rest := r.cfg.ScrubRest; sleep.For(r.ctx, rest) == nil; {
 		began := time.Now()
 		r.store.Scrub(r.ctx, pace)
+		r.shelf.Scrub(r.ctx, pace)
 		r.blobs.Scrub(r.ctx, pace)
 		r.scrubs.Add(1)
 		rest = max(r.cfg.ScrubRest, time.Since(began))

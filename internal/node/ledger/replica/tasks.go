@@ -2,7 +2,6 @@ package replica
 
 import (
 	"fmt"
-	"net/http"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
@@ -25,15 +24,23 @@ func (l *loop) write(writes []core.Write) event {
 func (l *loop) apply(applies []core.Apply) event {
 	var entries []Entry
 	var proposals []uint64
-	for _, a := range applies {
+	var results []any
+	for i, a := range applies {
 		for _, e := range a.Entries {
 			entries = append(entries, Entry{Index: e.Index, Time: e.Time, Outage: e.Outage, Command: e.Command, Sender: e.Sender})
 			proposals = append(proposals, e.Proposal)
 		}
-	}
-	results, err := l.r.execute(entries, applies[len(applies)-1].Through)
-	if err != nil {
-		return l.stopWith(err)
+		if !a.Savepoint && i < len(applies)-1 {
+			continue
+		}
+		some, err := l.r.execute(entries, a.Through)
+		if err != nil {
+			return l.stopWith(err)
+		}
+		entries, results = nil, append(results, some...)
+		if a.Savepoint {
+			l.r.save(a.Through.Index)
+		}
 	}
 	deadline := l.r.cfg.Application.NextDeadline()
 	return func(n *core.Node) {
@@ -74,42 +81,7 @@ func (l *loop) fetchBlobs(from []int) event {
 	return func(n *core.Node) { n.BlobsCopied(boots) }
 }
 
-func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
-	r := l.r
-	body, err := r.network.Do(r.ctx, fetch.From, "GET", "snapshot", nil)
-	if err != nil {
-		return l.fetchFailed(err)
-	}
-	defer body.Close()
-	at, err := r.store.ReceiveSnapshot(body, fetch.Admits)
-	if err != nil {
-		return l.fetchFailed(err)
-	}
-	r.cfg.Application.Unload()
-	r.store.InstallSnapshot(at)
-	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From+1, "index", at.Index)
-	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
-		return l.stopWith(fmt.Errorf("replica: loading a snapshot: %w", err))
-	}
-	r.blobs.Rescan()
-	deadline := r.cfg.Application.NextDeadline()
-	return func(n *core.Node) { n.SnapshotInstalled(at, deadline) }
-}
-
 func (l *loop) fetchFailed(err error) event {
 	l.r.cfg.Logger.Debug("copying from a peer failed", "error", err)
 	return func(n *core.Node) { n.FetchFailed(err) }
-}
-
-func (r *Replica) serveSnapshot(w http.ResponseWriter, _ *http.Request) {
-	if r.loop.view().Damaged {
-		http.Error(w, "this copy is damaged", http.StatusServiceUnavailable)
-		return
-	}
-	r.loop.snapshotsOut.Add(1)
-	defer r.loop.snapshotsOut.Add(-1)
-	// A snapshot that is cut short lacks its end mark, so the peer refuses it.
-	if err := r.store.WriteSnapshot(w); err != nil {
-		r.cfg.Logger.Warn("sending a snapshot failed", "error", err)
-	}
 }

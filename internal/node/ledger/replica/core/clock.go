@@ -109,7 +109,14 @@ func (n *Node) pingPeer(peer int) {
 }
 
 func (n *Node) answerPing(from int, ping *peerpb.Ping) {
-	pong := &peerpb.Pong{Ping: ping, Wall: n.now.Wall.UnixNano(), Open: n.gate == nil, Damaged: n.damage != nil, Applied: n.applied.Index}
+	pong := &peerpb.Pong{
+		Ping:          ping,
+		Wall:          n.now.Wall.UnixNano(),
+		Open:          n.gate == nil,
+		Damaged:       n.damage != nil,
+		Applied:       n.applied.Index,
+		LacksSnapshot: n.lacksSnapshot(),
+	}
 	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
 }
 

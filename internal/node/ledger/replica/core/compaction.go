@@ -11,8 +11,7 @@ const (
 )
 
 // compaction keeps two generations of applied log. When the younger reaches
-// half of LogBytes, or of LogAge, the older is dropped. No snapshot needs to be
-// taken first: the applied state on the disk is one.
+// half of LogBytes, or of LogAge, the older is dropped, as far as the last signed snapshot.
 type compaction struct {
 	boundary  uint64        // the last index of the older generation
 	young     uint64        // bytes applied since
@@ -37,15 +36,16 @@ func (n *Node) compact(appliedBytes uint64) {
 	if n.now.Mono < c.heldUntil {
 		limit, aged = limit*holdFactor, false
 	}
-	if c.young < limit && !aged {
+	index := min(c.boundary, n.droppable())
+	if (c.young < limit && !aged) || index < n.log.base.Index {
 		return
 	}
-	term, err := n.log.Term(c.boundary)
+	term, err := n.log.Term(index)
 	if err != nil {
 		n.fail(err)
 		return
 	}
-	base := Position{term, c.boundary}
+	base := Position{term, index}
 	n.log.base = base
 	n.write(Write{Base: &base})
 	c.boundary, c.young, c.began = n.applied.Index, 0, n.now.Mono

@@ -201,12 +201,6 @@ func (n *Node) needSnapshot(index uint64) {
 	n.tickGate()
 }
 
-func (n *Node) snapshotFetch() *SnapshotFetch {
-	// A state is taken as the transfer begins, which may be some time from now.
-	latest := Progress{Position{n.termLimit(), maxIndex}, n.latestStamp() + int64(answerTimeout)}
-	return &SnapshotFetch{From: n.gate.source, AtLeast: n.gate.snapshotAt, latest: latest}
-}
-
 // SnapshotInstalled reports that Output.Snapshot was carried out, and gives the
 // application's next deadline.
 func (n *Node) SnapshotInstalled(at Progress, deadline time.Time) {

@@ -83,19 +83,30 @@ func (n *Node) Written(count int) {
 
 // handOut turns committed entries into an Apply.
 func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
-	pending := pendingApply{then: then}
+	var pending pendingApply
 	for _, e := range committed {
 		pending.bytes += cost(e)
+		n.savepoints.logBytes += cost(e)
 		n.handed.Position = positionOf(e)
 		r, ok := decodeRecord(e.Data)
 		switch {
 		case !ok: // raft's own first entry of a term, or a liar's; it counts for nothing anywhere
 		case r.kind == kindMarker:
 			n.answerMarker(r)
+		case r.kind == kindSavepoint:
+			n.passSavepoint()
+			pending.Savepoint = true
+			n.issue(pending)
+			pending = pendingApply{}
 		default:
 			pending.Entries = append(pending.Entries, n.entryOf(e.GetIndex(), r))
 		}
 	}
+	pending.then = then
+	n.issue(pending)
+}
+
+func (n *Node) issue(pending pendingApply) {
 	pending.Through = n.handed
 	n.applies = append(n.applies, pending)
 	n.out.Applies = append(n.out.Applies, pending.Apply)

@@ -96,7 +96,7 @@ func (n *Node) tickGate() {
 	case needingSnapshot:
 		if len(n.writes) == 0 && len(n.applies) == 0 && n.blobsFor == nil {
 			g.stage = fetchingSnapshot
-			n.out.Snapshot = n.snapshotFetch()
+			n.out.Snapshot = &SnapshotFetch{From: g.source, AtLeast: g.snapshotAt}
 		}
 	case awaitingBlobs:
 		n.awaitBlobs()

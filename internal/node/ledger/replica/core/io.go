@@ -88,6 +88,8 @@ type Write struct {
 type Apply struct {
 	Entries []Entry // may be empty
 	Through Progress
+	// Savepoint asks for the state after it to be signed, and reported with Saved.
+	Savepoint bool
 }
 
 // An Entry is a committed entry as the application sees it.
@@ -100,17 +102,11 @@ type Entry struct {
 	Proposal uint64 // its id, if it was proposed by this Node, and otherwise zero
 }
 
-// A SnapshotFetch asks for a peer's applied state to replace the local state and
-// the whole log, atomically. The state must be one that Admits allows.
+// A SnapshotFetch asks for a peer's signed snapshot, which must reach AtLeast, to
+// replace the local state and the whole log, atomically.
 type SnapshotFetch struct {
 	From    int
 	AtLeast uint64
-	latest  Progress
-}
-
-// Admits reports whether a state that has come so far will do.
-func (f SnapshotFetch) Admits(at Progress) bool {
-	return f.AtLeast <= at.Index && at.Index <= f.latest.Index && at.Term <= f.latest.Term && at.Time <= f.latest.Time
 }
 
 // An Outcome ends a proposal or a read.

@@ -40,6 +40,7 @@ type leadership struct {
 	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
 	enoughAt    time.Duration                    // on Node.awake: when it last heard Config.Signers members
 
+	saving    bool // a savepoint of its own has yet to be handed out
 	begun     bool // it has stamped an entry
 	lastStamp int64
 	nextTick  time.Duration
@@ -169,6 +170,7 @@ func (n *Node) appendQueued() {
 	if !n.hears(n.cfg.Signers) {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
+	n.appendSavepoint()
 	if n.tickIsDue() {
 		l.queue = append(l.queue, record{kind: kindTick})
 		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery

@@ -136,20 +136,6 @@ func TestALiarCannotStampTheFuture(t *testing.T) {
 	})
 }
 
-func TestALiarCannotMoveTimeByASnapshot(t *testing.T) {
-	lie(t, func(l *liar) {
-		at := Position{l.term, l.honest[0].node.log.last.Index + 10}
-		m := l.honest[0]
-		m.step(func(n *Node) { n.catchUp(l.id, at.Index) })
-		m.step(func(n *Node) {
-			fetch, now := n.snapshotFetch(), genesisTime.Add(l.now)
-			if !fetch.Admits(Progress{Position: at, Time: now.UnixNano()}) || fetch.Admits(Progress{Position: at, Time: now.Add(time.Minute).UnixNano()}) {
-				violated("it asks for %+v", fetch)
-			}
-		})
-	})
-}
-
 func TestALiarCannotMoveAClock(t *testing.T) {
 	for _, wall := range []int64{math.MinInt64, 0, genesisTime.AddDate(0, 0, 90).UnixNano(), math.MaxInt64} {
 		for _, sent := range []time.Duration{math.MinInt64, -time.Second, 0, time.Hour, math.MaxInt64 / 2} {

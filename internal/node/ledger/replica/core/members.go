@@ -18,8 +18,9 @@ type member struct {
 	// Node.awake, so a Node that was not running does not hold that against its peers.
 	openUntil time.Duration
 	// By its own word.
-	damaged bool
-	applied uint64
+	damaged       bool
+	lacksSnapshot bool
+	applied       uint64
 
 	complainAt time.Duration
 }
@@ -36,6 +37,7 @@ func (n *Node) heardRaft(from int, m *raftpb.Message) {
 func (n *Node) heardPong(from int, pong *peerpb.Pong) {
 	m := &n.members[from]
 	m.damaged, m.applied, m.openUntil = pong.GetDamaged(), pong.GetApplied(), 0
+	m.lacksSnapshot = pong.GetLacksSnapshot()
 	if pong.GetOpen() {
 		n.heardOpen(from)
 	}

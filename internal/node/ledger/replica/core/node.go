@@ -80,11 +80,12 @@ type Node struct {
 	elections  uint64
 	lastLed    uint64 // the last term in which a leader was seen
 
-	clock     clock
-	deadline  time.Time
-	proposals proposals
-	reads     reads
-	nextScan  time.Duration
+	savepoints savepoints
+	clock      clock
+	deadline   time.Time
+	proposals  proposals
+	reads      reads
+	nextScan   time.Duration
 }
 
 // New starts a Node at the gate. deadline is the application's next one.
@@ -106,6 +107,7 @@ func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 		clock:    newClock(cfg.Members, disk.Applied.Time, now),
 		deadline: deadline,
 
+		savepoints:   savepoints{lastAt: now.Mono, logBytes: (disk.Applied.Index - disk.Base.Index) * entryOverhead / 2},
 		endorsements: make([]*raftpb.Message, cfg.Members),
 		recoversBy:   now.Mono + recoveryTime,
 	}

@@ -320,6 +320,7 @@ func TestSnapshotNoticeForEntriesAlreadyHeld(t *testing.T) {
 		w.run(moment)
 		leader.step(func(n *Node) {
 			n.log.compaction.boundary = follower.disk.Last.Index
+			n.Saved(follower.disk.Last.Index, 0)
 			n.compact(n.cfg.LogBytes)
 		})
 		w.cut = [MaxMembers][MaxMembers]bool{}

@@ -5,7 +5,7 @@ import "encoding/binary"
 // A record is the data of a log entry.
 type record struct {
 	kind  byte
-	stamp int64 // the leader's estimate of ledger time, in Unix nanoseconds; zero in a marker
+	stamp int64 // the leader's estimate of ledger time, in Unix nanoseconds; zero in a marker or a savepoint
 	// origin and id say who is waiting for it: for a command, the proposer's
 	// boot id and the proposal's id; for a marker, a member and its request.
 	origin, id uint64
@@ -18,6 +18,7 @@ const (
 	kindTick = 1 + iota
 	kindCommand
 	kindMarker
+	kindSavepoint
 
 	recordHeader = 1 + 3*8 + 1
 )
@@ -33,7 +34,7 @@ func (r record) encode() []byte {
 }
 
 func decodeRecord(data []byte) (r record, ok bool) {
-	if len(data) < recordHeader || data[0] < kindTick || data[0] > kindMarker {
+	if len(data) < recordHeader || data[0] < kindTick || data[0] > kindSavepoint {
 		return record{}, false
 	}
 	return record{

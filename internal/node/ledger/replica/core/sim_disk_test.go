@@ -10,10 +10,17 @@ import (
 // changed in place.
 type image struct {
 	State
-	entries []*raftpb.Entry // after Base
-	digest  uint64          // the application's state: a hash of all it applied
-	blobs   uint64          // a bit for each blob held
-	damaged bool            // in a place that only copying reads
+	entries  []*raftpb.Entry // after Base
+	digest   uint64          // the application's state: a hash of all it applied
+	snapshot savedState      // the last that was signed
+	blobs    uint64          // a bit for each blob held
+	damaged  bool            // in a place that only copying reads
+}
+
+// A savedState is the application's at a savepoint.
+type savedState struct {
+	Progress
+	digest uint64
 }
 
 func (im *image) write(w Write) {

@@ -27,6 +27,8 @@ type process struct {
 	deferred []func(*Node)
 	wakeAt   time.Duration
 
+	draft savedState // at the last savepoint applied
+
 	writes            []Write
 	applies           []Apply
 	writing, applying bool
@@ -68,6 +70,7 @@ func (m *machine) boot() {
 		MessageBytes: 200,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
 	m.step(func(n *Node) {
+		n.Saved(m.disk.snapshot.Index, 0)
 		if m.disk.damaged {
 			n.Damaged()
 		}
@@ -223,10 +226,39 @@ func (m *machine) apply(applies []Apply) {
 		m.disk.change(func(im *image) {
 			for _, a := range applies {
 				m.w.judge.apply(m, im, a)
+				if a.Savepoint {
+					m.draft = savedState{im.Applied, im.digest}
+					m.gatherSignatures(m.draft)
+				}
 			}
 		})
 		m.applying = false
 		n.Applied(len(applies), m.w.judge.deadlineAfter(m.disk.Applied))
+	})
+}
+
+// gatherSignatures keeps a draft once enough replicas within reach have the same,
+// or one of them has kept it.
+func (m *machine) gatherSignatures(draft savedState) {
+	m.later(2*m.w.oneWay()+10*time.Millisecond, func(n *Node) {
+		signers := 0
+		for _, other := range m.w.machines {
+			switch {
+			case other != m && !m.reaches(other.id):
+			case other.disk.snapshot == draft:
+				signers += n.cfg.Signers
+			case other.draft == draft:
+				signers++
+			}
+		}
+		switch {
+		case m.draft != draft || m.disk.snapshot.Index >= draft.Index:
+		case signers < n.cfg.Signers:
+			m.gatherSignatures(draft)
+		default:
+			m.disk.changeAndSync(func(im *image) { im.snapshot = draft })
+			n.Saved(draft.Index, 0)
+		}
 	})
 }
 
@@ -252,13 +284,15 @@ func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
 	var source image
 	m.fetch(func() bool {
 		source = m.w.machines[fetch.From].disk.image
-		return m.reaches(fetch.From) && !source.damaged && fetch.Admits(source.Applied)
+		return m.reaches(fetch.From) && !source.damaged && source.snapshot.Index >= fetch.AtLeast
 	}, func(n *Node) {
-		at := source.Applied
+		at := source.snapshot.Progress
 		m.disk.changeAndSync(func(im *image) {
-			im.Base, im.Last, im.Applied, im.entries, im.digest = at.Position, at.Position, at, nil, source.digest
+			im.Base, im.Last, im.Applied, im.entries, im.digest = at.Position, at.Position, at, nil, source.snapshot.digest
+			im.snapshot = source.snapshot
 		})
 		m.w.judge.snapshots++
+		n.Saved(at.Index, 0)
 		n.SnapshotInstalled(at, m.w.judge.deadlineAfter(at))
 	})
 }

@@ -825,6 +825,7 @@ type Pong struct {
 	Open          bool                   `protobuf:"varint,3,opt,name=open,proto3" json:"open,omitempty"`       // through the gate
 	Damaged       bool                   `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"` // part of its disk cannot be read
 	Applied       uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	LacksSnapshot bool                   `protobuf:"varint,6,opt,name=lacks_snapshot,json=lacksSnapshot,proto3" json:"lacks_snapshot,omitempty"` // it would like a savepoint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +895,13 @@ func (x *Pong) GetApplied() uint64 {
 	return 0
 }
 
+func (x *Pong) GetLacksSnapshot() bool {
+	if x != nil {
+		return x.LacksSnapshot
+	}
+	return false
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -950,13 +958,14 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\acommand\x18\x05 \x01(\fR\acommand\".\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\x91\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xb8\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x18\n" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12\x18\n" +
-	"\aapplied\x18\x05 \x01(\x04R\aappliedBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12%\n" +
+	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshotBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once

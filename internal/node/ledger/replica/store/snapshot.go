@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -17,8 +18,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 )
 
-// A snapshot is the format's version, and then keys and values in order, each after
-// its length, ended by an empty key. The first pair is the progress.
+// A state is written as the format's version, the head of its history, and then keys
+// and values in order, ended by an empty key. Each follows its length.
 
 const (
 	snapshotBuffer = 256 << 10
@@ -27,41 +28,119 @@ const (
 
 var errSnapshot = errors.New("malformed snapshot")
 
-// WriteSnapshot streams the applied state as it is at the time of the call.
-func (s *Store) WriteSnapshot(w io.Writer) error {
+// A Cut is the applied state at one moment, but for its history.
+type Cut struct {
+	iter    *pebble.Iterator
+	history []byte
+	head    []byte
+}
+
+// Cut fixes the state as it is now. It leaves out the keys that begin with any byte
+// of history, for which head stands.
+func (s *Store) Cut(history, head []byte) *Cut {
 	iter, err := s.db.NewIter(&pebble.IterOptions{LowerBound: progressKey, UpperBound: []byte{prefixEnd}})
+	s.Check(err)
+	return &Cut{iter, history, head}
+}
+
+// Write gives the same bytes on every replica whose state is the same.
+func (c *Cut) Write(ctx context.Context, w io.Writer) error {
+	buffered := bufio.NewWriterSize(w, snapshotBuffer)
+	buffered.WriteByte(formatVersion) // errors stick
+	WriteField(buffered, c.head)
+	for valid := c.iter.First(); valid; {
+		key := c.iter.Key()
+		if slices.Contains(c.history, key[0]) {
+			valid = c.iter.SeekGE([]byte{key[0] + 1})
+			continue
+		}
+		value, err := c.iter.ValueAndErr()
+		if err := errors.Join(err, ctx.Err(), WriteField(buffered, key), WriteField(buffered, value)); err != nil {
+			return err
+		}
+		valid = c.iter.Next()
+	}
+	return errors.Join(c.iter.Error(), WriteField(buffered, nil), buffered.Flush())
+}
+
+// Close lets the database free what it was keeping for the Cut.
+func (c *Cut) Close() { c.iter.Close() }
+
+// ReadHead returns the head of a state's history, and leaves r at its first key.
+func ReadHead(r *bufio.Reader) ([]byte, error) {
+	if version, err := r.ReadByte(); err != nil || version != formatVersion {
+		return nil, fmt.Errorf("%w: it is not of format %d", errSnapshot, formatVersion)
+	}
+	return ReadField(r, nil, maxFieldSize)
+}
+
+// Sync makes all that has been committed durable.
+func (s *Store) Sync() { s.Check(s.db.LogData(nil, pebble.Sync)) }
+
+// ReceiveSnapshot reads a state into a scratch database, has addHistory complete it,
+// and makes one table file of the whole for InstallSnapshot.
+func (s *Store) ReceiveSnapshot(state io.Reader, addHistory func(db *pebble.DB, head []byte) error) (core.Progress, error) {
+	disk := s.cfg.Disk
+	defer func() { disk.Check(disk.RemoveAll(s.path(scratchName))) }()
+	options := s.pebbleOptions()
+	options.DisableWAL, options.CacheSize, options.MemTableSize = true, 48<<20, 8<<20
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
+	scratch, err := pebble.Open(s.path(scratchName), options)
+	if err != nil {
+		return core.Progress{}, err
+	}
+	defer scratch.Close()
+
+	r := bufio.NewReaderSize(state, snapshotBuffer)
+	head, err := ReadHead(r)
+	if err != nil {
+		return core.Progress{}, err
+	}
+	progress, err := readPairs(r, scratch)
+	if err == nil {
+		err = addHistory(scratch, head)
+	}
+	if err == nil {
+		err = s.writeTable(scratch, progress)
+	}
+	return progress, err
+}
+
+func readPairs(r *bufio.Reader, db *pebble.DB) (progress core.Progress, err error) {
+	var key, value []byte
+	for {
+		key, err = ReadField(r, key, maxFieldSize)
+		if err != nil || len(key) == 0 {
+			break
+		}
+		if key[0] < prefixProgress || key[0] == prefixEnd {
+			return progress, fmt.Errorf("%w: key %x is out of range", errSnapshot, key)
+		}
+		value, err = ReadField(r, value, maxFieldSize)
+		if err := errors.Join(err, db.Set(key, value, pebble.NoSync)); err != nil {
+			return progress, err
+		}
+	}
+	if found, _ := load(db, progressKey, &progress); err == nil && !found {
+		err = fmt.Errorf("%w: it does not say which entry it is of", errSnapshot)
+	}
+	return progress, err
+}
+
+func (s *Store) writeTable(scratch *pebble.DB, at core.Progress) error {
+	iter, err := scratch.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	defer iter.Close()
-	buffered := bufio.NewWriterSize(w, snapshotBuffer)
-	buffered.WriteByte(formatVersion) // errors stick
-	for iter.First(); iter.Valid(); iter.Next() {
-		value, err := iter.ValueAndErr()
-		if err := errors.Join(err, writeField(buffered, iter.Key()), writeField(buffered, value)); err != nil {
-			return err
-		}
-	}
-	if err := iter.Error(); err != nil {
-		return err
-	}
-	return errors.Join(writeField(buffered, nil), buffered.Flush())
-}
-
-// ReceiveSnapshot spools a snapshot, if admits allows its progress, into a
-// table file beside the database.
-func (s *Store) ReceiveSnapshot(r io.Reader, admits func(core.Progress) bool) (core.Progress, error) {
-	disk, name := s.cfg.Disk, s.path(incomingName)
-	file, _ := disk.Create(name, vfs.WriteCategoryUnspecified)
+	file, _ := s.cfg.Disk.Create(s.path(incomingName), vfs.WriteCategoryUnspecified)
 	// Writing back as it goes keeps the last fsync short.
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20})
 	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
-	progress, err := s.spool(table, bufio.NewReaderSize(r, snapshotBuffer), admits)
-	if err := errors.Join(err, table.Close()); err != nil {
-		disk.Check(disk.RemoveAll(name))
-		return core.Progress{}, err
+	err = errors.Join(table.Set(baseKey, encode(at.Position)), table.Set(serialKey(s.serial.Load()+1), nil))
+	for iter.First(); err == nil && iter.Valid(); iter.Next() {
+		err = table.Set(iter.Key(), iter.Value())
 	}
-	return progress, nil
+	return errors.Join(err, iter.Close(), table.Close())
 }
 
 // InstallSnapshot replaces the applied state and the log with the snapshot just
@@ -75,53 +154,20 @@ func (s *Store) InstallSnapshot(received core.Progress) {
 	s.promise()
 }
 
-func (s *Store) spool(table *sstable.Writer, r *bufio.Reader, admits func(core.Progress) bool) (progress core.Progress, err error) {
-	if version, err := r.ReadByte(); err != nil || version != formatVersion {
-		return progress, fmt.Errorf("%w: it is not of format %d", errSnapshot, formatVersion)
-	}
-	var key, value []byte
-	for first := true; ; first = false {
-		if key, err = readField(r, key); err != nil {
-			return progress, err
-		}
-		if len(key) == 0 && !first {
-			return progress, nil
-		}
-		if value, err = readField(r, value); err != nil {
-			return progress, err
-		}
-		if first {
-			n, err := binary.Decode(value, binary.BigEndian, &progress)
-			if err != nil || n != len(value) || !bytes.Equal(key, progressKey) || !admits(progress) {
-				return progress, fmt.Errorf("%w: it is too old, or from the future", errSnapshot)
-			}
-			err = errors.Join(table.Set(baseKey, encode(progress.Position)), table.Set(serialKey(s.serial.Load()+1), nil))
-			if err != nil {
-				return progress, err
-			}
-		}
-		if key[0] == prefixEnd {
-			return progress, fmt.Errorf("%w: key %x is out of range", errSnapshot, key)
-		}
-		// The table refuses keys that are out of order.
-		if err := table.Set(key, value); err != nil {
-			return progress, err
-		}
-	}
-}
-
-func writeField(w *bufio.Writer, field []byte) error {
+// WriteField writes some bytes after their length.
+func WriteField(w *bufio.Writer, field []byte) error {
 	w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(field)))) // errors stick
 	_, err := w.Write(field)
 	return err
 }
 
-func readField(r *bufio.Reader, buffer []byte) ([]byte, error) {
+// ReadField reads what WriteField wrote, into buffer if that has room.
+func ReadField(r *bufio.Reader, buffer []byte, limit uint64) ([]byte, error) {
 	size, err := binary.ReadUvarint(r)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errSnapshot, err)
 	}
-	if size > maxFieldSize {
+	if size > limit {
 		return nil, fmt.Errorf("%w: a field of %d bytes", errSnapshot, size)
 	}
 	field := bytes.NewBuffer(buffer[:0]) // grows only as the bytes arrive

@@ -1,6 +1,6 @@
 // Package store keeps a replica's vote, its log and the application's state in
 // one Pebble database. With one write-ahead log under all three, a synced write
-// makes everything before it durable, and the applied state is its own snapshot.
+// makes everything before it durable.
 package store
 
 import (
@@ -29,6 +29,7 @@ const (
 	asideName    = "db.corrupt"
 	corruptName  = "CORRUPT" // left by a run that gave the database up
 	promisesName = "PROMISES"
+	scratchName  = "incoming.db"
 	incomingName = "incoming.sst"
 )
 
@@ -143,6 +144,7 @@ func (s *Store) open(promised promises) (core.State, error) {
 // openDatabase opens one that must have at least so many writes.
 func (s *Store) openDatabase(writes uint64) (core.State, error) {
 	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(incomingName)))
+	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(scratchName)))
 	s.options = s.pebbleOptions()
 	s.options.ErrorIfNotExists = writes > 0 // or Pebble would delete the tables of one that has lost its marker
 	db, err := openPebble(s.path(dbName), s.options)

@@ -53,13 +53,13 @@ func fill(s *Store, name string, through core.Position) {
 	s.Write([]core.Write{{Vote: &core.Vote{Term: 9, For: 1}}}) // syncs the Commit
 }
 
-func reaching(index uint64) func(core.Progress) bool {
-	return func(at core.Progress) bool { return at.Index >= index }
-}
+func noHistory(*pebble.DB, []byte) error { return nil }
 
 func snapshotOf(t testing.TB, s *Store) []byte {
 	var snapshot bytes.Buffer
-	if err := s.WriteSnapshot(&snapshot); err != nil {
+	cut := s.Cut(nil, nil)
+	defer cut.Close()
+	if err := cut.Write(t.Context(), &snapshot); err != nil {
 		t.Fatal(err)
 	}
 	return snapshot.Bytes()
@@ -124,7 +124,7 @@ func TestSnapshotInstallIsAtomic(t *testing.T) {
 	fill(s, "old", core.Position{Term: 2, Index: 60})
 	old := snapshotOf(t, s)
 	close(armed)
-	progress, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), reaching(at.Index))
+	progress, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), noHistory)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -157,19 +157,12 @@ func FuzzReceiveSnapshot(f *testing.F) {
 	fill(s, "x", core.Position{Term: 1, Index: 5})
 	whole := snapshotOf(f, s)
 	for _, cut := range []int{0, 1, 30, len(whole) - 1} {
-		if _, err := s.ReceiveSnapshot(bytes.NewReader(whole[:cut]), reaching(0)); !errors.Is(err, errSnapshot) {
+		if _, err := s.ReceiveSnapshot(bytes.NewReader(whole[:cut]), noHistory); !errors.Is(err, errSnapshot) {
 			f.Errorf("a snapshot cut at %d: %v", cut, err)
 		}
 	}
-	if _, err := s.ReceiveSnapshot(bytes.NewReader(whole), reaching(6)); !errors.Is(err, errSnapshot) {
-		f.Errorf("a snapshot that is too old: %v", err)
-	}
 	f.Add(whole)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if progress, err := s.ReceiveSnapshot(bytes.NewReader(data), reaching(3)); err == nil && progress.Index < 3 {
-			t.Errorf("accepted a snapshot at %d", progress.Index)
-		}
-	})
+	f.Fuzz(func(t *testing.T, data []byte) { s.ReceiveSnapshot(bytes.NewReader(data), noHistory) })
 }
 
 // Damage that opening does not notice stops the run that meets it. The next run
@@ -223,7 +216,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	fill(s, "a", core.Position{Term: 1, Index: 5})
 	snapshot := snapshotOf(t, s)
 	snapshot[0]++
-	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), reaching(0)); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
+	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), noHistory); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
 		t.Errorf("a snapshot of format %d: %v", snapshot[0], err)
 	}
 	if err := errors.Join(s.db.Set(stampKey, []byte{formatVersion + 1, 0}, pebble.Sync), s.Close()); err != nil {

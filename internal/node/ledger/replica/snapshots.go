@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
+)
+
+const (
+	snapshotTopic = "snapshot"
+	// streamBuffer is for each end of a snapshot's transfer.
+	streamBuffer = 256 << 10
+)
+
+// A History is the part of an application's keys that only ever grows, and that a
+// short head can vouch for. A snapshot holds just the head, so that making one does
+// not take longer as the network grows old. The rest is sent when it is asked for.
+type History interface {
+	// Tables returns the first bytes of the history's keys.
+	Tables() []byte
+	// Head sums up the history in db.
+	Head(db pebble.Reader) ([]byte, error)
+	// Send writes the history as far as a head. The one in db may have grown since.
+	Send(w *bufio.Writer, db pebble.Reader, head []byte) error
+	// Receive adds to db the keys that there were at a head, and no others. It reads
+	// from a peer that may be lying, and must fail unless they are right.
+	Receive(r *bufio.Reader, db *pebble.DB, head []byte) error
+}
+
+// WriteField and ReadField frame the records of a History.
+var (
+	WriteField = store.WriteField
+	ReadField  = store.ReadField
+)
+
+type noHistory struct{}
+
+func (noHistory) Tables() []byte                                  { return nil }
+func (noHistory) Head(pebble.Reader) ([]byte, error)              { return nil, nil }
+func (noHistory) Send(*bufio.Writer, pebble.Reader, []byte) error { return nil }
+func (noHistory) Receive(*bufio.Reader, *pebble.DB, []byte) error { return nil }
+
+func shelfConfig(cfg Config, self int, disk *store.Disk) snapshot.Config {
+	shelf := snapshot.Config{Disk: disk, Dir: cfg.Dir, Logger: cfg.Logger, Network: cfg.Network, Self: self, Signers: cfg.Signers, Key: cfg.Key}
+	for _, member := range cfg.Members {
+		shelf.Members = append(shelf.Members, member.Identity)
+	}
+	return shelf
+}
+
+func (r *Replica) openShelf(state core.State) {
+	cfg := shelfConfig(r.cfg, r.self, r.disk)
+	cfg.SyncState = r.store.Sync
+	cfg.Tell = func(peer int, data []byte) { r.TellOne(peer, snapshotTopic, data) }
+	cfg.Kept = func(c snapshot.Claim) { r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) }) }
+	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
+	r.loop.node.Saved(r.shelf.Kept().Index, r.shelf.Kept().Size)
+	r.Listen(snapshotTopic, r.shelf.Hear)
+	r.network.Handle("GET", "snapshot", r.serveSnapshot)
+}
+
+// save fixes the state at the savepoint that has just been applied. The shelf writes it out later.
+func (r *Replica) save(index uint64) {
+	head, err := r.cfg.History.Head(r.store.DB())
+	if err != nil {
+		r.cfg.Logger.Warn("could not begin a snapshot", "index", index, "error", err)
+		return
+	}
+	r.shelf.Save(index, r.store.Cut(r.cfg.History.Tables(), head))
+}
+
+func (r *Replica) serveSnapshot(w http.ResponseWriter, _ *http.Request) {
+	r.loop.snapshotsOut.Add(1)
+	defer r.loop.snapshotsOut.Add(-1)
+	// The peer refuses one that is cut short, and goes to another replica.
+	if err := r.sendSnapshot(w); err != nil {
+		r.cfg.Logger.Warn("sending a snapshot failed", "error", err)
+	}
+}
+
+func (r *Replica) sendSnapshot(w io.Writer) error {
+	file, err := r.shelf.OpenKept()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	head, err := store.ReadHead(bufio.NewReader(file.Body()))
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(w, streamBuffer)
+	if err := file.Send(buffered); err != nil {
+		return err
+	}
+	return errors.Join(r.cfg.History.Send(buffered, r.store.DB(), head), buffered.Flush())
+}
+
+func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
+	r := l.r
+	file, at, err := r.receiveSnapshot(fetch)
+	if err != nil {
+		r.cfg.Logger.Warn("could not take a snapshot from a replica", "replica", fetch.From+1, "error", err)
+		return l.fetchFailed(err)
+	}
+	r.cfg.Application.Unload()
+	r.store.InstallSnapshot(at)
+	r.shelf.Adopt(file)
+	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From+1, "index", at.Index)
+	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
+		return l.stopWith(fmt.Errorf("replica: loading a snapshot: %w", err))
+	}
+	r.blobs.Rescan()
+	deadline := r.cfg.Application.NextDeadline()
+	return func(n *core.Node) { n.SnapshotInstalled(at, deadline) }
+}
+
+// receiveSnapshot checks a peer's snapshot and its history, and readies them for installing.
+func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch) (*snapshot.File, core.Progress, error) {
+	body, err := r.network.Do(r.ctx, fetch.From, "GET", "snapshot", nil)
+	if err != nil {
+		return nil, core.Progress{}, err
+	}
+	defer body.Close()
+	stream := bufio.NewReaderSize(body, streamBuffer)
+	file, err := r.shelf.Receive(stream, fetch.AtLeast)
+	if err != nil {
+		return nil, core.Progress{}, err
+	}
+	at, err := r.store.ReceiveSnapshot(file.Body(), func(db *pebble.DB, head []byte) error {
+		return r.cfg.History.Receive(stream, db, head)
+	})
+	if err != nil {
+		r.shelf.Reject(file)
+	}
+	return file, at, err
+}

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"bufio"
+	"bytes"
+	"maps"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// A peephole lets a test read a replica's database.
+type peephole struct {
+	replica.Application
+	db    atomic.Pointer[pebble.DB]
+	loads atomic.Int64
+}
+
+func (p *peephole) Load(db *pebble.DB) error {
+	p.db.Store(db)
+	p.loads.Add(1)
+	return p.Application.Load(db)
+}
+
+func keysOf(db pebble.Reader) map[string]string {
+	keys := map[string]string{}
+	iter := must(db.NewIter(&pebble.IterOptions{LowerBound: []byte{replica.FirstKeyByte}}))
+	defer iter.Close()
+	for iter.First(); iter.Valid(); iter.Next() {
+		keys[string(iter.Key())] = string(iter.Value())
+	}
+	return keys
+}
+
+// playAPoll takes one from its request to its result.
+func (c *cluster) playAPoll() {
+	p := c.request(c.spec(c.now().Add(votingTime))).makeKey()
+	p.vote([]uint64{2, 0, 1, 0}, 7, 8, 4999)
+	p.vote([]uint64{0, 0, 0, 1}, 0)
+	p.close()
+	c.accept(p.shareBy(3))
+	c.accept(p.shareBy(1))
+	c.accept(p.publish(2, 0, 1, 1))
+}
+
+// One replica applies entries as they come, one in a rush after a restart, and one makes
+// its history again from a snapshot. If their keys differed, no snapshot could be signed.
+func TestEveryWayToAStateGivesTheSameKeys(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, func(g *genesis.Genesis) { g.RetentionMs = 2000 })
+	holes := make([]*peephole, 3)
+	restart := func(i int, logBytes uint64) {
+		r := c.replicas[i]
+		r.stop()
+		holes[i] = new(peephole)
+		hole := holes[i]
+		r.adjust = func(cfg *replica.Config) {
+			hole.Application, cfg.Application, cfg.LogBytes = cfg.Application, hole, logBytes
+		}
+		c.start(i)
+		c.settle()
+	}
+	c.settle()
+	c.replicas[1].stop()
+	c.register(5)
+	c.playAPoll()
+	c.playAPoll()
+	c.request(c.spec(c.now().Add(time.Hour))).makeKey().vote([]uint64{1, 0, 0, 0}, 5)
+	for _, i := range []int{1, 0, 2} {
+		restart(i, 8<<10)
+	}
+	for range 100 {
+		c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil))
+	}
+	c.replicas[2].stop()
+	must(0, os.RemoveAll(filepath.Join(c.replicas[2].dir, "data")))
+	restart(2, 8<<10)
+
+	if holes[2].loads.Load() < 2 {
+		t.Error("the third replica took no snapshot")
+	}
+	eventually(t, "all have the same keys", func() bool {
+		first := keysOf(holes[0].db.Load())
+		return maps.Equal(first, keysOf(holes[1].db.Load())) && maps.Equal(first, keysOf(holes[2].db.Load()))
+	})
+	checkHistoryIsChecked(t, holes[0].db.Load())
+}
+
+func checkHistoryIsChecked(t *testing.T, db *pebble.DB) {
+	var history state.History
+	var sent bytes.Buffer
+	head, w := must(history.Head(db)), bufio.NewWriter(&sent)
+	must(0, history.Send(w, db, head))
+	must(0, w.Flush())
+	receive := func(data []byte) error {
+		scratch := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
+		defer scratch.Close()
+		return history.Receive(bufio.NewReader(bytes.NewReader(data)), scratch, head)
+	}
+	if err := receive(sent.Bytes()); err != nil {
+		t.Errorf("the true history: %v", err)
+	}
+	for at := 0; at < sent.Len(); at += sent.Len() / 20 {
+		altered := bytes.Clone(sent.Bytes())
+		altered[at] ^= 1
+		if receive(altered) == nil || receive(sent.Bytes()[:at]) == nil {
+			t.Errorf("a history that is altered or cut at byte %d was taken", at)
+		}
+	}
+}
