@@ -27,6 +27,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has a wrong clock. A majority of wrong ones would move ledger time."}
+      - alert: ReplicaLying
+        expr: increase(quorumglass_ledger_refused_commands_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refused a forged command. Its log names the sender."}
       - alert: ReplicaLacksBlobs
         expr: quorumglass_ledger_missing_blobs > 0
         for: 10m

@@ -24,11 +24,14 @@ func auditCommand() *cobra.Command {
 	var quick, counted bool
 	var receiptPath string
 	cmd := &cobra.Command{
-		Use:   "audit POLL|ARCHIVE",
+		Use:   "audit POLL|ARCHIVE|log",
 		Short: "Check everything about a finished poll, live or from an archive",
 		Long: `Check a finished poll's log proofs, draw, key, ballots, shares, result and fee,
 trusting only the genesis file. Give a poll's number to audit it through gateways,
 or an archive from "quorumglass export", zipped or unpacked, to audit it offline.
+
+"audit log" goes through the whole log, and checks that every transfer, registration,
+key, request and cancellation in it was signed by its author.
 
 It exits with 0 if all holds, and 6 if it finds a fault. It exits with 4 if it could
 not get all that it needs: then the result is not established, and it names the
@@ -39,6 +42,9 @@ members that signed for the missing ballots.`,
 	cmd.Flags().StringVar(&receiptPath, "receipt", "", "also check that the ballot of this receipt `file` was counted")
 	cmd.Flags().BoolVar(&counted, "counted", false, "also list the voter numbers that were counted")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		if args[0] == "log" {
+			return auditLog(ctx, s)
+		}
 		if quick && (counted || receiptPath != "") {
 			return usagef("--receipt and --counted need the ballots, which --quick leaves out")
 		}

@@ -22,6 +22,8 @@ import (
 // before another is asked too. In a burst, proofs wait that long for a processor.
 const attestPatience = 2 * time.Second
 
+var errNotItsSignature = api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "it is not that replica's signature of the statement")
+
 // An inquiry is the check of one attachment: an epoch key, a dealing, an anchor or a share.
 type inquiry struct {
 	// statement is what to attest, once verify has returned nil.
@@ -120,7 +122,7 @@ func (n *node) askPeers(ctx context.Context, w *rulespb.Write, attachment []byte
 			go n.cancelIfSettled(ctx, w, cancel)
 			return false
 		case !n.checker.Holds(statement, attestation):
-			n.log.Error("refused a false attestation", "sender", peer+1)
+			n.refuseFrom(peer, "attestation", errNotItsSignature)
 			return false
 		}
 		mu.Lock()
@@ -165,7 +167,7 @@ func (n *node) attestForPeer(ctx context.Context, from int, question []byte, has
 		err = api.Refuse(api.Reason_REASON_MALFORMED, "the write does not name this blob")
 	}
 	if err != nil {
-		n.log.Error("refused to attest what no honest replica sends", "sender", from+1, "error", err)
+		n.refuseFrom(from, "write to attest", err)
 		return nil
 	}
 	w := openedWrite(signed, write)

@@ -107,7 +107,7 @@ func (n *node) proposeAway(ctx context.Context, own *rulespb.Silence) {
 	for from, silence := range n.silences.Take() {
 		switch {
 		case int(silence.Attestation.GetReplica()) != from+1 || !n.checker.Holds(n.checker.SilenceStatement(silence), silence.Attestation):
-			n.log.Error("refused a false attestation of silence", "sender", from+1)
+			n.refuseFrom(from, "silence", errNotItsSignature)
 		case silence.UntilMs >= own.UntilMs-slack && silence.UntilMs <= own.UntilMs+slack:
 			silences = append(silences, silence)
 		}

@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -131,6 +132,7 @@ type node struct {
 	// jobProofs are kept under the index of their last leaf.
 	jobProofs   *cache.Cache[uint64, *api.LogProof]
 	refusalLogs refusalLogs
+	commandLogs *rate.Limiter
 
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
@@ -202,6 +204,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
 		jobProofs:  cache.New[uint64, *api.LogProof](jobProofBudget),
 	}
+	n.commandLogs = newCommandLogs()
 	n.state = state.New(cfg.Genesis, checker, n.refusedCommand)
 	if cfg.Genesis.Drand != nil {
 		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {

@@ -17,7 +17,7 @@ type metrics struct {
 	durations *prometheus.HistogramVec
 	spared    prometheus.Counter
 
-	refusedCommands         *prometheus.CounterVec
+	refusedCommands         prometheus.Counter
 	floorSyncs, cosignWaits prometheus.Histogram
 	peerRefusals            *prometheus.CounterVec
 }
@@ -33,10 +33,10 @@ func newMetrics() *metrics {
 			Help:    "Time from having read a write to having accepted it.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
 		}, []string{"kind"}),
-		refusedCommands: prometheus.NewCounterVec(prometheus.CounterOpts{
+		refusedCommands: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "refused_commands_total",
-			Help: "Committed commands that were forged or unreadable, by the reason for refusing. Some replica is lying.",
-		}, []string{"reason"}),
+			Help: "Committed commands that were forged or unreadable. Some replica is lying.",
+		}),
 		spared: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: metricPrefix + "proofs_spared_total",
 			Help: "Dealings and shares that were no longer needed when their turn came.",

@@ -76,14 +76,6 @@ func (n *node) propose(ctx context.Context, command *rulespb.Command) (rules.Res
 	return result.(rules.Result), nil
 }
 
-// refusedCommand reports a command that its sender had no right to propose. The
-// leader names the sender, so the liar is one of the two.
-func (n *node) refusedCommand(entry replica.Entry, refusal error) {
-	n.metrics.refusedCommands.WithLabelValues(api.ReasonOf(refusal).Name()).Inc()
-	n.log.Error("refused a command that no honest replica sends",
-		"index", entry.Index, "sender", entry.Sender+1, "leader", n.replica.Status().Leader+1, "error", refusal)
-}
-
 func (n *node) leads() bool {
 	status := n.replica.Status()
 	return status.Open && status.Leader == status.Self

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 )
 
 // refusalLogs keeps a replica that sends nothing but faults from filling the log.
@@ -21,3 +23,16 @@ func (n *node) refuseFrom(replica int, what string, why error) {
 		n.log.Error("refused a replica's "+what, "replica", replica+1, "reason", why)
 	})
 }
+
+// refusedCommand reports a command that its sender had no right to propose. The
+// leader names the sender, so the liar is one of the two.
+func (n *node) refusedCommand(entry replica.Entry, refusal error) {
+	n.metrics.refusedCommands.Inc()
+	if n.commandLogs.Allow() {
+		n.log.Error("refused a command that no honest replica sends",
+			"index", entry.Index, "sender", entry.Sender+1, "leader", n.replica.Status().Leader+1, "reason", refusal)
+	}
+}
+
+// newCommandLogs lets every refused command be logged, unless they come in a flood.
+func newCommandLogs() *rate.Limiter { return rate.NewLimiter(1, 100) }

@@ -27,10 +27,14 @@ type machine struct {
 	reported map[uint64]string
 }
 
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
 func newMachine(t testing.TB, g *genesis.Genesis) *machine {
-	m := &machine{store: must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()})), reported: map[uint64]string{}}
+	m := &machine{store: must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}})), reported: map[uint64]string{}}
 	t.Cleanup(func() { m.store.Close() })
-	m.State = New(g, nil, must(authority.New(g)), func(entry replica.Entry, err error) { m.reported[entry.Index] = err.Error() })
+	m.State = New(g, must(authority.New(g)), func(entry replica.Entry, err error) { m.reported[entry.Index] = err.Error() })
 	must(0, m.Load(m.store))
 	return m
 }

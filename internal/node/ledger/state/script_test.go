@@ -64,6 +64,7 @@ func newScript(t testing.TB) *script {
 	}
 	s.checker = must(authority.New(s.genesis))
 	s.machine = newMachine(t, s.genesis)
+	s.add(nil) // the first entry stores the opening balances
 	return s
 }
 
@@ -130,7 +131,7 @@ func (s *script) transfer(author string) *rulespb.Command {
 
 func (s *script) register(name string) *rulespb.Command {
 	key := &api.EpochKey{Epoch: 1, Digest: hashOf("digest" + name), Hash: hashOf("key" + name)}
-	return s.write(name, &api.Write{Action: &api.Write_Register{Register: &api.Register{Address: "host:1", Stake: 10, Key: key}}})
+	return s.write(name, &api.Write{Action: &api.Write_Register{Register: &api.Register{Stake: 10, Key: key}}})
 }
 
 func (s *script) request() *rulespb.Command {

@@ -57,7 +57,7 @@ func (v *Verifier) plainVerifier(ctx context.Context, job *api.Job, member int) 
 	return sum.verifiers[member-1], nil
 }
 
-// anchoredVerifier does not check the anchor. The replica that proposed it did.
+// anchoredVerifier does not check the anchor. The k replicas that attested it did.
 func (v *Verifier) anchoredVerifier(ctx context.Context, job *api.Job, member int) (*bfv.ShareVerifier, error) {
 	hash := job.AnchorOf(member)
 	if hash == nil {

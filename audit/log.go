@@ -1,0 +1,102 @@
+package audit
+
+import (
+	"context"
+	"crypto/sha256"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// A LogReport is the outcome of [Log].
+type LogReport struct {
+	// Events is the size of the log that was gone through.
+	Events uint64 `json:"events"`
+	// Signatures is how many held.
+	Signatures int `json:"signatures"`
+	// Findings holds at most a hundred.
+	Findings []Finding `json:"findings"`
+}
+
+// Log goes through the whole log, and checks that whoever it speaks for has signed:
+// transfers, operators' registrations and keys, and every poll's request, dealings,
+// shares and changes to its roll. It also checks that no signed transfer or request
+// was used twice. Ballots and results are for the audit of each poll.
+func Log(ctx context.Context, c *client.Client, progress func(done, total int)) (*LogReport, error) {
+	network, err := evidence.NewNetwork(c.Genesis())
+	if err != nil {
+		return nil, err
+	}
+	latest, err := c.Checkpoint(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	head, err := network.Checkpoint(latest.GetCheckpoint())
+	if err != nil {
+		return nil, err
+	}
+	r := newLogReader(network)
+	for r.events < uint64(head.N) {
+		page, err := c.Leaves(ctx, r.events)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.Compare(ctx, latest.GetCheckpoint(), page.GetCheckpoint()); err != nil {
+			return nil, err
+		}
+		events, err := network.Events(page)
+		if err != nil {
+			return nil, err
+		}
+		for _, event := range events {
+			r.read(event)
+		}
+		if progress != nil {
+			progress(int(min(r.events, uint64(head.N))), int(head.N))
+		}
+	}
+	return &LogReport{Events: r.events, Signatures: r.signatures, Findings: append([]Finding{}, r.findings...)}, nil
+}
+
+type logReader struct {
+	check
+	network    *evidence.Network
+	events     uint64
+	signatures int
+	// jobs has, of each job, who may sign for it.
+	jobs map[uint64]*api.Job
+	// spent has the writes that have cost their authors money.
+	spent map[[sha256.Size]byte]bool
+}
+
+func newLogReader(network *evidence.Network) *logReader {
+	return &logReader{network: network, jobs: map[uint64]*api.Job{}, spent: map[[sha256.Size]byte]bool{}}
+}
+
+func (r *logReader) read(event evidence.Event) {
+	r.events++
+	job := r.jobs[event.GetJob()]
+	signatures, err := r.network.CheckAuthors(job, event.Event)
+	r.signatures += signatures
+	if err != nil {
+		r.find(Unsigned, "event %d: %v", event.Index, err)
+	}
+	switch requested := event.GetRequested(); {
+	case requested != nil:
+		spec := &api.JobSpec{Registrar: requested.GetSpec().GetRegistrar()}
+		r.jobs[event.GetJob()] = &api.Job{Requested: &api.Requested{Requester: requested.Requester, Spec: spec, Gateways: requested.Gateways}}
+	case job != nil && event.GetDrawn() != nil:
+		job.Drawn = event.GetDrawn()
+	case job != nil && event.GetFinal() != nil:
+		job.Drawn = nil // only a gateway has more to say
+	}
+	if err == nil && (event.GetRequested() != nil || event.GetTransferred() != nil) {
+		// Nobody but its author can make a second signature of a write.
+		write := sha256.Sum256(event.GetSigned()[0].GetSignature())
+		if r.spent[write] {
+			r.find(Unsigned, "event %d: the write was signed once, and is used twice", event.Index)
+		}
+		r.spent[write] = true
+	}
+}

@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/quorumglass/quorumglass/audit"
+)
+
+type logAuditView struct{ *audit.LogReport }
+
+func (v logAuditView) writeText(w io.Writer) {
+	for _, finding := range v.Findings {
+		fmt.Fprintln(w, plain(finding.Detail))
+	}
+	if len(v.Findings) == 0 {
+		fmt.Fprintf(w, "The log's %d events put nothing in anybody's name that they did not sign. %d signatures hold.\n", v.Events, v.Signatures)
+	}
+}
+
+func auditLog(ctx context.Context, s *session) error {
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	progress, clear := s.progress("Reading the log")
+	report, err := audit.Log(ctx, c, progress)
+	clear()
+	if err != nil {
+		return err
+	}
+	if err := s.print(logAuditView{report}); err != nil {
+		return err
+	}
+	if len(report.Findings) > 0 {
+		return checkError{fmt.Errorf("the audit found writes that were %s", audit.Unsigned)}
+	}
+	return nil
+}
