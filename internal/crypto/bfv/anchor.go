@@ -17,43 +17,61 @@ import (
 
 // PrepareAnchoredShare is like [Job.PrepareShare], but also returns an anchor. The
 // prover's share is quicker to make and to check, and holds only for a verifier
-// that has been given that anchor.
+// that has been given that anchor. Its opening is random, and lasts only as the prover.
 func (j *Job) PrepareAnchoredShare(keyDigest Digest, member int, secret *OperatorSecret, slice []byte) (_ *ShareProver, anchor []byte, err error) {
-	p := j.params
-	verifier, err := j.NewShareVerifier(keyDigest, member, secret.Public(), slice)
+	opening, err := j.anchor(keyDigest, member, secret, slice, randomOpening)
 	if err != nil {
 		return nil, nil, err
 	}
+	defer opening.Erase()
+	prover, err := j.ResumeShare(opening)
+	return prover, opening.Anchor(), err
+}
+
+// Anchor opens the member's slice, which must be the sum of verified dealings,
+// and makes an anchor with its opening. The same arguments always give the same
+// commitment and opening, with a new proof.
+func (j *Job) Anchor(keyDigest Digest, member int, secret *OperatorSecret, slice []byte) (*Opening, error) {
+	return j.anchor(keyDigest, member, secret, slice, secret.openingFor)
+}
+
+func (j *Job) anchor(keyDigest Digest, member int, secret *OperatorSecret, slice []byte, openingFor func(bound Digest) *Opening) (_ *Opening, err error) {
+	p := j.params
+	verifier, err := j.NewShareVerifier(keyDigest, member, secret.Public(), slice)
+	if err != nil {
+		return nil, err
+	}
+	// The seed comes first: if the secret is erased meanwhile, the slice will not open.
+	opening := openingFor(verifier.state.Digest())
+	defer func() {
+		if err != nil {
+			opening.Erase()
+		}
+	}()
 	witness := make([]int8, p.anchorWitnessLen())
 	defer clear(witness)
 	keyShare, err := p.openSlice(secret, slice, witness)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			clear(keyShare.x)
-		}
-	}()
+	defer clear(keyShare.x)
 
-	opening := witness[p.shareWitnessLen():]
-	random := transcript.Secret()
-	defer random.Wipe()
-	random.Trits(opening)
-	body := j.commitTo(keyShare, opening)
+	trits := witness[p.shareWitnessLen():]
+	opening.expand(trits)
+	body := j.commitTo(keyShare, trits)
 
 	r := newRing(p.Profile)
 	defer r.Release()
 	statement, err := verifier.anchorStatement(r, body)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	proved, err := proof.Prove(p.Profile.proofs(), statement, witness)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	prover, err := newShareProver(verifier.anchoredTo(body), keyShare, opening)
-	return prover, slices.Concat(body, proved), err
+	opening.anchor = slices.Concat(body, proved)
+	return opening, nil
 }
 
 // VerifyAnchor checks the member's anchor, and returns the verifier of the share that rests on it.
@@ -98,7 +116,12 @@ func (v *ShareVerifier) splitAnchor(anchor []byte) (body, proved []byte, err err
 
 // anchoredTo copies body, so as not to keep the anchor's proof in memory.
 func (v *ShareVerifier) anchoredTo(body []byte) *ShareVerifier {
-	return &ShareVerifier{job: v.job, anchor: slices.Clone(body), state: v.chainAfter(labelAnchoredShareProof, body)}
+	return v.job.anchoredVerifier(v.state.Digest(), body)
+}
+
+// anchoredVerifier takes the digest of a plain share's chain before the total.
+func (j *Job) anchoredVerifier(bound Digest, body []byte) *ShareVerifier {
+	return &ShareVerifier{job: j, anchor: slices.Clone(body), state: chainOf(labelAnchoredShareProof, bound[:], body)}
 }
 
 // chainAfter starts a new chain from all that v is bound to, and an anchor's body.

@@ -23,6 +23,8 @@ const (
 	labelH                  = "quorumglass/v2/polynomial-h"
 	labelAnchorProof        = "quorumglass/v2/anchor-proof"
 	labelAnchoredShareProof = "quorumglass/v2/anchored-share-proof"
+	labelOpeningSeed        = "quorumglass/v2/opening-seed"
+	labelOpening            = "quorumglass/v2/opening"
 )
 
 // chainOf returns a chain that has absorbed a label and some fields.
