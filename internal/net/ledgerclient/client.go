@@ -6,11 +6,9 @@ package ledgerclient
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,8 +24,6 @@ import (
 const (
 	writeLifetime     = 2 * time.Minute
 	heartbeatLifetime = records.MaxHeartbeatLifetime * 3 / 4
-	// clockLife is how long a reading of ledger time is used for signing writes.
-	clockLife = time.Minute
 )
 
 // Client is safe for concurrent use.
@@ -42,12 +38,12 @@ type Client struct {
 	followLeader bool
 	watches      []atomic.Int32 // under way, by server
 
-	mu sync.Mutex
-	// Ledger time was ledgerTime at readAt. Counting on from there by the
-	// monotonic clock makes this machine's wall clock irrelevant.
-	ledgerTime, readAt time.Time
-	// given holds addresses from the settings, which outrank what replicas report.
-	given []string
+	// routes has one for each replica whose address is not given in the settings.
+	routes     []*route
+	leader     atomic.Pointer[int]
+	clock      clock
+	surveys    surveys
+	refreshing atomic.Bool
 }
 
 // Options are for a client that talks to the replicas themselves.
@@ -63,18 +59,18 @@ type Options struct {
 
 // New returns a client that talks to the replicas, pinned to their identities.
 func New(g *genesis.Genesis, options Options) *Client {
-	c := &Client{direct: true, followLeader: options.FollowLeader, given: make([]string, len(g.Replicas))}
-	copy(c.given, options.Addresses)
+	c := &Client{direct: true, followLeader: options.FollowLeader, routes: make([]*route, len(g.Replicas))}
 	var servers []hedge.Server
 	for i, replica := range g.Replicas {
-		address := replica.Address
-		if c.given[i] != "" {
-			address = c.given[i]
+		address, client := replica.Address, options.Dialer.Client(ed25519.PublicKey(replica.Key))
+		if i < len(options.Addresses) && options.Addresses[i] != "" {
+			address = options.Addresses[i]
+		} else {
+			move := func(address string) { c.Pool.SetURL(i, "https://"+address) }
+			c.routes[i] = &route{RoundTripper: client.Transport, move: move, addresses: []string{address}, current: address}
+			client.Transport = c.routes[i]
 		}
-		servers = append(servers, hedge.Server{
-			URL:    "https://" + address,
-			Client: options.Dialer.Client(ed25519.PublicKey(replica.Key)),
-		})
+		servers = append(servers, hedge.Server{URL: "https://" + address, Client: client})
 	}
 	return c.connect(g, servers, 5*time.Second)
 }
@@ -92,6 +88,12 @@ func ViaGateways(g *genesis.Genesis, urls []string, httpClient *http.Client) *Cl
 
 func (c *Client) connect(g *genesis.Genesis, servers []hedge.Server, hedgeAfter time.Duration) *Client {
 	c.network, c.watches = g.ID(), make([]atomic.Int32, len(servers))
+	// A gateway's time only dates the writes that it is given, so its word will do.
+	believes := 1
+	if c.direct {
+		believes = max(g.Attesters(), 1)
+	}
+	c.clock.believes, c.clock.origin = believes, time.Now()
 	c.Pool = hedge.New(hedge.Config{
 		Servers:    servers,
 		Home:       rand.IntN(len(servers)),
@@ -116,95 +118,6 @@ func (c *Client) Check() {
 	}
 }
 
-func (c *Client) probe(ctx context.Context) error {
-	status, err := c.status(ctx)
-	if err == nil && c.direct && !Serving(status) {
-		return errors.New("the replica has no quorum")
-	}
-	return err
-}
-
-// Serving reports whether a status is from a replica that has a quorum. Only
-// then is its time the ledger's, and not one machine's.
-func Serving(status *api.GetStatusResponse) bool { return status.Open && status.Leader != 0 }
-
-// Status is GetStatus, and learns from the answer the time, the leader and the
-// addresses of replicas that have moved.
-func (c *Client) Status(ctx context.Context) (*api.GetStatusResponse, error) {
-	status, err := c.status(ctx)
-	if err == nil && c.direct && !Serving(status) {
-		// It will go on answering, so the pool would never pass it over.
-		c.Pool.SetHome(int(status.Replica) % c.Pool.Len())
-	}
-	return status, err
-}
-
-func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, error) {
-	status, err := c.GetStatus(ctx, &api.GetStatusRequest{})
-	if err != nil {
-		return nil, err
-	}
-	if string(status.Network) != string(c.network[:]) {
-		return nil, api.Refuse(api.Reason_REASON_WRONG_NETWORK,
-			"the server is on network %x, and the genesis file is of %x", status.Network, c.network)
-	}
-	c.noteLoad(status.Swamped)
-	if !Serving(status) {
-		return status, nil
-	}
-	c.noteTime(status.TimeMs)
-	if c.direct && len(status.Addresses) == c.Pool.Len() {
-		for i, address := range status.Addresses {
-			if c.given[i] == "" && address != "" {
-				c.Pool.SetURL(i, "https://"+address)
-			}
-		}
-	}
-	if c.followLeader && int(status.Leader) <= c.Pool.Len() {
-		c.Pool.SetHome(int(status.Leader) - 1)
-	}
-	return status, nil
-}
-
-// noteLoad believes only a replica: a gateway could hold its callers up by saying so.
-func (c *Client) noteLoad(swamped bool) {
-	if c.direct {
-		c.Pool.Warn(swamped)
-	}
-}
-
-// noteTime takes a reading of ledger time. Delay only ever makes a reading look
-// early, so one that is behind the estimate is ignored, unless that has gone
-// unconfirmed for so long that it may itself have drifted.
-func (c *Client) noteTime(ms int64) {
-	if ms == 0 {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	reading, age := time.UnixMilli(ms), time.Since(c.readAt)
-	if age > clockLife/2 || reading.After(c.ledgerTime.Add(age)) {
-		c.ledgerTime, c.readAt = reading, time.Now()
-	}
-}
-
-// Now estimates ledger time. Until the ledger has been heard from, it is this
-// machine's time.
-func (c *Client) Now() time.Time {
-	now, _ := c.now()
-	return now
-}
-
-func (c *Client) now() (now time.Time, fresh bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.readAt.IsZero() {
-		return time.Now(), false
-	}
-	age := time.Since(c.readAt)
-	return c.ledgerTime.Add(age), age < clockLife
-}
-
 // Write signs and submits w, of which only the action need be set. It is
 // applied at most once. After a retryable error it may have been applied, and
 // calling Write again makes a second write.
@@ -215,10 +128,8 @@ func (c *Client) Write(ctx context.Context, key ed25519.PrivateKey, w *api.Write
 	}
 	ctx, cancel := context.WithTimeout(ctx, lifetime*3/4)
 	defer cancel()
-	if _, fresh := c.now(); !fresh {
-		if _, err := c.Status(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.checkClock(ctx); err != nil {
+		return nil, err
 	}
 	signed, err := records.SignWrite(key, c.network, c.Now().Add(lifetime), w)
 	if err != nil {
@@ -226,4 +137,20 @@ func (c *Client) Write(ctx context.Context, key ed25519.PrivateKey, w *api.Write
 	}
 	response, err := c.Submit(ctx, &api.SubmitRequest{Write: signed, Attachment: attachment})
 	return response.GetOutcome(), err
+}
+
+// checkClock holds a write up only if the time has not been checked for long.
+func (c *Client) checkClock(ctx context.Context) (err error) {
+	switch age, checked := c.clock.age(time.Now()); {
+	case !checked || age > clockLife:
+		_, err = c.Status(ctx)
+	case age > clockLife/2 && c.refreshing.CompareAndSwap(false, true):
+		go func() {
+			defer c.refreshing.Store(false)
+			ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+			defer cancel()
+			c.Status(ctx)
+		}()
+	}
+	return err
 }

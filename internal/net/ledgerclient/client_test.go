@@ -55,7 +55,7 @@ func clientOf(t *testing.T, replicas ...apiconnect.LedgerServiceHandler) *Client
 		t.Cleanup(server.Close)
 		servers = append(servers, hedge.Server{URL: server.URL, Client: new(http.Client)})
 	}
-	c := &Client{direct: true, followLeader: true, given: make([]string, len(replicas))}
+	c := &Client{direct: true, followLeader: true}
 	return c.connect(network, servers, time.Second)
 }
 

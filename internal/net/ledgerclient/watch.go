@@ -110,7 +110,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 	for size := 0; stream.Receive(); {
 		spoke() // a slow handler is not the server's fault
 		response := stream.Msg()
-		w.client.noteTime(response.TimeMs)
+		w.client.noteStamp(response.TimeMs)
 		w.client.noteLoad(response.Swamped)
 		held = append(held, response)
 		// With no revision to resume from, a watch that broke would never tell

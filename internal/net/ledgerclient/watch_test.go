@@ -61,7 +61,7 @@ func (pipedResponse) Flush()                {}
 func scriptedClient(play func(context.Context, int32, func(*api.WatchJobsResponse))) (*Client, scripted) {
 	replica := scripted{play: play, watches: new(atomic.Int32), probes: new(atomic.Int32)}
 	servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
-	c := &Client{direct: true, given: make([]string, len(servers))}
+	c := &Client{direct: true}
 	return c.connect(network, servers, time.Second), replica
 }
 

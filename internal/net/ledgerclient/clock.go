@@ -1,0 +1,106 @@
+package ledgerclient
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// clockLife is how long the estimate is used for signing writes without a check.
+	clockLife = time.Minute
+	// clockSlack is a disagreement that is not worth asking the other replicas about.
+	clockSlack = 5 * time.Millisecond
+)
+
+// A reading is one server's word that ledger time is this machine's monotonic
+// time plus an offset. The answer was some time on its way, so it gives only bounds.
+type reading struct{ least, most time.Duration }
+
+// A clock estimates ledger time. It starts from this machine's time, and counts
+// on by the monotonic clock, so that setting the machine's time changes nothing.
+type clock struct {
+	// believes is k, the number of servers that must agree for the estimate to move.
+	believes int
+	origin   time.Time
+
+	mu        sync.Mutex
+	offset    time.Duration
+	checked   time.Time
+	roundTrip time.Duration
+}
+
+// read makes a reading of an answer that came at a moment, to a request that had
+// been under way for at most wait.
+func (c *clock) read(ms int64, at time.Time, wait time.Duration) reading {
+	// No ledger is a century out, and a liar must not make the arithmetic overflow.
+	const century = 100 * 365 * 24 * time.Hour
+	least := min(max(time.UnixMilli(ms).Sub(c.unmoved(at)), -century), century)
+	return reading{least, least + wait + time.Millisecond}
+}
+
+func (c *clock) unmoved(at time.Time) time.Time {
+	origin := cmp.Or(c.origin, at)
+	return origin.Round(0).Add(at.Sub(origin))
+}
+
+func (c *clock) at(now time.Time) time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.unmoved(now).Add(c.offset)
+}
+
+func (c *clock) agrees(r reading) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return r.least-clockSlack <= c.offset && c.offset <= r.most+clockSlack
+}
+
+// adjust takes one reading from each of some servers. It moves the estimate only
+// as far as k of them say that it must, so never beyond an honest one's bounds.
+// It reports whether k of them then agree with it.
+func (c *clock) adjust(readings []reading) (settled bool) {
+	if len(readings) < c.believes {
+		return false
+	}
+	readings = slices.Clone(readings)
+	slices.SortFunc(readings, func(a, b reading) int { return cmp.Compare(b.least, a.least) })
+	floor := readings[c.believes-1].least
+	slices.SortFunc(readings, func(a, b reading) int { return cmp.Compare(a.most, b.most) })
+	ceiling := readings[c.believes-1].most
+
+	c.mu.Lock()
+	c.offset = max(floor, min(c.offset, ceiling))
+	c.mu.Unlock()
+	return len(slices.DeleteFunc(readings, func(r reading) bool { return !c.agrees(r) })) >= c.believes
+}
+
+// noteCheck takes the round trip of a status. Load only ever lengthens one, so
+// the estimate falls at once and rises slowly.
+func (c *clock) noteCheck(now time.Time, roundTrip time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.checked.IsZero() {
+		roundTrip = min(roundTrip, c.roundTrip+c.roundTrip/4+time.Millisecond)
+	}
+	c.checked, c.roundTrip = now, roundTrip
+}
+
+// age is the time since the last check, and false if there has been none.
+func (c *clock) age(now time.Time) (time.Duration, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return now.Sub(c.checked), !c.checked.IsZero()
+}
+
+// Now estimates ledger time, to within about half a round trip. It is this
+// machine's time until k replicas agree that it is not.
+func (c *Client) Now() time.Time { return c.clock.at(time.Now()) }
+
+// RoundTrip estimates the time to a server and back. It is zero until one has given its status.
+func (c *Client) RoundTrip() time.Duration {
+	c.clock.mu.Lock()
+	defer c.clock.mu.Unlock()
+	return c.clock.roundTrip
+}

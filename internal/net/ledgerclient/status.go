@@ -1,0 +1,212 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// surveyPatience bounds a survey, and is the least pause after one.
+const surveyPatience = 2 * time.Second
+
+// Serving reports whether a status is from a replica that has a quorum. Only
+// then is its time the ledger's, and not one machine's.
+func Serving(status *api.GetStatusResponse) bool { return status.GetOpen() && status.GetLeader() != 0 }
+
+// Status is GetStatus, and learns from the answer the leader, the time and where
+// replicas may have moved to. If the time is not as expected it asks the others.
+func (c *Client) Status(ctx context.Context) (*api.GetStatusResponse, error) {
+	status, told, err := c.status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if c.direct && !Serving(status) {
+		// It will go on answering, so the pool would never pass it over.
+		c.Pool.SetHome(int(status.Replica) % c.Pool.Len())
+	}
+	if surveyed := c.noteTime(told); surveyed != nil {
+		select {
+		case <-surveyed:
+		case <-ctx.Done():
+		}
+	}
+	return status, nil
+}
+
+func (c *Client) probe(ctx context.Context) error {
+	status, told, err := c.status(ctx)
+	c.noteTime(told)
+	if err == nil && c.direct && !Serving(status) {
+		return errors.New("the replica has no quorum")
+	}
+	return err
+}
+
+// status also returns the server's reading of ledger time, if it has one.
+func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, *reading, error) {
+	// The request is timed from when it has a connection.
+	var connected atomic.Pointer[time.Time]
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.CompareAndSwap(nil, new(time.Now())) }}
+	began := time.Now()
+	status, err := c.GetStatus(httptrace.WithClientTrace(ctx, trace), &api.GetStatusRequest{})
+	now := time.Now()
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case string(status.Network) != string(c.network[:]):
+		return nil, nil, api.Refuse(api.Reason_REASON_WRONG_NETWORK,
+			"the server is on network %x, and the genesis file is of %x", status.Network, c.network)
+	}
+	c.noteLoad(status.Swamped)
+	if !Serving(status) {
+		return status, nil, nil
+	}
+	c.noteAddresses(status.Addresses)
+	c.noteLeader(int(status.Leader) - 1)
+	if status.TimeMs == 0 {
+		return status, nil, nil
+	}
+	connected.CompareAndSwap(nil, &began)
+	wait := now.Sub(*connected.Load())
+	c.clock.noteCheck(now, wait)
+	return status, new(c.clock.read(status.TimeMs, now, wait)), nil
+}
+
+// noteLoad believes only a replica: a gateway could hold its callers up by saying so.
+func (c *Client) noteLoad(swamped bool) {
+	if c.direct {
+		c.Pool.Warn(swamped)
+	}
+}
+
+func (c *Client) noteLeader(leader int) {
+	if !c.direct || leader >= c.Pool.Len() {
+		return
+	}
+	c.leader.Store(&leader)
+	if c.followLeader {
+		c.Pool.SetHome(leader)
+	}
+}
+
+// noteStamp takes the time in a watch's response, which may have been on its way
+// for as long as it likes.
+func (c *Client) noteStamp(ms int64) {
+	if ms != 0 {
+		r := c.clock.read(ms, time.Now(), 0)
+		r.most = max(r.most, c.clock.read(c.Now().UnixMilli(), time.Now(), 0).most)
+		c.noteTime(&r)
+	}
+}
+
+// noteTime takes a reading from an unknown server. Unless that is believed alone,
+// it is only a reason to ask them all, and the channel is closed when they have been.
+//
+// Those who follow the leader are few and judge arrivals by the time, so they ask
+// now and then even if one replica agrees with them.
+func (c *Client) noteTime(r *reading) <-chan struct{} {
+	switch {
+	case r == nil:
+		return nil
+	case c.clock.believes == 1:
+		c.clock.adjust([]reading{*r})
+		return nil
+	case !c.clock.agrees(*r):
+		return c.surveys.start(false, c.survey)
+	case c.followLeader:
+		c.surveys.start(true, c.survey)
+	}
+	return nil
+}
+
+// survey asks every replica for the time, and reports whether that moved the estimate.
+func (c *Client) survey() (moved bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyPatience)
+	defer cancel()
+	answers := make(chan *reading, c.Pool.Len())
+	for i := range c.Pool.Len() {
+		go func() {
+			_, r, _ := c.status(hedge.Pin(ctx, i))
+			answers <- r
+		}()
+	}
+	began := time.Now()
+	before := c.clock.at(began)
+	var readings []reading
+	for range c.Pool.Len() {
+		if r := <-answers; r != nil {
+			readings = append(readings, *r)
+		}
+		if c.clock.adjust(readings) {
+			break
+		}
+	}
+	return !c.clock.at(began).Equal(before)
+}
+
+// surveys lets one run at a time. The pause after one doubles while they change
+// nothing, so that a replica with a wrong clock does not keep thousands asking.
+type surveys struct {
+	mu    sync.Mutex
+	done  chan struct{} // set while one runs
+	ended time.Time
+	pause time.Duration
+}
+
+func (s *surveys) start(routine bool, survey func() (moved bool)) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pause := s.pause
+	if routine {
+		pause = clockLife
+	}
+	if s.done == nil && time.Since(s.ended) >= pause {
+		s.done = make(chan struct{})
+		go func() { s.end(survey(), routine) }()
+	}
+	return s.done
+}
+
+func (s *surveys) end(moved, routine bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if moved || routine {
+		s.pause = 0
+	}
+	close(s.done)
+	s.done, s.ended, s.pause = nil, time.Now(), min(max(2*s.pause, surveyPatience), clockLife)
+}
+
+// Elsewhere makes a call begin at another server for each try, counted from 0. Use
+// it when an answer was a refusal, or could not be proved.
+func (c *Client) Elsewhere(ctx context.Context, try int) context.Context {
+	if try == 0 {
+		return ctx
+	}
+	order := c.Pool.Order(ctx)
+	return hedge.Prefer(ctx, uint64(order[try%len(order)]))
+}
+
+// AtLeader makes a call begin at the replica that was last said to lead, which
+// saves a write one hop.
+func (c *Client) AtLeader(ctx context.Context) context.Context {
+	if leader := c.leader.Load(); leader != nil {
+		return hedge.Prefer(ctx, uint64(*leader))
+	}
+	return ctx
+}
+
+// MeetLeader finds out who leads and connects to it, ahead of calls that must be quick.
+func (c *Client) MeetLeader(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
+	defer cancel()
+	if _, _, err := c.status(ctx); err == nil {
+		c.status(c.AtLeader(ctx))
+	}
+}
