@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -79,6 +80,12 @@ func (j *Job) AnchorOf(member int) []byte {
 	}
 	return nil
 }
+
+// HasLost reports whether a member has said that it can no longer decrypt.
+func (j *Job) HasLost(member int) bool { return slices.Contains(j.GetLost(), uint32(member)) }
+
+// CanDecrypt returns how many members have not said that they no longer can.
+func (j *Job) CanDecrypt() int { return len(j.GetDrawn().GetCommittee()) - len(j.GetLost()) }
 
 // Spec returns what the job's requester asked for.
 func (j *Job) Spec() *JobSpec { return j.GetRequested().GetSpec() }

@@ -502,8 +502,11 @@ func (x *GetAccountResponse) GetBalance() uint64 {
 }
 
 type GetOperatorRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Identity      []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Identity  []byte                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	WithProof bool                   `protobuf:"varint,2,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	// With a proof: at most 256 epochs, which are proved free if they are.
+	Epochs        []uint64 `protobuf:"varint,3,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,12 +548,25 @@ func (x *GetOperatorRequest) GetIdentity() []byte {
 	return nil
 }
 
+func (x *GetOperatorRequest) GetWithProof() bool {
+	if x != nil {
+		return x.WithProof
+	}
+	return false
+}
+
+func (x *GetOperatorRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
+	}
+	return nil
+}
+
 type GetOperatorResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator *Operator              `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
-	// The current epoch and every epoch pinned by a job that is not final. No
-	// job can ever again name an earlier epoch that is not in this list.
-	EpochsInUse   []uint64 `protobuf:"varint,2,rep,packed,name=epochs_in_use,json=epochsInUse,proto3" json:"epochs_in_use,omitempty"`
+	// The operator's latest leaf, and the Freed leaves of the epochs that were asked for.
+	Proof         *LogProof `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,9 +608,9 @@ func (x *GetOperatorResponse) GetOperator() *Operator {
 	return nil
 }
 
-func (x *GetOperatorResponse) GetEpochsInUse() []uint64 {
+func (x *GetOperatorResponse) GetProof() *LogProof {
 	if x != nil {
-		return x.EpochsInUse
+		return x.Proof
 	}
 	return nil
 }
@@ -2115,12 +2131,15 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x11GetAccountRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\".\n" +
 	"\x12GetAccountResponse\x12\x18\n" +
-	"\abalance\x18\x01 \x01(\x04R\abalance\"0\n" +
+	"\abalance\x18\x01 \x01(\x04R\abalance\"g\n" +
 	"\x12GetOperatorRequest\x12\x1a\n" +
-	"\bidentity\x18\x01 \x01(\fR\bidentity\"o\n" +
+	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x1d\n" +
+	"\n" +
+	"with_proof\x18\x02 \x01(\bR\twithProof\x12\x16\n" +
+	"\x06epochs\x18\x03 \x03(\x04R\x06epochs\"{\n" +
 	"\x13GetOperatorResponse\x124\n" +
-	"\boperator\x18\x01 \x01(\v2\x18.quorumglass.v1.OperatorR\boperator\x12\"\n" +
-	"\repochs_in_use\x18\x02 \x03(\x04R\vepochsInUse\"@\n" +
+	"\boperator\x18\x01 \x01(\v2\x18.quorumglass.v1.OperatorR\boperator\x12.\n" +
+	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"@\n" +
 	"\x14ListOperatorsRequest\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"c\n" +
@@ -2314,58 +2333,59 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	37, // 3: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
 	38, // 4: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
 	39, // 5: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	39, // 6: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	40, // 7: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	41, // 8: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	37, // 9: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	41, // 10: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	33, // 11: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	38, // 12: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	40, // 13: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	42, // 14: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	37, // 15: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	43, // 16: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	28, // 17: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	37, // 18: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	41, // 19: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	37, // 20: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 21: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 22: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	4,  // 23: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	6,  // 24: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	8,  // 25: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	10, // 26: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	12, // 27: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	14, // 28: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	16, // 29: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	18, // 30: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	20, // 31: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	22, // 32: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	24, // 33: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	26, // 34: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	29, // 35: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	31, // 36: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 37: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	3,  // 38: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	5,  // 39: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	7,  // 40: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	9,  // 41: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	11, // 42: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	13, // 43: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	15, // 44: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	17, // 45: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	19, // 46: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	21, // 47: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	23, // 48: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	25, // 49: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	27, // 50: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	30, // 51: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	32, // 52: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	37, // [37:53] is the sub-list for method output_type
-	21, // [21:37] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	37, // 6: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	39, // 7: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	40, // 8: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	41, // 9: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	37, // 10: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	41, // 11: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	33, // 12: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	38, // 13: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	40, // 14: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	42, // 15: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	37, // 16: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	43, // 17: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	28, // 18: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	37, // 19: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	41, // 20: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	37, // 21: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 22: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 23: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	4,  // 24: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	6,  // 25: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	8,  // 26: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	10, // 27: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	12, // 28: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	14, // 29: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	16, // 30: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	18, // 31: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	20, // 32: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	22, // 33: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	24, // 34: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	26, // 35: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	29, // 36: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	31, // 37: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 38: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	3,  // 39: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	5,  // 40: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	7,  // 41: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	9,  // 42: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	11, // 43: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	13, // 44: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	15, // 45: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	17, // 46: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	19, // 47: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	21, // 48: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	23, // 49: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	25, // 50: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	27, // 51: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	30, // 52: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	32, // 53: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	38, // [38:54] is the sub-list for method output_type
+	22, // [22:38] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }

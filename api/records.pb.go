@@ -244,6 +244,8 @@ type Job struct {
 	// How many accepted batches each member signed, in committee order.
 	BatchesSigned []uint32  `protobuf:"varint,15,rep,packed,name=batches_signed,json=batchesSigned,proto3" json:"batches_signed,omitempty"`
 	Anchors       []*Anchor `protobuf:"bytes,16,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	// The members that have reported that they can no longer decrypt.
+	Lost []uint32 `protobuf:"varint,25,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	// A milestone, between keyed and closed.
 	Sealed *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Roll   *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
@@ -391,6 +393,13 @@ func (x *Job) GetBatchesSigned() []uint32 {
 func (x *Job) GetAnchors() []*Anchor {
 	if x != nil {
 		return x.Anchors
+	}
+	return nil
+}
+
+func (x *Job) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -2147,7 +2156,7 @@ func (x *Closed) GetWithheld() []uint32 {
 }
 
 // Anchor names a member's commitment to its key share, proved during the voting.
-// No job needs one, but a share that rests on one is far quicker to prove.
+// A share that rests on one is far quicker to prove, and needs no epoch key.
 type Anchor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Member        uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -2200,6 +2209,140 @@ func (x *Anchor) GetHash() []byte {
 	return nil
 }
 
+// Lost records a member's report that it can no longer decrypt for a job.
+type Lost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Member        uint32                 `protobuf:"varint,2,opt,name=member,proto3" json:"member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lost) Reset() {
+	*x = Lost{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lost) ProtoMessage() {}
+
+func (x *Lost) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lost.ProtoReflect.Descriptor instead.
+func (*Lost) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Lost) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Lost) GetMember() uint32 {
+	if x != nil {
+		return x.Member
+	}
+	return 0
+}
+
+// Freed says that no job needs one of an operator's epoch keys any more, and none
+// ever will: the operator has a later key or has left, and each job that pinned
+// the key is final, has the operator's anchor, or has its report of a loss.
+type Freed struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs   int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Operator []byte                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The open jobs that pinned the key, with the operator's anchors. A long list
+	// is spread over several leaves, and each of them gives its whole length.
+	Anchors       []*Freed_Anchored `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	AnchorsInAll  uint32            `protobuf:"varint,5,opt,name=anchors_in_all,json=anchorsInAll,proto3" json:"anchors_in_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freed) Reset() {
+	*x = Freed{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freed) ProtoMessage() {}
+
+func (x *Freed) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freed.ProtoReflect.Descriptor instead.
+func (*Freed) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Freed) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Freed) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *Freed) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Freed) GetAnchors() []*Freed_Anchored {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *Freed) GetAnchorsInAll() uint32 {
+	if x != nil {
+		return x.AnchorsInAll
+	}
+	return 0
+}
+
 type Share struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Member    uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
@@ -2214,7 +2357,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2369,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2382,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Share) GetMember() uint32 {
@@ -2301,7 +2444,7 @@ type Final struct {
 
 func (x *Final) Reset() {
 	*x = Final{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2456,7 @@ func (x *Final) String() string {
 func (*Final) ProtoMessage() {}
 
 func (x *Final) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2469,7 @@ func (x *Final) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Final.ProtoReflect.Descriptor instead.
 func (*Final) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Final) GetTimeMs() int64 {
@@ -2403,7 +2546,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2558,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2571,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Payment) GetPayouts() []*Payment_Payout {
@@ -2462,6 +2605,8 @@ type Event struct {
 	//	*Event_Revoked
 	//	*Event_Enlarged
 	//	*Event_LeftInLine
+	//	*Event_Lost
+	//	*Event_Freed
 	//	*Event_Transferred
 	//	*Event_Operator
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
@@ -2473,7 +2618,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2630,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2643,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Event) GetJob() uint64 {
@@ -2614,6 +2759,24 @@ func (x *Event) GetLeftInLine() *LeftInLine {
 	return nil
 }
 
+func (x *Event) GetLost() *Lost {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Lost); ok {
+			return x.Lost
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetFreed() *Freed {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Freed); ok {
+			return x.Freed
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetTransferred() *Transferred {
 	if x != nil {
 		if x, ok := x.Kind.(*Event_Transferred); ok {
@@ -2687,8 +2850,16 @@ type Event_LeftInLine struct {
 	LeftInLine *LeftInLine `protobuf:"bytes,14,opt,name=left_in_line,json=leftInLine,proto3,oneof"`
 }
 
+type Event_Lost struct {
+	Lost *Lost `protobuf:"bytes,25,opt,name=lost,proto3,oneof"`
+}
+
+type Event_Freed struct {
+	// These belong to no job.
+	Freed *Freed `protobuf:"bytes,26,opt,name=freed,proto3,oneof"`
+}
+
 type Event_Transferred struct {
-	// These two belong to no job.
 	Transferred *Transferred `protobuf:"bytes,9,opt,name=transferred,proto3,oneof"`
 }
 
@@ -2718,6 +2889,10 @@ func (*Event_Enlarged) isEvent_Kind() {}
 
 func (*Event_LeftInLine) isEvent_Kind() {}
 
+func (*Event_Lost) isEvent_Kind() {}
+
+func (*Event_Freed) isEvent_Kind() {}
+
 func (*Event_Transferred) isEvent_Kind() {}
 
 func (*Event_Operator) isEvent_Kind() {}
@@ -2738,7 +2913,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2925,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2938,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -2815,7 +2990,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +3002,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +3015,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -2894,7 +3069,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3081,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3094,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -3010,7 +3185,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3022,7 +3197,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3035,7 +3210,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -3064,7 +3239,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3251,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3264,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -3121,7 +3296,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3308,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3321,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -3188,7 +3363,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3200,7 +3375,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3427,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3264,7 +3439,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3500,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3512,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,6 +3542,58 @@ func (x *Certificate_Signature) GetSignature() []byte {
 	return nil
 }
 
+type Freed_Anchored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Freed_Anchored) Reset() {
+	*x = Freed_Anchored{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Freed_Anchored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Freed_Anchored) ProtoMessage() {}
+
+func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Freed_Anchored.ProtoReflect.Descriptor instead.
+func (*Freed_Anchored) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{26, 0}
+}
+
+func (x *Freed_Anchored) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Freed_Anchored) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 type Payment_Payout struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -3377,7 +3604,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3616,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3629,7 @@ func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment_Payout.ProtoReflect.Descriptor instead.
 func (*Payment_Payout) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{27, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *Payment_Payout) GetAccount() []byte {
@@ -3432,7 +3659,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3671,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3684,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -3485,7 +3712,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xb4\x06\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xc8\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -3504,7 +3731,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06shares\x18\r \x03(\v2\x15.quorumglass.v1.ShareR\x06shares\x121\n" +
 	"\aturnout\x18\x0e \x01(\v2\x17.quorumglass.v1.TurnoutR\aturnout\x12%\n" +
 	"\x0ebatches_signed\x18\x0f \x03(\rR\rbatchesSigned\x120\n" +
-	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\x12.\n" +
+	"\aanchors\x18\x10 \x03(\v2\x16.quorumglass.v1.AnchorR\aanchors\x12\x12\n" +
+	"\x04lost\x18\x19 \x03(\rR\x04lost\x12.\n" +
 	"\x06sealed\x18\x11 \x01(\v2\x16.quorumglass.v1.SealedR\x06sealed\x12(\n" +
 	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\"4\n" +
@@ -3675,6 +3903,18 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\bwithheld\x18\x05 \x03(\rR\bwithheld\"4\n" +
 	"\x06Anchor\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"7\n" +
+	"\x04Lost\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06member\x18\x02 \x01(\rR\x06member\"\xe4\x01\n" +
+	"\x05Freed\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\fR\boperator\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x128\n" +
+	"\aanchors\x18\x04 \x03(\v2\x1e.quorumglass.v1.Freed.AnchoredR\aanchors\x12$\n" +
+	"\x0eanchors_in_all\x18\x05 \x01(\rR\fanchorsInAll\x1a0\n" +
+	"\bAnchored\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x8e\x01\n" +
 	"\x05Share\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x14\n" +
@@ -3699,7 +3939,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\x87\x06\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xe2\x06\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -3713,7 +3953,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\arevoked\x18\f \x01(\v2\x17.quorumglass.v1.RevokedH\x00R\arevoked\x126\n" +
 	"\benlarged\x18\r \x01(\v2\x18.quorumglass.v1.EnlargedH\x00R\benlarged\x12>\n" +
 	"\fleft_in_line\x18\x0e \x01(\v2\x1a.quorumglass.v1.LeftInLineH\x00R\n" +
-	"leftInLine\x12?\n" +
+	"leftInLine\x12*\n" +
+	"\x04lost\x18\x19 \x01(\v2\x14.quorumglass.v1.LostH\x00R\x04lost\x12-\n" +
+	"\x05freed\x18\x1a \x01(\v2\x15.quorumglass.v1.FreedH\x00R\x05freed\x12?\n" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
 	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperator\x12.\n" +
@@ -3796,7 +4038,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -3826,21 +4068,24 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*LeftInLine)(nil),            // 25: quorumglass.v1.LeftInLine
 	(*Closed)(nil),                // 26: quorumglass.v1.Closed
 	(*Anchor)(nil),                // 27: quorumglass.v1.Anchor
-	(*Share)(nil),                 // 28: quorumglass.v1.Share
-	(*Final)(nil),                 // 29: quorumglass.v1.Final
-	(*Payment)(nil),               // 30: quorumglass.v1.Payment
-	(*Event)(nil),                 // 31: quorumglass.v1.Event
-	(*Signed)(nil),                // 32: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 33: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 34: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 35: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 36: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 37: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 38: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 39: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 40: quorumglass.v1.Certificate.Signature
-	(*Payment_Payout)(nil),        // 41: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 42: quorumglass.v1.LogProof.Leaf
+	(*Lost)(nil),                  // 28: quorumglass.v1.Lost
+	(*Freed)(nil),                 // 29: quorumglass.v1.Freed
+	(*Share)(nil),                 // 30: quorumglass.v1.Share
+	(*Final)(nil),                 // 31: quorumglass.v1.Final
+	(*Payment)(nil),               // 32: quorumglass.v1.Payment
+	(*Event)(nil),                 // 33: quorumglass.v1.Event
+	(*Signed)(nil),                // 34: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 35: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 36: quorumglass.v1.Operator
+	(*LogHead)(nil),               // 37: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 38: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 39: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 40: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 41: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 42: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 43: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 44: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 45: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -3848,61 +4093,64 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	10, // 2: quorumglass.v1.Job.drawn:type_name -> quorumglass.v1.Drawn
 	15, // 3: quorumglass.v1.Job.keyed:type_name -> quorumglass.v1.Keyed
 	26, // 4: quorumglass.v1.Job.closed:type_name -> quorumglass.v1.Closed
-	29, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
-	30, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
+	31, // 5: quorumglass.v1.Job.final:type_name -> quorumglass.v1.Final
+	32, // 6: quorumglass.v1.Job.payment:type_name -> quorumglass.v1.Payment
 	14, // 7: quorumglass.v1.Job.dealings:type_name -> quorumglass.v1.Dealing
-	28, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
+	30, // 8: quorumglass.v1.Job.shares:type_name -> quorumglass.v1.Share
 	16, // 9: quorumglass.v1.Job.turnout:type_name -> quorumglass.v1.Turnout
 	27, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
 	24, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	4,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	32, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	34, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
 	7,  // 14: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
 	5,  // 15: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
 	2,  // 16: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
 	6,  // 17: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
 	5,  // 18: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	38, // 19: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	40, // 19: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
 	11, // 20: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
 	12, // 21: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
 	13, // 22: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
 	14, // 23: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	39, // 24: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	40, // 25: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	41, // 24: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	42, // 25: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
 	17, // 26: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
 	21, // 27: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
 	22, // 28: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
 	23, // 29: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
 	4,  // 30: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
 	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	1,  // 32: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	28, // 33: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	16, // 34: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	4,  // 35: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	41, // 36: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	8,  // 37: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	10, // 38: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	15, // 39: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	18, // 40: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	26, // 41: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	29, // 42: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	30, // 43: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	24, // 44: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	19, // 45: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	20, // 46: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	25, // 47: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	33, // 48: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	34, // 49: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	32, // 50: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	13, // 51: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	32, // 52: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	42, // 53: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	36, // 54: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	43, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	1,  // 33: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	30, // 34: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	16, // 35: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	4,  // 36: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	44, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	8,  // 38: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	10, // 39: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	15, // 40: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	18, // 41: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	26, // 42: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	31, // 43: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	32, // 44: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	24, // 45: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	19, // 46: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	20, // 47: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	25, // 48: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	28, // 49: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
+	29, // 50: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
+	35, // 51: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	36, // 52: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	34, // 53: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	13, // 54: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	34, // 55: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	45, // 56: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	38, // 57: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -3910,7 +4158,7 @@ func file_quorumglass_v1_records_proto_init() {
 	if File_quorumglass_v1_records_proto != nil {
 		return
 	}
-	file_quorumglass_v1_records_proto_msgTypes[28].OneofWrappers = []any{
+	file_quorumglass_v1_records_proto_msgTypes[30].OneofWrappers = []any{
 		(*Event_Requested)(nil),
 		(*Event_Drawn)(nil),
 		(*Event_Keyed)(nil),
@@ -3922,6 +4170,8 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Revoked)(nil),
 		(*Event_Enlarged)(nil),
 		(*Event_LeftInLine)(nil),
+		(*Event_Lost)(nil),
+		(*Event_Freed)(nil),
 		(*Event_Transferred)(nil),
 		(*Event_Operator)(nil),
 	}
@@ -3931,7 +4181,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -106,6 +106,7 @@ type Write struct {
 	//	*Write_Publish
 	//	*Write_Heartbeat
 	//	*Write_SetAnchor
+	//	*Write_ReportLoss
 	//	*Write_Revoke
 	//	*Write_Enlarge
 	//	*Write_CountLine
@@ -271,6 +272,15 @@ func (x *Write) GetSetAnchor() *SetAnchor {
 	return nil
 }
 
+func (x *Write) GetReportLoss() *ReportLoss {
+	if x != nil {
+		if x, ok := x.Action.(*Write_ReportLoss); ok {
+			return x.ReportLoss
+		}
+	}
+	return nil
+}
+
 func (x *Write) GetRevoke() *Revoke {
 	if x != nil {
 		if x, ok := x.Action.(*Write_Revoke); ok {
@@ -346,6 +356,10 @@ type Write_SetAnchor struct {
 	SetAnchor *SetAnchor `protobuf:"bytes,14,opt,name=set_anchor,json=setAnchor,proto3,oneof"`
 }
 
+type Write_ReportLoss struct {
+	ReportLoss *ReportLoss `protobuf:"bytes,25,opt,name=report_loss,json=reportLoss,proto3,oneof"`
+}
+
 type Write_Revoke struct {
 	Revoke *Revoke `protobuf:"bytes,15,opt,name=revoke,proto3,oneof"`
 }
@@ -379,6 +393,8 @@ func (*Write_Publish) isWrite_Action() {}
 func (*Write_Heartbeat) isWrite_Action() {}
 
 func (*Write_SetAnchor) isWrite_Action() {}
+
+func (*Write_ReportLoss) isWrite_Action() {}
 
 func (*Write_Revoke) isWrite_Action() {}
 
@@ -886,6 +902,52 @@ func (x *SetAnchor) GetHash() []byte {
 	return nil
 }
 
+// ReportLoss is a member's word that it can no longer decrypt for a job, and
+// signs no more of its batches. It cannot be taken back.
+type ReportLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLoss) Reset() {
+	*x = ReportLoss{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLoss) ProtoMessage() {}
+
+func (x *ReportLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
+func (*ReportLoss) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReportLoss) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
 // GiveShare has the share's proof attached.
 type GiveShare struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -900,7 +962,7 @@ type GiveShare struct {
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -968,7 +1030,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1042,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1055,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -1020,7 +1082,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1094,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1107,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
 }
 
 // Outcome is what an accepted write did.
@@ -1064,7 +1126,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1138,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1151,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -1128,7 +1190,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xcf\x06\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8e\a\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -1147,7 +1209,9 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\apublish\x18\f \x01(\v2\x17.quorumglass.v1.PublishH\x00R\apublish\x129\n" +
 	"\theartbeat\x18\r \x01(\v2\x19.quorumglass.v1.HeartbeatH\x00R\theartbeat\x12:\n" +
 	"\n" +
-	"set_anchor\x18\x0e \x01(\v2\x19.quorumglass.v1.SetAnchorH\x00R\tsetAnchor\x120\n" +
+	"set_anchor\x18\x0e \x01(\v2\x19.quorumglass.v1.SetAnchorH\x00R\tsetAnchor\x12=\n" +
+	"\vreport_loss\x18\x19 \x01(\v2\x1a.quorumglass.v1.ReportLossH\x00R\n" +
+	"reportLoss\x120\n" +
 	"\x06revoke\x18\x0f \x01(\v2\x16.quorumglass.v1.RevokeH\x00R\x06revoke\x123\n" +
 	"\aenlarge\x18\x10 \x01(\v2\x17.quorumglass.v1.EnlargeH\x00R\aenlarge\x12:\n" +
 	"\n" +
@@ -1178,7 +1242,10 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"1\n" +
 	"\tSetAnchor\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"s\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x1e\n" +
+	"\n" +
+	"ReportLoss\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"s\n" +
 	"\tGiveShare\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -1208,7 +1275,7 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
 	(*Write)(nil),       // 1: quorumglass.v1.Write
@@ -1222,37 +1289,39 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*CountLine)(nil),   // 9: quorumglass.v1.CountLine
 	(*Deal)(nil),        // 10: quorumglass.v1.Deal
 	(*SetAnchor)(nil),   // 11: quorumglass.v1.SetAnchor
-	(*GiveShare)(nil),   // 12: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 13: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 14: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 15: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 16: quorumglass.v1.JobSpec
-	(*EpochKey)(nil),    // 17: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 18: quorumglass.v1.Final
+	(*ReportLoss)(nil),  // 12: quorumglass.v1.ReportLoss
+	(*GiveShare)(nil),   // 13: quorumglass.v1.GiveShare
+	(*Publish)(nil),     // 14: quorumglass.v1.Publish
+	(*Heartbeat)(nil),   // 15: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),     // 16: quorumglass.v1.Outcome
+	(*JobSpec)(nil),     // 17: quorumglass.v1.JobSpec
+	(*EpochKey)(nil),    // 18: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 19: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	16, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	17, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
 	6,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
 	10, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	12, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	13, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	14, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	13, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	14, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	15, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
 	11, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
-	7,  // 11: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
-	8,  // 12: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
-	9,  // 13: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
-	17, // 14: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	17, // 15: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	18, // 16: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
+	7,  // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
+	8,  // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
+	9,  // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
+	18, // 15: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	18, // 16: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	19, // 17: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1273,6 +1342,7 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Publish)(nil),
 		(*Write_Heartbeat)(nil),
 		(*Write_SetAnchor)(nil),
+		(*Write_ReportLoss)(nil),
 		(*Write_Revoke)(nil),
 		(*Write_Enlarge)(nil),
 		(*Write_CountLine)(nil),
@@ -1283,7 +1353,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,8 @@ before this repository and is not in it.
 | Operators, gateways and clients | |
 |---|---|
 | [operator-keys](operator-keys.md) | an operator decrypts one total for each job |
+| [members-and-proof](members-and-proof.md) | a member believes no single replica; the seat as a core; lost keys |
+| [poll-secrets](poll-secrets.md) | erasing epoch keys while long polls stay open |
 | [keeping-ballots](keeping-ballots.md) | pieces, not copies |
 | [members-dial-out](members-dial-out.md) | streams from operators to gateways; who works out the root of the pieces |
 | [owed-receipts](owed-receipts.md) | two ways in which ballots that were owed a receipt were lost |

@@ -98,3 +98,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - operator: a stranger that declared bodies to the members and sent none chose a poll's winner. [Now](members-dial-out.md) they listen on nothing. Tests: `TestOperatorsListenOnNothing`, `TestAPollsOwnGateway`, `stream.TestAGatewayThatBreaksTheRulesLosesItsStream`.
 - gateway: a member that came back at a new address was not found for 3 s. Tests: `members.TestTheLatestStreamIsUsed`, `stream.TestADeadStreamIsReplacedNearAClose`.
 - gateway: it dialled any address that an operator registered, and showed the voter the error. Nobody dials an operator now. Test of the members' side: `stream.TestPrivateAddressesAreNotDialled`.
+- operator: [one replica's word](members-and-proof.md) made members decrypt for invented polls, open a forged slice, and erase their keys. Tests: `TestOneLiar`, `seat.TestNothingIsDoneWithoutProof`.
+- operator: one replica's unsigned head of the log stopped an operator for good. Test: `TestOneLiar`.
+- operator: members that had lost their keys went on signing batches. Tests: `TestAMemberThatLostItsKeySaysSoAndSignsNothing`, `TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain`.
+- operator: [one long poll](poll-secrets.md) kept the keys of its epoch's finished polls on disk, and a leaving operator never renewed its key. Tests: `TestAPollOutlivesItsEpochKeys`, `TestALeavingOperatorGoesOnErasingKeys`, the lab's `secrecy`.
+- ledgerclient: one replica's reading moved the time by 90 days, and its word replaced the others' addresses. Tests: `TestTimeTakesKReplicas`, `TestAReportedAddressIsOnlyACandidate`.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A summary is a poll in one line.
@@ -61,6 +62,8 @@ type pollView struct {
 	Refund          uint64         `json:"refund"`
 	Questions       []questionView `json:"questions"`
 	Committee       []memberView   `json:"committee"`
+	CanDecrypt      int            `json:"can_decrypt"`
+	Warning         string         `json:"warning,omitempty"`
 
 	explanation string
 }
@@ -80,6 +83,7 @@ type memberView struct {
 	Batches  uint32   `json:"batches_signed"`
 	Shared   bool     `json:"gave_share"`
 	Absent   bool     `json:"absent"`
+	LostKey  bool     `json:"lost_key"`
 	Paid     uint64   `json:"paid"`
 }
 
@@ -101,6 +105,8 @@ func newPollView(job *api.Job) pollView {
 		Refund:          job.GetPayment().GetRefund(),
 		Questions:       newQuestionViews(spec),
 		Committee:       []memberView{},
+		CanDecrypt:      job.CanDecrypt(),
+		Warning:         describeDanger(job),
 		explanation:     describeProgress(job),
 	}
 	if v.Failure != "" {
@@ -135,6 +141,7 @@ func newMemberView(job *api.Job, index int) memberView {
 		Dealt:    slices.ContainsFunc(job.GetDealings(), func(d *api.Dealing) bool { return d.GetMember() == member }),
 		Shared:   slices.ContainsFunc(job.GetShares(), func(s *api.Share) bool { return s.GetMember() == member }),
 		Absent:   slices.Contains(job.GetFinal().GetAbsent(), member),
+		LostKey:  job.HasLost(int(member)),
 	}
 	if signed := job.GetBatchesSigned(); index < len(signed) {
 		v.Batches = signed[index]
@@ -161,9 +168,15 @@ func (v pollView) writeText(w io.Writer) {
 		}
 		fmt.Fprintf(w, "Ballots\t%d of %d, weighing %d; it takes %d to decrypt\n", v.Ballots, v.Voters, v.Weight, v.MinBallots)
 		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))
+		if len(v.Committee) > 0 && v.Ended.IsZero() {
+			fmt.Fprintf(w, "Members\t%d of %d can still decrypt; it takes %d\n", v.CanDecrypt, len(v.Committee), v.Threshold)
+		}
 		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
 		fmt.Fprintf(w, "Requester\t%s\n", v.Requester)
 	})
+	if v.Warning != "" {
+		fmt.Fprintf(w, "\nWarning: %s\n", v.Warning)
+	}
 	writeQuestions(w, v.Questions)
 	if len(v.Committee) == 0 {
 		return
@@ -175,6 +188,17 @@ func (v pollView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "  %d\t%s\t%d\t%s\n", m.Member, m.Operator.short(), m.Paid, m.work())
 		}
 	})
+}
+
+func describeDanger(job *api.Job) string {
+	lost, spare := count(uint32(len(job.GetLost())), "member"), job.CanDecrypt()-int(job.Spec().GetThreshold())
+	switch records.DangerOf(job) {
+	case records.AtRisk:
+		return fmt.Sprintf("%s can no longer decrypt. The poll will fail if it loses %s.", lost, count(uint32(spare+1), "more member"))
+	case records.Doomed:
+		return fmt.Sprintf("%s can no longer decrypt, which leaves too few. The poll takes no more ballots and will fail: open a new one.", lost)
+	}
+	return ""
 }
 
 func (v pollView) describeFee() string {
@@ -197,6 +221,9 @@ func (m memberView) work() string {
 	}
 	if m.Shared {
 		done = append(done, "share")
+	}
+	if m.LostKey {
+		done = append(done, "lost its key")
 	}
 	if m.Absent {
 		done = append(done, "missed the deadline")

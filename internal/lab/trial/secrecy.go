@@ -1,72 +1,174 @@
 package trial
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/relay"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
-// Secrecy robs a network three times, and tries in the same way each time to
-// open single ballots with what it took.
-func Secrecy(profile string) *Trial {
-	t := New("secrecy", profile, Polls(1, 12, 8))
-	t.OperatorFlags = []string{"--epoch", "5s", "--log-level", "debug"}
-	// The poll is kept from ending, and so its keys from being erased, until they are stolen.
-	t.Script.Holds = []relay.Hold{{Job: 1}}
-	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
-		job, err := Reach(ctx, scene, 0, api.Stage_STAGE_PUBLISHING)
-		if err != nil {
-			return err
-		}
-		thief, err := newThief(ctx, scene, job)
-		if err != nil {
-			return err
-		}
-		operators := scene.Network.Operators
-		few, oneMore := steal(folders(operators[:Threshold-1])...), steal(folders(operators[Threshold-1:Threshold])...)
-		if err := scene.Relay.Release(t.Script.Holds[0]); err != nil {
-			return err
-		}
-		if _, err := Reach(ctx, scene, 0, api.Stage_STAGE_COMPLETE); err != nil {
-			return err
-		}
-		// All but the operators' own folders: the replicas' keys and data, and every log.
-		rest := slices.DeleteFunc(mustGlob(scene.Network.Dir), func(path string) bool { return slices.Contains(folders(operators), path) })
-		few = append(few, steal(rest...)...)
-		t.rob(thief, "t-1 members' folders, the ledger's, and all logs", few, Threshold-1)
-		t.rob(thief, "the same, and one more member's folders", slices.Concat(few, oneMore), Threshold)
+// The polls of Secrecy, in order. They are drawn together, and so pin the same epoch keys.
+const (
+	brief = iota
+	lasting
+)
 
-		erasing, cancel := context.WithTimeout(ctx, 30*time.Second)
-		defer cancel()
-		until(erasing, "the keys are erased", func() (bool, error) { // if they are not, the theft will show it
-			time.Sleep(200 * time.Millisecond)
-			return len(thief.keysIn(steal(folders(operators)...))) == 0, nil
-		})
-		t.rob(thief, "every folder and log, once the epoch is over", steal(scene.Network.Dir), 0)
-		return nil
+// Secrecy robs a network again and again, and tries in the same way each time to
+// open single ballots with what it took. One poll ends soon. The other stays open
+// over many epochs, and through a restart of all its members.
+func Secrecy(profile string) *Trial {
+	t := New("secrecy", profile, Polls(1, 12, 8), Polls(1, 12, 50))
+	t.OperatorFlags = []string{"--epoch", "5s", "--log-level", "debug"}
+	// The brief poll is kept from ending, and so its secrets from being erased, until they are stolen.
+	t.Script.Holds = []relay.Hold{{Job: 1}, {Job: 2}} // it may have either number
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		keys, err := pinnedKeys(ctx, scene)
+		if err != nil {
+			return err
+		}
+		early, err := t.robBriefPoll(ctx, scene, keys[brief])
+		if err != nil {
+			return err
+		}
+		return t.robLastingPoll(ctx, scene, keys[lasting], early)
 	}
 	return t
+}
+
+// pinnedKeys copies every epoch key that it sees until both polls are drawn, and
+// returns those of their committees. Afterwards would be too late.
+func pinnedKeys(ctx context.Context, scene *lab.Scene) (pinned [2][]*bfv.OperatorSecret, err error) {
+	seen := make(map[bfv.Digest]*bfv.OperatorSecret)
+	err = until(ctx, "both polls are drawn", func() (bool, error) {
+		drawn := scene.Tracker.Job(brief).GetDrawn() != nil && scene.Tracker.Job(lasting).GetDrawn() != nil
+		for _, node := range scene.Network.Operators {
+			ring, err := openRing(scene, node)
+			if err != nil {
+				return false, err
+			}
+			for _, epoch := range ring.Epochs() {
+				if key := ring.Key(epoch); key != nil {
+					seen[key.Digest] = key.Secret
+				}
+			}
+		}
+		return drawn, nil
+	})
+	for poll := range pinned {
+		for _, member := range scene.Tracker.Job(poll).GetDrawn().GetCommittee() {
+			pinned[poll] = append(pinned[poll], seen[bfv.Digest(member.GetKey().GetDigest())])
+		}
+		if err == nil && slices.Contains(pinned[poll], nil) {
+			err = errors.New("a pinned key was never seen on a disk")
+		}
+	}
+	return pinned, err
+}
+
+func (t *Trial) robBriefPoll(ctx context.Context, scene *lab.Scene, keys []*bfv.OperatorSecret) (*thief, error) {
+	job, err := Reach(ctx, scene, brief, api.Stage_STAGE_PUBLISHING)
+	if err != nil {
+		return nil, err
+	}
+	thief, err := newThief(ctx, scene, brief, job, keys)
+	if err != nil {
+		return nil, err
+	}
+	operators := scene.Network.Operators
+	few, oneMore := steal(folders(operators[:Threshold-1])...), steal(folders(operators[Threshold-1:Threshold])...)
+	for _, hold := range t.Script.Holds {
+		if err := scene.Relay.Release(hold); err != nil {
+			return nil, err
+		}
+	}
+	if _, err := Reach(ctx, scene, brief, api.Stage_STAGE_COMPLETE); err != nil {
+		return nil, err
+	}
+	// All but the operators' own folders: the replicas' keys and data, and every log.
+	rest := slices.DeleteFunc(mustGlob(scene.Network.Dir), func(path string) bool { return slices.Contains(folders(operators), path) })
+	few = append(few, steal(rest...)...)
+	t.rob(thief, "t-1 members' folders, the ledger's, and all logs", few, Threshold-1)
+	t.rob(thief, "the same, and one more member's folders", slices.Concat(few, oneMore), Threshold)
+	return thief, nil
+}
+
+func (t *Trial) robLastingPoll(ctx context.Context, scene *lab.Scene, keys []*bfv.OperatorSecret, early *thief) error {
+	early.awaitErasure(ctx, scene)
+	loot := steal(scene.Network.Dir)
+	response, err := scene.Ledger.GetJob(ctx, &api.GetJobRequest{Id: scene.Tracker.Job(lasting).GetId()})
+	if err != nil {
+		return err
+	}
+	job, shared := response.GetJob(), 0
+	for _, key := range keys {
+		if slices.Contains(early.secrets, key) {
+			shared++
+		}
+	}
+	t.Expect(job.GetStage() == api.Stage_STAGE_VOTING && shared >= Threshold, "a second poll stays open on the same epoch keys",
+		"it is %s, and pins %d of the first one's keys", job.GetStage().Name(), shared)
+	t.rob(early, "every folder and log, against the finished poll", loot, 0)
+	thief, err := newThief(ctx, scene, lasting, job, keys)
+	if err != nil {
+		return err
+	}
+	t.rob(thief, "the same, against the open poll", loot, Members)
+
+	for _, fault := range killAll(scene) {
+		fault.End()
+	}
+	if job, err = Reach(ctx, scene, lasting, api.Stage_STAGE_COMPLETE); err != nil {
+		return err
+	}
+	epochs, err := epochsSinceDraw(ctx, scene, job)
+	t.Expect(err == nil && epochs >= 3, "the open poll completes after all its members restart", "each has had %d or more keys since%s", epochs, Problem(err))
+	thief.job = job
+	thief.awaitErasure(ctx, scene)
+	t.rob(thief, "every folder and log, once that poll has ended", steal(scene.Network.Dir), 0)
+	return nil
+}
+
+func killAll(scene *lab.Scene) (kills []*faults.Fault) {
+	for _, node := range Operators(scene, 1, Members) {
+		kills = append(kills, scene.Begin(workload.Kill, node))
+	}
+	return kills
+}
+
+// epochsSinceDraw returns the fewest times that one of a job's members has changed its key.
+func epochsSinceDraw(ctx context.Context, scene *lab.Scene, job *api.Job) (uint64, error) {
+	fewest := uint64(math.MaxUint64)
+	for _, member := range job.GetDrawn().GetCommittee() {
+		operator, err := scene.Client.Operator(ctx, member.GetOperator())
+		if err != nil {
+			return 0, err
+		}
+		fewest = min(fewest, operator.GetKey().GetEpoch()-member.GetKey().GetEpoch())
+	}
+	return fewest, nil
+}
+
+// awaitErasure gives up in silence: if the secrets are still there, the theft will show it.
+func (t *thief) awaitErasure(ctx context.Context, scene *lab.Scene) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	until(ctx, "the secrets are erased", func() (bool, error) {
+		time.Sleep(200 * time.Millisecond)
+		return len(t.keysIn(steal(folders(scene.Network.Operators)...))) == 0, nil
+	})
 }
 
 func mustGlob(dir string) []string {
@@ -105,7 +207,7 @@ func (t *Trial) rob(thief *thief, what string, loot [][]byte, wantKeys int) {
 		wantOpened = len(thief.ballots)
 	}
 	t.Expect(err == nil && len(thief.ballots) > 0 && len(keys) == wantKeys && opened == wantOpened, what,
-		"%d files of %d MB hold %d keys, which open %d of %d ballots%s", len(loot), size>>20, len(keys), opened, len(thief.ballots), Problem(err))
+		"%d files of %d MB hold %d members' secrets, which open %d of %d ballots%s", len(loot), size>>20, len(keys), opened, len(thief.ballots), Problem(err))
 }
 
 // Problem describes an error, if there is one, at the end of a finding.
@@ -114,134 +216,4 @@ func Problem(err error) string {
 		return ""
 	}
 	return fmt.Sprintf(" (%v)", err)
-}
-
-// A thief has all that is public of a poll. It also has two gifts, so that it
-// cannot fail for want of skill: it knows a member's key on sight, in any file,
-// and it knows a voter's vote when it has found it.
-type thief struct {
-	job     *api.Job
-	context *bfv.Job
-	slices  [][]byte
-	ballots []*ballot.Ballot
-
-	secrets []*bfv.OperatorSecret // by member, from 0
-	votes   map[uint32][]uint64
-}
-
-func newThief(ctx context.Context, scene *lab.Scene, job *api.Job) (*thief, error) {
-	opened, err := scene.Client.Open(ctx, job.GetId())
-	if err != nil {
-		return nil, err
-	}
-	crypto := opened.Crypto()
-	t := &thief{job: job, context: crypto.Job, votes: map[uint32][]uint64{}}
-	request := &api.GetSlicesRequest{Job: job.GetId()}
-	for i, m := range job.GetDrawn().GetCommittee() {
-		key, err := PinnedKey(scene, m)
-		if err != nil {
-			return nil, err
-		}
-		t.secrets, request.Members = append(t.secrets, key), append(request.Members, uint32(i+1))
-	}
-	response, err := scene.Ledger.GetSlices(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	t.slices = response.GetSlices()
-
-	submissions := scene.Plan.Polls[0].Submissions()
-	gateway := apiconnect.NewGatewayServiceClient(http.DefaultClient, scene.Network.GatewayURLs()[0], rpc.ClientOptions())
-	for number := range job.GetTurnout().GetBatches() {
-		batch, err := gateway.GetBallots(ctx, &api.GetBallotsRequest{Job: job.GetId(), Batch: number})
-		if err != nil {
-			return nil, err
-		}
-		for _, data := range batch.GetBallots() {
-			b, err := crypto.Verify(data)
-			if err != nil {
-				return nil, err
-			}
-			t.ballots = append(t.ballots, b)
-			voter, answers := bfv.Voter{Weight: b.Weight, Group: b.Group}, []client.Answer{submissions[b.Serial].Answer}
-			t.votes[b.Serial], err = t.context.Params().Counts(voter, answers)
-			if err != nil {
-				return nil, err
-			}
-		}
-	}
-	return t, nil
-}
-
-// PinnedKey reads from a member's own folder the epoch key that its job pinned.
-func PinnedKey(scene *lab.Scene, m *api.Member) (*bfv.OperatorSecret, error) {
-	network, err := records.NewNetwork(scene.Network.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	dir := scene.Network.Operator(m.GetOperator()).KeysDir
-	ring, err := keyring.Open(dir, network.Profile, network.ID)
-	if errors.Is(err, fs.ErrNotExist) { // the member erased another epoch's key between the listing and the reading
-		ring, err = keyring.Open(dir, network.Profile, network.ID)
-	}
-	if err != nil {
-		return nil, err
-	}
-	key := ring.Key(m.GetKey().GetEpoch())
-	if key == nil {
-		return nil, errors.New("a member no longer has the key that its job pinned")
-	}
-	return key.Secret, nil
-}
-
-// keysIn returns the members whose keys are in the loot, as bytes or as text.
-func (t *thief) keysIn(loot [][]byte) (members []int) {
-	for i, secret := range t.secrets {
-		seed := secret.Seed()
-		forms := []string{
-			string(seed), hex.EncodeToString(seed), fmt.Sprint(seed),
-			base64.RawStdEncoding.EncodeToString(seed), base64.RawURLEncoding.EncodeToString(seed),
-		}
-		if slices.ContainsFunc(loot, func(file []byte) bool {
-			return slices.ContainsFunc(forms, func(form string) bool { return bytes.Contains(file, []byte(form)) })
-		}) {
-			members = append(members, i+1)
-		}
-	}
-	return members
-}
-
-// open decrypts each ballot with the given members' keys, and counts those that
-// it gets right. It tries the keys alone, and with the others' published shares
-// of the total to make up a threshold.
-func (t *thief) open(members []int) (opened int, err error) {
-	for _, b := range t.ballots {
-		var values []bfv.MemberValue
-		for _, number := range members {
-			prover, err := t.context.PrepareShare(bfv.Digest(t.job.GetKeyed().GetKeyDigest()), number, t.secrets[number-1], t.slices[number-1])
-			if err != nil {
-				return 0, err
-			}
-			share, err := prover.Finish(b.Ciphertext, nil)
-			if err != nil {
-				return 0, err
-			}
-			values = append(values, bfv.MemberValue{Member: number, Value: share.Value})
-		}
-		alone := len(values)
-		for _, share := range t.job.GetShares() {
-			if number := int(share.GetMember()); len(values) < Threshold && !slices.Contains(members, number) {
-				values = append(values, bfv.MemberValue{Member: number, Value: share.GetValue()})
-			}
-		}
-		if slices.ContainsFunc([][]bfv.MemberValue{values[:alone], values}, func(values []bfv.MemberValue) bool {
-			params := *t.context.Params()
-			params.Threshold = len(values)                            // or it would not even try
-			counts, _ := params.Tally(b.Ciphertext.C0(), nil, values) // what it cannot decode it has not opened
-			return slices.Equal(counts, t.votes[b.Serial])
-		}) {
-			opened++
-		}
-	}
-	return opened, nil
 }

@@ -42,8 +42,8 @@ func TestAnOperatorThatHasLeftIsStillKnown(t *testing.T) {
 	}
 	check := func(left bool, epoch uint64) {
 		t.Helper()
-		got := must(c.client.GetOperator(c.ctx, &api.GetOperatorRequest{Identity: keyfile.Public(m.key)}))
-		if got.Operator.Left != left || got.Operator.Key.Epoch != epoch || (len(got.EpochsInUse) == 0) != left {
+		got := must(c.client.GetOperator(c.ctx, &api.GetOperatorRequest{Identity: keyfile.Public(m.key), WithProof: true, Epochs: []uint64{epoch}}))
+		if got.Operator.Left != left || got.Operator.Key.Epoch != epoch || (len(got.Proof.Leaves) == 2) != left {
 			t.Fatalf("got %v, want epoch %d and left: %v", got, epoch, left)
 		}
 	}

@@ -88,23 +88,6 @@ func (n *node) GetAccount(ctx context.Context, request *api.GetAccountRequest) (
 	return &api.GetAccountResponse{Balance: n.state.Balance(request.Account)}, nil
 }
 
-func (n *node) GetOperator(ctx context.Context, request *api.GetOperatorRequest) (*api.GetOperatorResponse, error) {
-	if err := checkKey("identity", request.Identity); err != nil {
-		return nil, err
-	}
-	if err := n.barrier(ctx); err != nil {
-		return nil, err
-	}
-	operator, epochs, err := n.state.Operator(ctx, request.Identity)
-	if err != nil {
-		return nil, named(err)
-	}
-	if operator == nil {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "%x has never registered as an operator", request.Identity)
-	}
-	return &api.GetOperatorResponse{Operator: operator, EpochsInUse: epochs}, nil
-}
-
 func (n *node) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
 	if err := checkOptionalKey("page", request.Page); err != nil {
 		return nil, err

@@ -23,28 +23,28 @@ func (p *testPoll) awaitAnchors(count int) {
 	})
 }
 
-func TestSharesAreAnchoredUnlessTheMemberRestarted(t *testing.T) {
+func TestSharesAreAnchoredEvenIfTheMemberRestarted(t *testing.T) {
 	n := start(t, devnet.Config{}, 3)
 	p := n.open(3, 3, anchoringTime, patience)
 	p.vote(1, 2)
 	p.awaitAnchors(3)
-	const restarted = 2
-	n.restart(func(*devnet.Node) {}, p.members[restarted-1])
+	n.restart(func(*devnet.Node) {}, p.members[1])
 	p.expectTally()
+	p.expectAnchoredShares()
+}
 
+func (p *testPoll) expectAnchoredShares() {
+	p.t.Helper()
 	job := p.job()
 	for _, share := range job.Final.Shares {
-		want := job.AnchorOf(int(share.Member))
-		if share.Member == restarted {
-			want = nil
-		}
-		if !bytes.Equal(share.AnchorHash, want) {
-			t.Errorf("member %d's share rests on anchor %x, want %x", share.Member, share.AnchorHash, want)
+		if want := job.AnchorOf(int(share.Member)); want == nil || !bytes.Equal(share.AnchorHash, want) {
+			p.t.Errorf("member %d's share rests on anchor %x, want %x", share.Member, share.AnchorHash, want)
 		}
 	}
 }
 
-// Those who have anchored are first in line for a share, and here none has its opening.
+// Those who have anchored are first in line for a share, and here three stay down
+// while the rest come back with nothing prepared.
 func TestAPollOutlivesTheMembersThatAnchored(t *testing.T) {
 	n := start(t, devnet.Config{}, 7)
 	p := n.open(7, 4, anchoringTime, patience)

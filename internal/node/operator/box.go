@@ -38,7 +38,7 @@ type ballotBox struct {
 	recent, older map[uint32]ballot.Entry // verified ballots, by serial
 }
 
-// box returns the box of a job that is voting and has this operator as a member.
+// box returns the box of a job whose batches this member may sign now.
 func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 	c.mu.Lock()
 	box := c.boxes[job]
@@ -61,6 +61,9 @@ func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 		return nil, box.err
 	case box.closed.Load():
 		return nil, errClosed(job)
+	}
+	if err := c.seats.mayCertify(job); err != nil {
+		return nil, err
 	}
 	box.idle.Reset(boxIdle)
 	return box, nil
@@ -91,23 +94,33 @@ func (c *certifier) load(job uint64, box *ballotBox) {
 	c.loading--
 }
 
+// fill takes the job's key only with the log's proof. It does not wait for the
+// watch, which may be behind the gateway's.
 func (c *certifier) fill(ctx context.Context, id uint64, box *ballotBox) error {
-	response, err := c.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
-	if err != nil {
+	var record provedRecord
+	err := c.askAround(ctx, func(ctx context.Context) (err error) {
+		record, err = c.fetch(ctx, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+		switch stage := record.Proved.GetStage(); {
+		case err != nil || stage > api.Stage_STAGE_VOTING:
+			return err
+		case stage < api.Stage_STAGE_VOTING:
+			return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", id)
+		}
+		box.poll, err = c.network.Poll(record.Proved, record.key)
 		return err
-	}
-	job := response.GetJob()
+	})
+	job := record.Proved
 	box.member, box.closesMs = job.MemberNumber(c.public), job.Spec().GetClosesMs()
 	switch {
-	case job.GetStage() < api.Stage_STAGE_VOTING:
-		return api.Refuse(api.Reason_REASON_TOO_EARLY, "job %d has no key yet", id)
+	case err != nil:
+		return err
 	case box.member == 0:
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this operator is not on the committee of job %d", id)
 	case job.Stage > api.Stage_STAGE_VOTING:
 		return errClosed(id)
 	}
-	box.poll, err = c.network.Poll(job, response.Key)
-	return err
+	c.seats.tell(id, record.News, nil)
+	return nil
 }
 
 func (c *certifier) drop(job uint64, box *ballotBox) {

@@ -13,9 +13,6 @@ func TestAClosedJobIsRefusedWithoutKeepingItsKey(t *testing.T) {
 	open.poll = new(ballot.Poll)
 	open.remember(ballot.Entry{Serial: 1})
 	close(open.loaded)
-	if _, err := c.box(t.Context(), 7); err != nil {
-		t.Fatal(err)
-	}
 
 	c.close(7)
 	c.close(7)

@@ -72,6 +72,9 @@ func (c *certifier) certify(ctx context.Context, job uint64, gateway int, ballot
 	if err := c.keep(job, piecestore.Piece{Batch: id, Serials: serials, Gateway: uint8(gateway), Data: *buffer}); err != nil {
 		return nil, err
 	}
+	if err := c.seats.mayCertify(job); err != nil { // time has passed
+		return nil, err
+	}
 	c.metrics.ballots.Add(float64(len(serials)))
 	return ballot.SignBatch(c.identity, id), nil
 }

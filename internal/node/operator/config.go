@@ -25,7 +25,7 @@ const (
 // Config is what an operator runs with. Genesis, KeysDir and DataDir are required.
 type Config struct {
 	Genesis *genesis.Genesis
-	// KeysDir holds [IdentityFile], the epoch keys and the record of answered totals.
+	// KeysDir holds [IdentityFile], the epoch keys, long polls' openings, and the record of answered totals.
 	KeysDir string
 	// DataDir holds pieces of ballots. It may be empty or out of date.
 	DataDir string
@@ -39,8 +39,8 @@ type Config struct {
 
 	// Epoch is how long one lattice key is offered to new jobs.
 	Epoch time.Duration
-	// SpareDelay is how long the members beyond the threshold wait before they
-	// deal or give a share.
+	// SpareDelay is how long spare members wait before they deal or give a share.
+	// Like BackupDelay, it grows with the round trip to the ledger.
 	SpareDelay time.Duration
 	// BackupDelay is how long each backup waits for the publisher before it.
 	BackupDelay time.Duration

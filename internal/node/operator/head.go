@@ -12,8 +12,8 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
-	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // headFile is in the keys folder, because the data folder may be rolled back.
@@ -30,22 +30,17 @@ const (
 // no longer write-once, and answering them could expose ballots.
 var ErrContradicted = errors.New("the ledger contradicts its own earlier log")
 
-// logHead is the longest log that this operator has seen.
+// logHead is the longest log that this operator has seen under a signed checkpoint.
 type logHead struct {
 	path string
-	log  *evidence.Network
 
 	mu          sync.Mutex
 	tree, saved tlog.Tree
 }
 
-func loadHead(path string, g *genesis.Genesis) (*logHead, error) {
-	log, err := evidence.NewNetwork(g)
-	if err != nil {
-		return nil, err
-	}
+func loadHead(path string) (*logHead, error) {
 	tree, err := readHead(path)
-	return &logHead{path: path, log: log, tree: tree, saved: tree}, err
+	return &logHead{path: path, tree: tree, saved: tree}, err
 }
 
 // readHead takes a missing or damaged file for a log of which nothing is known.
@@ -79,15 +74,7 @@ func (h *logHead) get() tlog.Tree {
 	return h.tree
 }
 
-// follow takes a head from a stream that checkLedger has vouched for. A shorter
-// log is a replica that lags.
-func (h *logHead) follow(head *api.LogHead) error {
-	if len(head.GetRoot()) != tlog.HashSize {
-		return nil
-	}
-	return h.advance(tlog.Tree{N: int64(head.Size), Hash: tlog.Hash(head.Root)})
-}
-
+// advance takes the tree of a signed checkpoint. A shorter one is only older.
 func (h *logHead) advance(tree tlog.Tree) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -98,15 +85,6 @@ func (h *logHead) advance(tree tlog.Tree) error {
 		return h.contradiction(fmt.Errorf("its first %d events have changed", tree.N))
 	}
 	return nil
-}
-
-// extend takes the answer to a linearizable GetCheckpoint since an earlier head.
-func (h *logHead) extend(earlier tlog.Tree, response *api.GetCheckpointResponse) error {
-	now, err := h.log.Extends(earlier, response)
-	if err != nil {
-		return h.contradiction(err)
-	}
-	return h.advance(now)
 }
 
 func (h *logHead) contradiction(how error) error {
@@ -143,14 +121,46 @@ func (n *node) saveHead() {
 	}
 }
 
-// checkLedger has the ledger prove that its log extends the one last seen.
+// checkLedger has the ledger prove that its log extends the one last seen. A
+// replica that cannot may be lying, so it takes k of them to stop the operator.
 func (n *node) checkLedger(ctx context.Context) error {
 	earlier := n.head.get()
-	response, err := persist(ctx, func() (*api.GetCheckpointResponse, error) {
-		return n.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(earlier.N)})
-	})
-	if err != nil {
-		return err
+	request := &api.GetCheckpointRequest{SinceSize: uint64(earlier.N)}
+	for {
+		response, err := persist(ctx, func() (*api.GetCheckpointResponse, error) { return n.ledger.GetCheckpoint(ctx, request) })
+		if err == nil {
+			if tree, err := n.network.Extends(earlier, response); err == nil {
+				return n.head.advance(tree)
+			}
+		}
+		if done, err := n.checkEachReplica(ctx, earlier); done {
+			return err
+		}
+		if err := sleep.For(ctx, retryPause); err != nil {
+			return err
+		}
 	}
-	return n.head.extend(earlier, response)
+}
+
+// checkEachReplica is done once one replica's log extends the earlier, or if k of them answer and none does.
+func (n *node) checkEachReplica(ctx context.Context, earlier tlog.Tree) (done bool, err error) {
+	var failures []error
+	for i := range n.config.Genesis.Replicas {
+		ctx, cancel := context.WithTimeout(hedge.Pin(ctx, i), watchKeepalive)
+		response, err := n.ledger.GetCheckpoint(ctx, &api.GetCheckpointRequest{SinceSize: uint64(earlier.N)})
+		cancel()
+		if err != nil {
+			continue
+		}
+		tree, err := n.network.Extends(earlier, response)
+		if err == nil {
+			return true, n.head.advance(tree)
+		}
+		n.refuseProof(fmt.Sprintf("replica %d's log", i+1), err)
+		failures = append(failures, err)
+	}
+	if len(failures) < n.config.Genesis.Attesters() {
+		return false, nil
+	}
+	return true, n.head.contradiction(failures[0])
 }

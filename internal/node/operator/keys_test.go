@@ -1,6 +1,9 @@
 package operator_test
 
 import (
+	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,15 +15,17 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-func (n *network) epochs(node *devnet.Node) []uint64 {
+func (n *network) ring(node *devnet.Node) *keyring.Ring {
 	for {
 		// The operator may erase a key between the listing and the reading.
-		if ring, err := keyring.Open(node.KeysDir, bfv.Toy, n.Genesis.ID()); !os.IsNotExist(err) {
+		if ring, err := keyring.Open(node.KeysDir, bfv.Toy, n.Genesis.ID()); !errors.Is(err, fs.ErrNotExist) {
 			n.check(err)
-			return ring.Epochs()
+			return ring
 		}
 	}
 }
@@ -34,41 +39,104 @@ func (n *network) expectExit(node *devnet.Node, want string) {
 	}
 }
 
-func TestOldKeysLastExactlyAsLongAsTheirJobs(t *testing.T) {
+func TestAPollOutlivesItsEpochKeys(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
-	p := n.open(2, 2, briefly, patience)
+	p := n.open(2, 2, anchoringTime, patience)
 	p.vote(1, 3)
-	member, pinned := p.members[0], p.job().Drawn.Committee[0].Key.Epoch
-
-	n.eventually("a later epoch came and went", func() bool {
-		epochs := n.epochs(member)
-		return slices.Max(epochs) > pinned+1 && !slices.Contains(epochs, pinned+1)
-	})
-	if !slices.Contains(n.epochs(member), pinned) && !p.job().Stage.Final() {
-		t.Fatal("a key was erased while its job was open")
+	for i, member := range p.members {
+		pinned := p.job().Drawn.Committee[i].Key.Epoch
+		n.eventually("the pinned epoch and two more were erased", func() bool { return n.ring(member).Epochs()[0] > pinned+2 })
+		if stage := p.job().Stage; stage != api.Stage_STAGE_VOTING || !slices.Equal(n.ring(member).Polls(), []uint64{p.id}) {
+			t.Fatalf("the poll is %s, and a member keeps the secrets of %v", stage.Name(), n.ring(member).Polls())
+		}
 	}
-	n.restart(func(*devnet.Node) {}, member)
+	n.restart(func(*devnet.Node) {}, p.members...)
+	p.vote(1, 2)
 	p.expectTally()
-	n.eventually("the job's key was erased", func() bool { return !slices.Contains(n.epochs(member), pinned) })
+	p.expectAnchoredShares()
+	for _, member := range p.members {
+		n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
+	}
 }
 
-func TestLostEpochKeyMeansAbsence(t *testing.T) {
+func TestAPollThatEndsUnseenLeavesNoSecret(t *testing.T) {
+	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
+	p := n.open(2, 2, time.Hour, patience)
+	member := p.members[0]
+	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
+	n.restart(func(*devnet.Node) { n.check(n.client.Cancel(n.ctx, n.Treasury, p.id)) }, member)
+	n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
+}
+
+// With its last key pinned, an operator that is leaving would keep its finished polls open to a thief.
+func TestALeavingOperatorGoesOnErasingKeys(t *testing.T) {
+	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
+	p := n.open(2, 2, time.Hour, patience)
+	member := p.members[0]
+	identity, err := keyfile.Read(filepath.Join(member.KeysDir, operator.IdentityFile))
+	n.check(err)
+	_, err = n.ledger.Write(n.ctx, identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil)
+	n.check(err)
+	last := n.record(member).Key.Epoch
+	n.eventually("its last key was erased", func() bool { return n.ring(member).Epochs()[0] > last })
+
+	n.check(n.client.Cancel(n.ctx, n.Treasury, p.id))
+	n.eventually("it stopped", func() bool { return member.Pid() == 0 })
+	member.TakeCrash()
+	if ring := n.ring(member); len(ring.Polls()) > 0 || ring.Key(n.record(member).Key.Epoch) != nil {
+		t.Errorf("it left the secrets of polls %v and epochs %v", ring.Polls(), ring.Epochs())
+	}
+}
+
+func TestAMemberThatLostItsKeySaysSoAndSignsNothing(t *testing.T) {
 	n := start(t, devnet.Config{}, 3)
-	spared, needed := n.open(3, 2, briefly, patience), n.open(3, 3, briefly, 3*time.Second)
+	spared, needed := n.open(3, 2, briefly, patience), n.open(3, 3, briefly, 10*time.Second)
 	spared.vote(1, 2)
 	needed.vote(1, 2)
 	victim := spared.members[0]
 	n.restart(func(node *devnet.Node) { n.check(os.Remove(filepath.Join(node.KeysDir, "epoch-1.key"))) }, victim)
 	n.eventually("a new key was registered", func() bool { return n.record(victim).Key.Epoch == 2 })
+	for _, p := range []*testPoll{spared, needed} {
+		n.eventually("the loss was reported", func() bool { return p.job().HasLost(slices.Index(p.members, victim) + 1) })
+	}
+
+	signed := spared.job().BatchesSigned[0]
+	spared.vote(3, 1)
+	if job := spared.job(); job.BatchesSigned[0] != signed || job.CanDecrypt() != 2 {
+		t.Errorf("the members have signed %v batches, and %d can decrypt", job.BatchesSigned, job.CanDecrypt())
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, 3*time.Second)
+	defer cancel()
+	if _, err := n.client.Cast(ctx, needed.ballot(100)); err == nil {
+		t.Error("a ballot that can never be read got a receipt")
+	}
 
 	later := n.open(3, 3, briefly, patience)
 	later.vote(1, 2)
 	later.expectTally()
 	spared.expectTally()
 	needed.expectFailure(api.Failure_FAILURE_DECRYPTION_TIMEOUT)
-	if absent := needed.job().Final.Absent; !slices.Contains(absent, uint32(slices.Index(needed.members, victim)+1)) {
-		t.Errorf("members %v were named absent", absent)
+	if final := needed.job().Final; !slices.Contains(final.Absent, uint32(slices.Index(needed.members, victim)+1)) || final.Turnout.Ballots != 2 {
+		t.Errorf("members %v were named absent, with %d ballots", final.Absent, final.Turnout.Ballots)
 	}
+}
+
+func TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	identities := make(map[*devnet.Node][]byte)
+	for _, member := range p.members {
+		identity, err := os.ReadFile(filepath.Join(member.KeysDir, operator.IdentityFile))
+		n.check(errors.Join(err, os.RemoveAll(member.KeysDir)))
+		identities[member] = identity
+	}
+	p.vote(1, 2)
+	// The owner restores the one file that has a backup.
+	n.restart(func(node *devnet.Node) {
+		n.check(os.WriteFile(filepath.Join(node.KeysDir, operator.IdentityFile), identities[node], 0o600))
+	}, p.members...)
+	p.expectTally()
 }
 
 // A ledger that is rolled back closes the same job a second time, with one

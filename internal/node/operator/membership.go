@@ -2,24 +2,23 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
-	// heartbeatsPerAway lets two heartbeats be lost before an operator is away.
-	heartbeatsPerAway = 3
-
-	// An old key can also be freed by a draw that passes this operator over, of
-	// which no watch tells. So it asks, less and less often.
+	// No watch tells that an epoch has been freed. So while it holds an old key
+	// the operator asks, less and less often.
 	minRecheck = time.Second
 	maxRecheck = 10 * time.Minute
 )
@@ -27,91 +26,148 @@ const (
 var errLeft = errors.New("this operator has left the network")
 
 // A membership keeps the ledger's record of this operator and the keys folder
-// in step. It has no state of its own: each round reads both and takes one step.
+// in step. Each round reads both and takes one step. It believes only the log's
+// leaves, and takes turns among k replicas, so that none can hold it back.
 type membership struct {
 	*node
 	wake  chan struct{}
 	pulse chan struct{}
+
+	// me is the operator's latest proved record, or nil, and leaf is its place in the log.
+	me   *api.Operator
+	leaf uint64
+	// refusals counts the rounds in a row that have failed.
+	rounds, refusals int
 }
 
 func newMembership(n *node) *membership {
 	return &membership{node: n, wake: make(chan struct{}, 1), pulse: make(chan struct{}, 1)}
 }
 
-// jobEnded asks for a round, since the job may have been an old key's last.
-func (m *membership) jobEnded() { sleep.Wake(m.wake) }
+// lookSoon asks for a round, since an old key may have been freed.
+func (m *membership) lookSoon() { sleep.Wake(m.wake) }
 
 func (m *membership) run(ctx context.Context) error {
-	recheck := minRecheck
-	for {
-		wait, err := m.reconcile(ctx)
+	for recheck := minRecheck; ; {
+		wait, err := m.round(ctx)
 		switch {
 		case errors.Is(err, errLeft) || ctx.Err() != nil:
-			return err
-		case err != nil && !m.registered.Load():
-			return fmt.Errorf("registering operator %x: %w", m.public, err)
+			return cmp.Or(err, ctx.Err())
 		case err != nil:
-			m.metrics.failures.WithLabelValues("Keys").Inc()
-			m.log.Error("cannot renew or erase epoch keys", "error", err)
-			wait = recheck
-		case len(m.keys.Epochs()) > 1:
-			wait = min(wait, recheck)
+			wait = min(retryPause<<min(m.refusals, 16), maxRecheck)
+			if fatal := m.noteFailure(err); fatal != nil {
+				return fatal
+			}
+		case len(m.keys.Epochs()) > 1 || m.me.GetLeft():
+			wait, m.refusals = min(wait, recheck), 0
 		default:
-			recheck = minRecheck
+			recheck, m.refusals = minRecheck, 0
 		}
 		m.metrics.epochKeys.Set(float64(len(m.keys.Epochs())))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(wait):
-			recheck = min(2*recheck, maxRecheck)
+			if wait >= recheck {
+				recheck = min(2*recheck, maxRecheck)
+			}
 		case <-m.wake:
 			// Other jobs may be closing at this moment, and need the ledger more.
 			sleep.For(ctx, between(minRecheck, 3*minRecheck))
+			recheck = minRecheck
 		}
 	}
 }
 
-// reconcile takes steps until none is needed, and returns how long it is until
-// the next rotation.
-func (m *membership) reconcile(ctx context.Context) (time.Duration, error) {
-	for {
-		// This read is linearizable, which erasing depends on.
-		state, err := persist(ctx, func() (*api.GetOperatorResponse, error) {
-			return m.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: m.public})
-		})
-		if err != nil && api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
-			return 0, err
+// noteFailure returns an error once k replicas have refused to register the operator.
+func (m *membership) noteFailure(err error) error {
+	m.refusals++
+	switch reason := api.ReasonOf(err); {
+	case reason == api.Reason_REASON_DUPLICATE || reason == api.Reason_REASON_EXPIRED:
+		// An earlier try got through, or this one was too long on its way.
+	case m.registered.Load() || reason.Retryable():
+		m.metrics.failures.WithLabelValues("Keys").Inc()
+		m.log.Error("cannot renew the epoch key", "error", err)
+	case m.refusals >= m.config.Genesis.Attesters():
+		return fmt.Errorf("registering operator %x: %w", m.public, err)
+	}
+	return nil
+}
+
+// round takes one step, and returns how long it is until the next is due.
+func (m *membership) round(ctx context.Context) (time.Duration, error) {
+	ctx = m.ledger.Elsewhere(ctx, m.rounds%m.config.Genesis.Attesters())
+	m.rounds++
+	freed, err := m.read(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// An operator that is started again after it has left joins afresh.
+	held := m.keys.Epochs()
+	leaving := m.me.GetLeft() && (m.registered.Load() || (len(held) > 0 && held[0] <= m.me.Key.Epoch))
+	early, err := m.eraseFreed(ctx, freed)
+	if err != nil && ctx.Err() == nil {
+		m.metrics.failures.WithLabelValues("Keys").Inc()
+		m.log.Error("cannot erase an epoch key", "error", err)
+	}
+	if early {
+		m.lookSoon()
+	}
+	if leaving {
+		return maxRecheck, m.finishLeaving()
+	}
+	return m.step(ctx, m.me)
+}
+
+// read brings m.me up to date, and returns the leaves that free this operator's epochs.
+func (m *membership) read(ctx context.Context) (freed []*api.Freed, err error) {
+	epochs := m.keys.Epochs()
+	request := &api.GetOperatorRequest{Identity: m.public, WithProof: true, Epochs: epochs[:min(len(epochs), records.MaxEpochsAsked)]}
+	response, err := persist(ctx, func() (*api.GetOperatorResponse, error) { return m.ledger.GetOperator(ctx, request) })
+	if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND && m.me == nil {
+		return nil, nil // if that is false, registering will be refused
+	} else if err != nil {
+		return nil, err
+	}
+	events, err := m.network.Events(response.Proof)
+	if err != nil {
+		return nil, m.refuseProof("its own record", err)
+	}
+	for _, event := range events {
+		if op := event.GetOperator(); m.public.Equal(ed25519.PublicKey(op.GetIdentity())) && event.Index >= m.leaf {
+			m.me, m.leaf = op, event.Index
 		}
-		if err := m.eraseUnused(state); err != nil {
-			return 0, err
-		}
-		wait, err := m.step(ctx, state.GetOperator())
-		if api.ReasonOf(err) == api.Reason_REASON_DUPLICATE {
-			err = sleep.For(ctx, retryPause) // an earlier try got through
-		}
-		if wait > 0 || err != nil {
-			return wait, err
+		if m.public.Equal(ed25519.PublicKey(event.GetFreed().GetOperator())) {
+			freed = append(freed, event.GetFreed())
 		}
 	}
+	return freed, m.noteCheckpoint(response.Proof)
+}
+
+// finishLeaving fails with errLeft once no secret remains that a job has pinned.
+func (m *membership) finishLeaving() error {
+	held := m.keys.Epochs()
+	if len(m.keys.Polls()) > 0 || (len(held) > 0 && held[0] <= m.me.Key.Epoch) {
+		return nil
+	}
+	m.log.Info("left the network; the stake is back in the account")
+	return errLeft
 }
 
 // step makes the one write that is most needed and returns 0, or returns how
-// long none will be.
+// long none will be. An operator that is leaving goes on renewing its key, or a
+// long poll would pin the last one.
 func (m *membership) step(ctx context.Context, me *api.Operator) (time.Duration, error) {
 	key := m.keys.Key(me.GetKey().GetEpoch())
 	switch {
 	case me == nil || me.Left:
 		return 0, m.offerKey(ctx, me)
-	case me.Leaving:
-		m.markRegistered(me)
-		return maxRecheck, nil // its last job's end, or a refused heartbeat, comes sooner
-	case me.Stake < m.config.Stake && !m.registered.Load():
-		register := &api.Register{Stake: max(me.Stake, m.config.Stake)}
+	case me.Stake < m.config.Stake && !me.Leaving && !m.registered.Load():
+		register := &api.Register{Stake: m.config.Stake}
 		_, err := m.write(ctx, &api.Write{Action: &api.Write_Register{Register: register}}, nil)
 		return 0, err
 	case key == nil || !bytes.Equal(key.Digest[:], me.Key.Digest):
-		m.log.Warn("the registered epoch key is lost; this operator is absent on its open jobs", "epoch", me.Key.GetEpoch())
+		m.log.Warn("the registered epoch key is lost", "epoch", me.Key.GetEpoch())
 		return 0, m.offerKey(ctx, me)
 	}
 	m.markRegistered(me)
@@ -145,46 +201,18 @@ func (m *membership) offerKey(ctx context.Context, me *api.Operator) error {
 	}
 	m.governor.Stir()
 	_, err = m.write(ctx, w, public)
+	m.seats.epochEnded()
 	return err
 }
 
 // nextKey returns a key later than the registered one. If an interrupted round
 // left one, the ledger may yet take it, so that is the one to offer.
 func (m *membership) nextKey(ctx context.Context, registered uint64) (*keyring.Key, error) {
-	last := slices.Max(append(m.keys.Epochs(), registered))
+	last := max(m.keys.Latest(), registered)
 	if key := m.keys.Key(last); last > registered && key != nil {
 		return key, nil
 	}
-	// The key's age is counted in ledger time, which this call learns.
-	if _, err := persist(ctx, func() (*api.GetStatusResponse, error) { return m.ledger.Status(ctx) }); err != nil {
-		return nil, err
-	}
 	return m.keys.Generate(last+1, m.ledger.Now())
-}
-
-// eraseUnused erases the keys that no job can name any more. If that is all of
-// them, because the operator has left, it fails with errLeft; an operator that
-// is started again after that joins afresh.
-func (m *membership) eraseUnused(state *api.GetOperatorResponse) error {
-	me := state.GetOperator()
-	leaving := me.GetLeft() && m.registered.Load()
-	for _, epoch := range m.keys.Epochs() {
-		current := me.GetKey().GetEpoch()
-		if me.GetLeft() && epoch <= current {
-			leaving = true
-		} else if epoch >= current || slices.Contains(state.GetEpochsInUse(), epoch) {
-			continue
-		}
-		if err := m.keys.Erase(epoch); err != nil {
-			return err
-		}
-		m.log.Info("erased an epoch key", "epoch", epoch)
-	}
-	if leaving {
-		m.log.Info("left the network; the stake is back in the account")
-		return errLeft
-	}
-	return nil
 }
 
 // heartbeat keeps the operator in the draw, and does the chores that share its pace.
@@ -194,12 +222,15 @@ func (m *membership) heartbeat(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	interval := time.Duration(m.config.Genesis.AwayAfterMs) * time.Millisecond / heartbeatsPerAway
-	for wait := between(0, interval); ctx.Err() == nil; wait = interval {
-		_, err := m.write(ctx, &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
+	// Of k replicas in turn, one is honest. It must hear in time even so.
+	replicas := m.config.Genesis.Attesters()
+	interval := time.Duration(m.config.Genesis.AwayAfterMs) * time.Millisecond / time.Duration(max(replicas, 2)+1)
+	for beat, wait := 0, between(0, interval); ctx.Err() == nil; beat, wait = beat+1, interval {
+		_, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
 		if err != nil {
-			sleep.Wake(m.wake) // it may have left
+			m.lookSoon() // it may have left
 		}
+		m.mendKeys()
 		m.saveHead()
 		sleep.For(ctx, wait)
 		// A ledger that has lost its history may never reach the watch's revision.
@@ -210,4 +241,15 @@ func (m *membership) heartbeat(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (n *node) mendKeys() {
+	paths, err := n.keys.Mend()
+	if len(paths) > 0 {
+		n.log.Warn("secrets went from the keys folder, and were written again; see that it still has "+IdentityFile, "files", paths)
+	}
+	if err != nil {
+		n.metrics.failures.WithLabelValues("Keys").Inc()
+		n.log.Error("the keys folder has failed", "error", err)
+	}
 }

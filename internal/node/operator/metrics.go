@@ -37,15 +37,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),
 		repaired:      counter("repaired_pieces_total", "Pieces rebuilt from those of other members."),
 		refusals:      counters("refusals_total", "Requests refused, by reason.", "reason"),
-		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Disk or Repair.", "part"),
+		failures:      counters("failures_total", "Things that this operator could not do: a stage's work, Keys, Proof, Disk or Repair.", "part"),
 		work: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    prefix + "work_seconds",
-			Help:    "Time spent computing: deal, anchor, share, verify or batch.",
+			Help:    "Time spent computing: deal, anchor, prepare, share, verify or batch.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}, []string{"kind"}),
 	}
 	// An alert on a counter's increase misses the first failure unless it has seen a zero.
-	for _, part := range []string{"KeyGen", "Voting", "Decrypting", "Publishing", "Keys", "Disk", "Repair"} {
+	for _, part := range []string{"KeyGen", "Voting", "Decrypting", "Publishing", "Keys", "Proof", "Disk", "Repair"} {
 		m.failures.WithLabelValues(part)
 	}
 	return m

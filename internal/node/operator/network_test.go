@@ -45,6 +45,8 @@ type network struct {
 	ledger *ledgerclient.Client
 	// hub is set once the test has taken the last gateway's place.
 	hub *members.Hub
+	// flags are given to each operator that starts.
+	flags *[]string
 }
 
 func start(t *testing.T, config devnet.Config, operators int, flags ...string) *network {
@@ -59,7 +61,7 @@ func start(t *testing.T, config devnet.Config, operators int, flags ...string) *
 		}
 		return nil
 	}
-	n := &network{Network: devnettest.Start(t, config), t: t}
+	n := &network{Network: devnettest.Start(t, config), t: t, flags: &flags}
 	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
 	t.Cleanup(cancel)
 	c, err := client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})

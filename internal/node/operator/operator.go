@@ -1,13 +1,17 @@
 // Package operator is the node that sits on committees. For each of its jobs it
 // deals, verifies and keeps ballots, gives a decryption share, and publishes.
 //
-// It keeps little. The keys folder holds its identity, its epoch keys with the
+// It believes no single replica. What it does on a committee is decided in
+// package seat, from what the log proves; this package carries that out.
+//
+// It keeps little. The keys folder holds its identity, its secrets with the
 // totals that they have answered, and the last head of the log that it saw. The
 // data folder holds pieces of ballots, which its peers can give back. All else
 // is read from the ledger, so a restart needs no recovery step.
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -27,7 +31,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -45,7 +49,7 @@ type node struct {
 	config   Config
 	log      *slog.Logger
 	metrics  *metrics
-	network  records.Network
+	network  *evidence.Network
 	identity ed25519.PrivateKey
 	public   ed25519.PublicKey
 
@@ -53,10 +57,14 @@ type node struct {
 	ledger   *ledgerclient.Client
 	head     *logHead
 	keys     *keyring.Ring
+	seats    *seats
 	store    *piecestore.Store
 	links    *links
 	governor *sched.Governor
 	cpu      *sched.Scheduler
+
+	// halt stops the operator for a reason.
+	halt context.CancelCauseFunc
 
 	registered atomic.Bool
 	heard      atomic.Pointer[time.Time] // when the watch last spoke
@@ -91,7 +99,7 @@ func Run(ctx context.Context, config Config) error {
 func open(config Config) (*node, error) {
 	n := &node{config: config, log: config.Log, dialer: transport.Dialer{Proxy: config.Proxy}}
 	var err error
-	if n.network, err = records.NewNetwork(config.Genesis); err != nil {
+	if n.network, err = evidence.NewNetwork(config.Genesis); err != nil {
 		return nil, err
 	}
 	if n.identity, err = keyfile.Read(filepath.Join(config.KeysDir, IdentityFile)); err != nil {
@@ -104,7 +112,7 @@ func open(config Config) (*node, error) {
 	if n.store, err = piecestore.Open(filepath.Join(config.DataDir, fmt.Sprintf("pieces-%x", n.network.ID[:8]))); err != nil {
 		return nil, err
 	}
-	if n.head, err = loadHead(filepath.Join(config.KeysDir, headFile), config.Genesis); err != nil {
+	if n.head, err = loadHead(filepath.Join(config.KeysDir, headFile)); err != nil {
 		return nil, err
 	}
 	n.public = keyfile.Public(n.identity)
@@ -122,30 +130,35 @@ func open(config Config) (*node, error) {
 func (n *node) run(ctx context.Context) error {
 	membership, repairer := newMembership(n), newRepairer(n)
 	certifier := newCertifier(n, repairer)
-	watcher := newWatcher(n, func(job *api.Job) {
+	ctx, n.halt = context.WithCancelCause(ctx)
+	defer n.halt(nil)
+	halted := ctx
+	group, ctx := errgroup.WithContext(ctx)
+	n.seats = newSeats(ctx, n, membership.lookSoon, func(job *api.Job) {
 		if job.Stage > api.Stage_STAGE_VOTING {
 			certifier.close(job.Id)
-		}
-		if job.Stage.Final() {
-			membership.jobEnded()
 		}
 		repairer.jobChanged(job)
 		n.links.jobChanged(job)
 	})
+	defer n.seats.stop()
 
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.links.run(ctx, certifier.handlers()) })
 	group.Go(func() error {
 		// Nothing is erased or dropped on the word of a ledger not yet checked.
 		if err := n.checkLedger(ctx); err != nil {
 			return err
 		}
+		if _, err := persist(ctx, func() (*api.GetStatusResponse, error) { return n.ledger.Status(ctx) }); ctx.Err() != nil {
+			return err
+		}
 		group.Go(func() error { return membership.run(ctx) })
 		group.Go(func() error { return membership.heartbeat(ctx) })
 		group.Go(func() error { return repairer.run(ctx) })
-		return watcher.run(ctx)
+		return n.watch(ctx)
 	})
-	return group.Wait()
+	err := group.Wait()
+	return cmp.Or(context.Cause(halted), err)
 }
 
 func (n *node) ready() error {
@@ -173,8 +186,7 @@ func (n *node) write(ctx context.Context, w *api.Write, attachment []byte) (*api
 func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for {
 		result, err := call()
-		reason := api.ReasonOf(err)
-		if !reason.Retryable() && reason != api.Reason_REASON_EXPIRED || sleep.For(ctx, retryPause) != nil {
+		if !api.ReasonOf(err).Retryable() || sleep.For(ctx, retryPause) != nil {
 			return result, err
 		}
 	}

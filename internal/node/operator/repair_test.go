@@ -133,7 +133,7 @@ func TestOthersTakeOverFromMembersWhoLeave(t *testing.T) {
 	p.awaitPiecesOfAll(stayers)
 	for _, node := range leavers {
 		n.expectExit(node, "wait status 0x0)")
-		if epochs := n.epochs(node); len(epochs) > 0 {
+		if epochs := n.ring(node).Epochs(); len(epochs) > 0 {
 			t.Errorf("%s left, and kept epochs %v", node.Name, epochs)
 		}
 	}

@@ -1,148 +1,227 @@
 package operator
 
+// This file holds all that touches a poll's secret.
+
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"runtime"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
-	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // maxPrepared shares take 300 KB each. Any more are made whole at the close.
 const maxPrepared = 1024
 
-// anchorAhead sets this member's anchor, if the job could use another. That
-// leaves a twentieth of the work on its share for after the close.
-func (s *seat) anchorAhead(now stage) error {
-	key, err := s.epochKey(now)
+// withSlice is the only place where an epoch key meets a slice. The slice is added
+// up here from the dealers' own, under the hashes in the proved key's leaf. With
+// one of somebody's choosing, even a refusal would tell them about the key.
+func (w *worker) withSlice(ctx context.Context, task seat.Action, name string, open func(bfv.Digest, *bfv.OperatorSecret, []byte) error) error {
+	place := w.placeIn(task.Job)
+	key := w.keys.Pinned(place)
+	if key == nil {
+		return keyring.ErrNoSecret
+	}
+	request := &api.GetSlicesRequest{Job: w.id, Members: []uint32{uint32(task.Member)}, Dealt: true}
+	response, err := persist(ctx, func() (*api.GetSlicesResponse, error) { return w.ledger.GetSlices(ctx, request) })
 	if err != nil {
 		return err
 	}
-	s.dropPrepared()
-	if wanted, err := s.awaitAnchoringTurn(now); !wanted {
-		return err
-	}
-	select {
-	case s.prepared <- struct{}{}:
-		s.unhold = s.governor.Hold()
-	case <-now.ctx.Done():
-		return nil
-	}
-	slice, err := s.fetchSlice(now)
-	if err != nil {
-		return err
-	}
-	var anchor []byte
-	err = s.compute(now, sched.Background, "anchor", func() (err error) {
-		if s.prover, anchor, err = s.job.PrepareAnchoredShare(keyDigest(now), s.member, key.Secret, slice); err != nil {
+	return w.compute(ctx, task, name, func() error {
+		slice, err := records.ProvedSlice(w.crypto.Params(), task.Job.Keyed, task.Member, response.Dealt)
+		if err != nil {
 			return err
 		}
-		s.anchor = sha256.Sum256(anchor)
-		return s.prover.Warm()
+		err = open(bfv.Digest(task.Job.Keyed.KeyDigest), key.Secret, slice)
+		if errors.Is(err, bfv.ErrWrongKey) && w.keys.Secure(place) == nil && !w.keys.Keeps(place) {
+			return fmt.Errorf("%w: %v", seat.ErrUndecryptable, err)
+		}
+		return err
 	})
-	if err != nil {
+}
+
+// loadOpening sets w.opening, from the keys folder or else with the epoch key.
+func (w *worker) loadOpening(ctx context.Context, task seat.Action) (err error) {
+	switch place := w.placeIn(task.Job); {
+	case w.opening != nil:
+		return nil
+	case w.keys.Keeps(place):
+		w.opening, err = w.keys.Opening(place)
 		return err
 	}
-	_, err = s.write(now.ctx, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: &api.SetAnchor{Job: now.Id, Hash: s.anchor[:]}}}, anchor)
+	return w.withSlice(ctx, task, "anchor", func(keyDigest bfv.Digest, secret *bfv.OperatorSecret, slice []byte) (err error) {
+		w.opening, err = w.crypto.Anchor(keyDigest, task.Member, secret, slice)
+		return err
+	})
+}
+
+func (w *worker) dropOpening() {
+	if w.opening != nil {
+		w.opening.Erase()
+	}
+	w.opening = nil
+}
+
+func (w *worker) keepOpening(ctx context.Context, task seat.Action) error {
+	if err := w.loadOpening(ctx, task); err != nil {
+		return err
+	}
+	defer w.dropOpening()
+	defer w.released()
+	return w.keys.Keep(w.placeIn(task.Job), w.opening)
+}
+
+func (w *worker) anchor(ctx context.Context, task seat.Action) error {
+	if err := w.loadOpening(ctx, task); err != nil {
+		return err
+	}
+	anchor := w.opening.Anchor()
+	if w.keys.Keeps(w.placeIn(task.Job)) {
+		w.dropOpening() // the close may be months away
+		defer w.released()
+	}
+	hash := sha256.Sum256(anchor)
+	_, err := w.write(ctx, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: &api.SetAnchor{Job: w.id, Hash: hash[:]}}}, anchor)
 	return err
 }
 
-func keyDigest(now stage) (digest bfv.Digest) {
-	copy(digest[:], now.Keyed.GetKeyDigest())
-	return digest
-}
-
-func (s *seat) fetchSlice(now stage) ([]byte, error) {
-	response, err := persist(now.ctx, func() (*api.GetSlicesResponse, error) {
-		return s.ledger.GetSlices(now.ctx, &api.GetSlicesRequest{Job: now.Id, Members: []uint32{uint32(s.member)}})
-	})
-	return slices.Concat(response.GetSlices()...), err
-}
-
-func (s *seat) dropPrepared() {
-	if s.prover != nil {
-		s.prover.Discard()
-	}
-	if s.unhold != nil {
-		s.unhold()
-		<-s.prepared
-	}
-	s.prover, s.unhold = nil, nil
-}
-
-func (s *seat) giveShare(now stage) error {
-	if slices.ContainsFunc(now.Shares, func(share *api.Share) bool { return int(share.Member) == s.member }) {
+func (w *worker) prepare(ctx context.Context, task seat.Action) error {
+	w.dropProver()
+	select {
+	case w.prepared <- struct{}{}:
+		w.unhold = w.governor.Hold()
+	default:
 		return nil
 	}
-	if err := s.awaitTurn(now); err != nil {
+	if err := w.loadOpening(ctx, task); err != nil {
 		return err
 	}
-	give := &api.GiveShare{Job: now.Id}
-	if s.prover != nil && bytes.Equal(s.anchor[:], now.AnchorOf(s.member)) {
-		give.AnchorHash = s.anchor[:]
-	} else {
-		s.dropPrepared() // the anchor came too late
+	return w.compute(ctx, task, "prepare", func() (err error) {
+		defer w.dropOpening()
+		w.prover, err = w.crypto.ResumeShare(w.opening)
+		if err != nil {
+			return err
+		}
+		return w.prover.Warm()
+	})
+}
+
+func (w *worker) dropProver() {
+	if w.prover != nil {
+		w.prover.Discard()
 	}
-	share, err := s.makeShare(now)
+	if w.unhold != nil {
+		w.unhold()
+		<-w.prepared
+	}
+	w.prover, w.unhold = nil, nil
+}
+
+// giveShare is the only place where an operator decrypts. It takes the total that
+// the log proves and no other, and sends nothing until the keys folder has
+// recorded that total as the job's one answer.
+func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
+	total, err := w.provedTotal(ctx, task.Job)
+	if err != nil {
+		return err
+	}
+	recorded := make(chan error, 1)
+	go func() { recorded <- w.keys.Answer(w.placeIn(task.Job), bfv.Digest(task.Job.Closed.TotalDigest)) }()
+	runtime.Gosched() // on one processor, the disk must start before the proof does
+
+	share, anchor, err := w.makeShare(ctx, task, total)
+	if err := <-recorded; errors.Is(err, keyring.ErrOtherTotal) {
+		return fmt.Errorf("%w: %v", seat.ErrAnswered, err)
+	} else if err != nil {
+		return err
+	}
 	if err != nil {
 		return err
 	}
 	hash := sha256.Sum256(share.Proof)
-	give.Value, give.ProofHash = share.Value, hash[:]
-	_, err = s.write(now.ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
+	give := &api.GiveShare{Job: w.id, Value: share.Value, ProofHash: hash[:], AnchorHash: anchor}
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
 	return err
 }
 
-// makeShare is the only place where an operator decrypts. It takes the total
-// that the ledger committed and no other, and returns no share until the keys
-// folder has recorded that total as the job's one answer.
-func (s *seat) makeShare(now stage) (share bfv.Share, err error) {
-	key, err := s.epochKey(now)
-	if err != nil {
-		return bfv.Share{}, err
+// provedTotal returns the ciphertext that has the digest in the job's proved record.
+func (w *worker) provedTotal(ctx context.Context, job *api.Job) (*bfv.Ciphertext, error) {
+	isProved := func(total *[]byte) bool {
+		if total == nil {
+			return false
+		}
+		digest := bfv.CiphertextDigest(*total)
+		return bytes.Equal(digest[:], job.Closed.TotalDigest)
 	}
-	digest := bfv.CiphertextDigest(now.total)
-	if !bytes.Equal(digest[:], now.Closed.GetTotalDigest()) {
-		return bfv.Share{}, errors.New("the total is not the one that the job committed")
+	total := w.total.Load()
+	if !isProved(total) {
+		request := &api.GetJobRequest{Id: w.id, WithTotal: true, AtLeast: api.Stage_STAGE_DECRYPTING}
+		response, err := persist(ctx, func() (*api.GetJobResponse, error) { return w.ledger.GetJob(ctx, request) })
+		if err != nil {
+			return nil, err
+		}
+		total = &response.Total
+		if !isProved(total) {
+			return nil, errors.New("the total is not the one that the job committed")
+		}
 	}
-	total, err := bfv.ParseCiphertext(s.network.Profile, s.job.Params().Slots, now.total)
-	if err != nil {
-		return bfv.Share{}, err
-	}
-
-	recorded := make(chan error, 1)
-	go func() { recorded <- key.Answer(s.job.Digest(), digest) }()
-	runtime.Gosched() // on one processor, the disk must start before the proof does
-
-	share, err = s.prove(now, key, total)
-	if err = errors.Join(<-recorded, err); err != nil {
-		return bfv.Share{}, err
-	}
-	return share, nil
+	return bfv.ParseCiphertext(w.network.Profile, w.crypto.Params().Slots, *total)
 }
 
-// prove spends the anchored prover, or does without if there is none.
-func (s *seat) prove(now stage, key *keyring.Key, total *bfv.Ciphertext) (share bfv.Share, err error) {
-	var slice []byte
-	if s.prover == nil {
-		if slice, err = s.fetchSlice(now); err != nil {
-			return bfv.Share{}, err
+// makeShare returns a share and the hash of the anchor that it rests on, if any.
+func (w *worker) makeShare(ctx context.Context, task seat.Action, total *bfv.Ciphertext) (share bfv.Share, anchor []byte, err error) {
+	finish := func(prover *bfv.ShareProver, err error) error {
+		if err == nil {
+			share, err = prover.Finish(total, task.Job.Closed.Withheld)
+		}
+		return err
+	}
+	prover := w.prover
+	switch {
+	case task.Anchor != nil && prover != nil:
+		err = w.compute(ctx, task, "share", func() error {
+			w.prover = nil
+			return finish(prover, nil)
+		})
+	case task.Anchor != nil && (w.opening != nil || w.keys.Keeps(w.placeIn(task.Job))):
+		err = w.loadOpening(ctx, task)
+		if err == nil {
+			err = w.compute(ctx, task, "share", func() error { return finish(w.crypto.ResumeShare(w.opening)) })
+		}
+	default:
+		err = w.withSlice(ctx, task, "share", func(keyDigest bfv.Digest, secret *bfv.OperatorSecret, slice []byte) error {
+			return finish(w.crypto.PrepareShare(keyDigest, task.Member, secret, slice))
+		})
+		return share, nil, err
+	}
+	return share, task.Anchor, err
+}
+
+// forget erases all that is left of a job that is proved final.
+func (w *worker) forget(ctx context.Context, task seat.Action) error {
+	w.dropProver()
+	w.dropOpening()
+	defer w.released()
+	if !slices.Contains(w.keys.Polls(), w.id) {
+		return nil
+	}
+	for ended := task.Job.Final.TimeMs; !w.passed(ended); {
+		if err := sleep.For(ctx, min(w.untilPassed(ended), maxRecheck)); err != nil {
+			return err
 		}
 	}
-	err = s.compute(now, sched.Committee, "share", func() (err error) {
-		prover := s.prover
-		if s.prover = nil; prover == nil {
-			if prover, err = s.job.PrepareShare(keyDigest(now), s.member, key.Secret, slice); err != nil {
-				return err
-			}
-		}
-		share, err = prover.Finish(total, now.Closed.GetWithheld())
+	if err := w.keys.Forget(w.id); err != nil {
 		return err
-	})
-	return share, err
+	}
+	w.log.Info("erased a poll's secret", "job", w.id)
+	return nil
 }

@@ -70,6 +70,9 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 		return []deed{{what: "the transfer", author: kind.Transferred.GetFrom(), write: &api.Write{Action: &api.Write_Transfer{Transfer: transfer}}}}
 	case *api.Event_Operator:
 		return operatorDeeds(kind.Operator, len(event.GetSigned()) > 0)
+	case *api.Event_Lost:
+		report := &api.Write{Action: &api.Write_ReportLoss{ReportLoss: &api.ReportLoss{Job: id}}}
+		return []deed{memberDeed(job, kind.Lost.GetMember(), "report of a lost key", report)}
 	case *api.Event_Enlarged:
 		enlarge := &api.Enlarge{Job: id, RollSize: kind.Enlarged.GetRollSize()}
 		return []deed{{what: "the larger roll", author: registrar, write: &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}}}}

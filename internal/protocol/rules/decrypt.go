@@ -22,9 +22,13 @@ func (s *State) planAnchor(signer []byte, set *api.SetAnchor) (plan, error) {
 		return done(set.Job), nil
 	}
 	return will(set.Job, func() {
+		pinned := pins(j.record, member)
 		record := s.edit(j)
 		record.Anchors = append(record.Anchors, &api.Anchor{Member: member, Hash: set.Hash})
 		s.changed.keep = append(s.changed.keep, hash(set.Hash))
+		if pinned {
+			s.unpin(record, member)
+		}
 	}), nil
 }
 

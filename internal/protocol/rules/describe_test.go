@@ -45,6 +45,10 @@ func describeEvent(event *api.Event) string {
 		return fmt.Sprintf("%s pays %s %d", nameOf(kind.Transferred.From), nameOf(kind.Transferred.To), kind.Transferred.Amount)
 	case *api.Event_Operator:
 		return nameOf(kind.Operator.Identity) + ": " + describeOperator(kind.Operator)
+	case *api.Event_Freed:
+		return describeFreed(kind.Freed)
+	case *api.Event_Lost:
+		return fmt.Sprintf("member %d can no longer decrypt", kind.Lost.Member)
 	case *api.Event_Requested:
 		return "requested by " + nameOf(kind.Requested.Requester)
 	case *api.Event_Drawn:

@@ -19,7 +19,7 @@
 // # Final jobs
 //
 // A job leaves memory in the entry that makes it final. A later Cancel, Deal,
-// SetAnchor, GiveShare or Publish for it is refused with an [*ArchivedError], upon
+// SetAnchor, ReportLoss, GiveShare or Publish for it is refused with an [*ArchivedError], upon
 // which the ledger reads the job's record from disk and gets the true answer from
 // [AnswerFinal]. The rules keep no batches either: a retried batch is refused,
 // as AlreadyVoted or TooLate, and before passing on any refusal of a batch the

@@ -31,6 +31,7 @@ func (s *State) finish(j *openJob, stage api.Stage, final *api.Final) {
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Final{Final: final}, Signed: signed})
 	record.Payment = s.settle(record)
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Payment{Payment: record.Payment}})
+	s.unpinAll(record)
 	s.step.mayDepart = true
 }
 
@@ -74,6 +75,8 @@ func AnswerFinal(record *api.Job, w *rulespb.Write) (*api.Outcome, error) {
 		_, _, err = judgeDeal(record, w.Signer, action.Deal)
 	case *api.Write_SetAnchor:
 		_, _, err = judgeAnchor(record, w.Signer, action.SetAnchor)
+	case *api.Write_ReportLoss:
+		_, _, err = judgeLoss(record, w.Signer)
 	case *api.Write_GiveShare:
 		_, _, err = judgeShare(record, w.Signer, action.GiveShare)
 	case *api.Write_Cancel:

@@ -45,6 +45,7 @@ func (w *world) checkInvariants(changes rules.Changes) {
 	saved := w.disk.saved()
 	w.checkMoney(saved)
 	w.checkOperators(saved)
+	w.checkEpochs(saved)
 	w.require(len(saved.Jobs) == w.state.Stats().OpenJobs, "memory and disk disagree on the open jobs")
 	for _, record := range saved.Jobs {
 		w.require(record.Job.DeadlineMs > w.now.UnixMilli(), "job %d hangs past its deadline", record.Job.Id)
@@ -71,7 +72,7 @@ func (w *world) checkJob(j, before *api.Job) {
 	var leaves []uint64
 	logged := new(api.Job)
 	for at, event := range w.log {
-		if event.Job == j.Id && event.GetBatch() == nil && event.GetEnlarged() == nil {
+		if event.Job == j.Id && event.GetBatch() == nil && event.GetEnlarged() == nil && event.GetLost() == nil {
 			leaves = append(leaves, uint64(at))
 			milestone := &api.Job{
 				Requested: event.GetRequested(), Drawn: event.GetDrawn(), Keyed: event.GetKeyed(),
@@ -211,8 +212,6 @@ func (w *world) checkOperators(saved rules.Saved) {
 			j := record.Job
 			if member := j.MemberNumber(op.Identity); member != 0 {
 				seats++
-				pinned := j.Drawn.Committee[member-1].Key.Epoch
-				w.require(slices.Contains(w.state.EpochsInUse(op.Identity), pinned), "%s may erase the key of job %d", name, j.Id)
 			}
 			registry := w.disk.rows[row{"registry", string(j.Requested.RegistryHash)}]
 			drawable = drawable || j.Drawn == nil && bytes.Contains([]byte(registry), op.Identity)

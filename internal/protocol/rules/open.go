@@ -69,6 +69,7 @@ func (s *State) edit(j *openJob) *api.Job {
 		Leaves:        slices.Clip(old.Leaves),
 		Dealings:      slices.Clip(old.Dealings),
 		Anchors:       slices.Clip(old.Anchors),
+		Lost:          slices.Clip(old.Lost),
 		Shares:        slices.Clip(old.Shares),
 		Signed:        slices.Clip(old.Signed),
 		Turnout:       old.Turnout,

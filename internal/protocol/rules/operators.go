@@ -148,6 +148,7 @@ func (s *State) planRotate(w *rulespb.Write, rotate *api.Rotate) (plan, error) {
 		s.changed.keep = append(s.changed.keep, hash(rotate.Key.Hash))
 		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
 		s.amend(old, func(op *api.Operator) { op.Key, op.KeySigned = rotate.Key, signedPart(w) })
+		s.freeIfUnused(old.Identity, old.Key.Epoch)
 	}), nil
 }
 
@@ -179,6 +180,7 @@ func (s *State) releaseLeavers() {
 		s.credit(old.Identity, old.Stake)
 		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
 		s.amend(old, func(op *api.Operator) { op.Stake, op.Away, op.Leaving, op.Left = 0, false, false, true })
+		s.freeIfUnused(old.Identity, old.Key.Epoch)
 	}
 }
 

@@ -24,6 +24,7 @@ func TestRandomEntries(t *testing.T) {
 // TestRandomEntriesReachEveryEnd shows that the random histories are worth checking.
 func TestRandomEntriesReachEveryEnd(t *testing.T) {
 	missing := map[string]bool{"published by a member": true, "published by the ledger": true, "an operator left": true, "an anchored share": true}
+	missing["an epoch freed by an anchor"] = true
 	for failure := range api.Failure_name {
 		missing[api.Failure(failure).Name()] = true
 	}
@@ -36,6 +37,8 @@ func TestRandomEntriesReachEveryEnd(t *testing.T) {
 			switch final := event.GetFinal(); {
 			case event.GetOperator().GetLeft():
 				delete(missing, "an operator left")
+			case len(event.GetFreed().GetAnchors()) > 0:
+				delete(missing, "an epoch freed by an anchor")
 			case final == nil:
 			case final.Counts != nil && final.Publisher == nil:
 				delete(missing, "published by the ledger")
@@ -132,7 +135,7 @@ func (p *player) messageFor(id uint64, stage api.Stage) *rulespb.Command {
 		return p.deal(member, id, int(p.below(2)))
 	case api.Stage_STAGE_VOTING:
 		if p.below(4) == 3 {
-			return p.anchor(member, id, int(p.below(2)))
+			return p.anchorOrLoss(member, id)
 		}
 		if j := p.state.Job(id); j.GetStage() == stage && j.Turnout.Ballots > 0 && p.below(2) == 0 {
 			p.now = time.UnixMilli(j.DeadlineMs)

@@ -83,26 +83,6 @@ func (s *State) Operators() []*api.Operator {
 	return operators
 }
 
-// EpochsInUse returns, in rising order, an operator's current epoch and those
-// that open jobs have pinned.
-func (s *State) EpochsInUse(identity []byte) []uint64 {
-	op := s.Operator(identity)
-	if !isRegistered(op) {
-		return nil
-	}
-	epochs := []uint64{op.Key.Epoch}
-	if op.OpenJobs == 0 {
-		return epochs
-	}
-	for _, j := range s.agenda {
-		if member := j.record.MemberNumber(identity); member != 0 {
-			epochs = append(epochs, j.record.Drawn.Committee[member-1].Key.Epoch)
-		}
-	}
-	slices.Sort(epochs)
-	return slices.Compact(epochs)
-}
-
 // Stats are the sizes of things.
 type Stats struct {
 	Jobs, Leaves, Burnt                uint64

@@ -107,6 +107,8 @@ func (s *scenario) command() *rulespb.Command {
 		set := command.GetWrite().Write.GetSetAnchor()
 		set.Hash = s.spoil(set.Hash)
 		return command
+	case "lose":
+		return s.reportLoss(member, id)
 	case "share":
 		command := s.share(member, id, version)
 		if on := s.numbers("anchor"); on != nil { // a member and a version
@@ -188,8 +190,7 @@ func (s *scenario) show(accounts []string) string {
 	for _, name := range accounts {
 		line := fmt.Sprintf("%s holds %d", name, s.state.Balance(keyOf(name)))
 		if op := s.disk.operator(keyOf(name)); op != nil {
-			line += fmt.Sprintf("; %s, earned %d, open jobs %d, epochs in use %v",
-				describeOperator(op), op.Earned, op.OpenJobs, s.state.EpochsInUse(op.Identity))
+			line += fmt.Sprintf("; %s, earned %d, open jobs %d", describeOperator(op), op.Earned, op.OpenJobs)
 		}
 		lines = append(lines, line)
 	}

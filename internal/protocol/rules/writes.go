@@ -29,6 +29,8 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 		return s.planDeal(w, action.Deal)
 	case *api.Write_SetAnchor:
 		return s.planAnchor(w.Signer, action.SetAnchor)
+	case *api.Write_ReportLoss:
+		return s.planLoss(w.Signer, action.ReportLoss)
 	case *api.Write_GiveShare:
 		return s.planShare(w, action.GiveShare)
 	case *api.Write_Heartbeat:

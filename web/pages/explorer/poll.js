@@ -4,7 +4,7 @@ import { nameOf, questionsOf, rollSizeOf } from "/module/records.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { count, date, duration, hex, number, percent, timeOfDay } from "../common/format.js";
 import { explainFailure, instruction, titleOf } from "../common/words.js";
-import { committeeCard } from "./committee.js";
+import { committeeCard, lossNotice } from "./committee.js";
 import { ask, keepFresh, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { resultCard } from "./result.js";
@@ -34,6 +34,7 @@ function pollView(job, view, draw) {
     h("div.columns",
       h("div.stack",
         failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded."),
+        lossNotice(job),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
         committeeCard(job),
       ),

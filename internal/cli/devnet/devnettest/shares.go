@@ -45,8 +45,10 @@ func MixShares(t testing.TB, network *devnet.Network, id uint64) {
 	anchored, threshold := members[0], job.Spec().GetThreshold()
 	anchored.Signal(syscall.SIGSTOP)
 	for _, node := range members[1:] {
-		node.Kill() // and with it the opening of its anchor
+		node.Kill()
 	}
+	// A member that starts after the close has no time to ready an anchored share.
+	await(func(job *api.Job) bool { return job.GetClosed() != nil })
 	start(members[1:threshold])
 	await(func(job *api.Job) bool { return len(job.GetShares()) > 0 })
 	anchored.Signal(syscall.SIGCONT)

@@ -59,6 +59,10 @@ func (w *writer) index(event *api.Event, leaf uint64) {
 		for _, member := range kind.Drawn.Committee {
 			w.set(byOperator.key(member.Operator, event.Job), nil)
 		}
+	case *api.Event_Operator:
+		w.setNumber(operatorLeaf.key(kind.Operator.Identity), leaf)
+	case *api.Event_Freed:
+		w.set(freedLeaves.key(kind.Freed.Operator, kind.Freed.Epoch, leaf), nil)
 	case *api.Event_Batch:
 		w.setNumber(batchLeaves.at(event.Job, uint64(kind.Batch.Number)), leaf)
 		for _, entry := range kind.Batch.Certificate.Entries {

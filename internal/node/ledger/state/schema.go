@@ -38,6 +38,8 @@ const (
 	byRequester  table = 'q' // account, job →
 	batchLeaves  table = 'b' // job, batch number → leaf index
 	serialLeaves table = 'n' // job, serial → leaf index
+	operatorLeaf table = 'p' // identity → the index of its latest leaf
+	freedLeaves  table = 'g' // identity, epoch, leaf index →
 )
 
 // key returns the table's key for a name, which may be nil, and some numbers.

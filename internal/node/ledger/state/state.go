@@ -182,7 +182,7 @@ func (s *State) Check(ctx context.Context, command *rulespb.Command, now time.Ti
 	var former *api.Operator
 	if identity := rules.FormerOf(command); identity != nil {
 		var err error
-		if former, _, err = s.Operator(ctx, identity); err != nil {
+		if former, err = s.Operator(ctx, identity); err != nil {
 			return nil, err
 		}
 	}
@@ -217,28 +217,20 @@ func (s *State) Balance(account []byte) uint64 {
 	return s.rules.Balance(account)
 }
 
-// Operator returns an operator, even one that has left, or nil; and the epochs
-// that jobs may name.
-func (s *State) Operator(ctx context.Context, identity []byte) (*api.Operator, []uint64, error) {
-	for ctx.Err() == nil {
-		s.mu.RLock()
-		operator, epochs, visible := s.rules.Operator(identity), s.rules.EpochsInUse(identity), s.visible
-		s.mu.RUnlock()
-		if operator != nil {
-			return operator, epochs, nil
-		}
-		select {
-		case <-visible: // it may have left just now
-		case <-ctx.Done():
-			continue
-		}
-		stored, err := read(s, func(db pebble.Reader) (*api.Operator, error) { return storedOperator(db, identity) })
-		if stored == nil || stored.Left {
-			return stored, nil, err
-		}
-		// It has registered meanwhile, and only the rules know its epochs.
+// Operator returns an operator, even one that has left, or nil.
+func (s *State) Operator(ctx context.Context, identity []byte) (*api.Operator, error) {
+	s.mu.RLock()
+	operator, visible := s.rules.Operator(identity), s.visible
+	s.mu.RUnlock()
+	if operator != nil {
+		return operator, nil
 	}
-	return nil, nil, ctx.Err()
+	select {
+	case <-visible: // it may have left just now
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	return read(s, func(db pebble.Reader) (*api.Operator, error) { return storedOperator(db, identity) })
 }
 
 // Operators returns every operator that has not left, in no order.

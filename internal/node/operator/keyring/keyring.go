@@ -1,131 +1,170 @@
-// Package keyring keeps an operator's epoch keys, and with each key the record
-// of which total it has been used to decrypt for each job.
+// Package keyring keeps an operator's secrets: its epoch keys, and the openings
+// of the polls that have outlasted their epochs.
 //
-// A key and its record are one file, so that neither can be lost, copied or
-// restored without the other. Once a key is erased it can answer nothing, and
+// With each secret goes the record of which total it has been used to decrypt
+// for each job. The two are one file, so that neither can be lost, copied or
+// restored without the other. Once a secret is erased it can answer nothing, and
 // its record goes with it.
 package keyring
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-const fileFormat = "epoch-%d.key"
-
-// A Ring is the epoch keys in one folder. It is safe for concurrent use.
+// A Ring is the secrets in one folder. It is safe for concurrent use.
 type Ring struct {
 	dir     string
 	profile bfv.Profile
 	network [32]byte
 
 	mu sync.Mutex
-	// A damaged file has a nil entry: it is no key, but must still be erased.
-	keys map[uint64]*Key
+	// A damaged file has a nil entry: it is no secret, but must still be erased.
+	keys     map[uint64]*Key
+	openings map[uint64]*kept
 }
 
-// Open reads the epoch keys in dir. It changes nothing.
+// A Seat names a job, and the epoch key that the job pinned for this operator.
+type Seat struct {
+	Job       uint64
+	Digest    bfv.Digest
+	Epoch     uint64
+	KeyDigest bfv.Digest
+}
+
+// Open reads the secrets in dir. It changes nothing.
 func Open(dir string, profile bfv.Profile, network [32]byte) (*Ring, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	r := &Ring{dir: dir, profile: profile, network: network, keys: make(map[uint64]*Key)}
+	r := &Ring{dir: dir, profile: profile, network: network, keys: make(map[uint64]*Key), openings: make(map[uint64]*kept)}
 	for _, entry := range entries {
-		var epoch uint64
-		if _, err := fmt.Sscanf(entry.Name(), fileFormat, &epoch); err != nil || entry.Name() != filepath.Base(r.path(epoch)) {
-			continue
+		var err error
+		if epoch, ok := numberIn(entry.Name(), epochFormat); ok {
+			r.keys[epoch], err = r.loadKey(epoch)
 		}
-		if r.keys[epoch], err = r.load(epoch); err != nil && !errors.Is(err, errDamaged) {
-			return nil, err
+		if job, ok := numberIn(entry.Name(), pollFormat); ok {
+			r.openings[job], err = r.loadKept(job)
+		}
+		if err != nil && !errors.Is(err, errDamaged) {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(dir, entry.Name()), err)
 		}
 	}
 	return r, nil
 }
 
-func (r *Ring) path(epoch uint64) string {
-	return filepath.Join(r.dir, fmt.Sprintf(fileFormat, epoch))
+func numberIn(name, format string) (number uint64, ok bool) {
+	_, err := fmt.Sscanf(name, format, &number)
+	return number, err == nil && name == fmt.Sprintf(format, number)
 }
 
-// Epochs lists the epochs that have a file, sound or damaged, oldest first.
-func (r *Ring) Epochs() []uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Sorted(maps.Keys(r.keys))
+func (r *Ring) path(format string, number uint64) string {
+	return filepath.Join(r.dir, fmt.Sprintf(format, number))
 }
 
-// Key returns an epoch's key, or nil if it is missing or damaged.
-func (r *Ring) Key(epoch uint64) *Key {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.keys[epoch]
-}
-
-// Generate makes the key of an epoch that has no file, and syncs it to disk.
-func (r *Ring) Generate(epoch uint64, now time.Time) (*Key, error) {
-	secret, err := bfv.GenerateOperatorSecret(r.profile, r.network)
+// ownFields returns what follows the network in a file's first slot.
+func (r *Ring) ownFields(contents []byte, magic string) ([]byte, error) {
+	fields, err := headerFields(contents, magic)
 	if err != nil {
 		return nil, err
 	}
-	defer secret.Erase() // the key that is returned is read back from the file
-	// No temporary file: a crash would leave the secret where nothing erases it.
-	f, err := os.OpenFile(r.path(epoch), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if network := [32]byte(fields); network != r.network {
+		return nil, fmt.Errorf("it belongs to network %x: give each network a keys folder of its own", network)
+	}
+	return fields[len(r.network):], nil
+}
+
+func syncFile(path string) error {
+	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	slot := header{r.network, secret.Public().Digest(), [bfv.SeedSize]byte(secret.Seed()), now.UnixMilli()}.encode()
-	defer clear(slot)
-	contents := slices.Concat(slot, make([]byte, extentSize-slotSize))
-	defer clear(contents)
-	_, err = f.Write(contents)
-	var key *Key
-	if err = errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(r.dir)); err == nil {
-		key, err = r.load(epoch)
+	return errors.Join(f.Sync(), f.Close(), durable.SyncDir(filepath.Dir(path)))
+}
+
+// Pinned returns a seat's epoch key, or nil if it is lost or erased.
+func (r *Ring) Pinned(seat Seat) *Key {
+	if key := r.Key(seat.Epoch); key != nil && key.Digest == seat.KeyDigest {
+		return key
 	}
-	if err != nil {
-		return nil, errors.Join(err, os.Remove(r.path(epoch)))
+	return nil
+}
+
+// each visits the secrets that can decrypt for a seat: the epoch key, and then
+// the opening. It fails with [ErrNoSecret] if there is none.
+func (r *Ring) each(seat Seat, visit func(*file) error) error {
+	byKey, byOpening := ErrNoSecret, ErrNoSecret
+	if key := r.Pinned(seat); key != nil {
+		byKey = visit(key.file)
 	}
+	if byKey != nil && byKey != ErrNoSecret {
+		return byKey
+	}
+	if k := r.kept(seat); k != nil {
+		byOpening = visit(k.file)
+	}
+	if byOpening == ErrNoSecret {
+		return byKey
+	}
+	return byOpening
+}
+
+// Answer records for good, beside every secret that could answer again, that a
+// seat decrypts total. It fails with [ErrOtherTotal] if the seat has been used for
+// another. Two shares of different totals would expose ballots, so no share may
+// leave before Answer returns nil.
+func (r *Ring) Answer(seat Seat, total bfv.Digest) error {
+	return r.each(seat, func(f *file) error {
+		if _, err := f.mend(); err != nil {
+			return err
+		}
+		return f.answer(seat.Digest, total)
+	})
+}
+
+// Secure returns nil if a seat's secrets would survive a restart. A file that has
+// gone from under a running operator is written again from memory.
+func (r *Ring) Secure(seat Seat) error {
+	return r.each(seat, func(f *file) error {
+		_, err := f.mend()
+		return err
+	})
+}
+
+// Mend is Secure for every secret. It returns the paths that it wrote again.
+func (r *Ring) Mend() (paths []string, err error) {
+	for _, f := range r.files() {
+		mended, failure := f.mend()
+		if failure != ErrNoSecret {
+			err = cmp.Or(err, failure)
+		}
+		if mended && failure == nil {
+			paths = append(paths, f.path)
+		}
+	}
+	return paths, err
+}
+
+func (r *Ring) files() (files []*file) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.keys[epoch] = key
-	return key, nil
-}
-
-// Erase overwrites an epoch's secret, on disk and in memory, and removes its
-// file. Only the ledger can say when that is safe.
-func (r *Ring) Erase(epoch uint64) error {
-	if err := overwrite(r.path(epoch)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, key := range r.keys {
+		if key != nil {
+			files = append(files, key.file)
+		}
 	}
-	if err := os.Remove(r.path(epoch)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, k := range r.openings {
+		if k != nil {
+			files = append(files, k.file)
+		}
 	}
-	r.mu.Lock()
-	if key := r.keys[epoch]; key != nil {
-		key.Secret.Erase()
-	}
-	delete(r.keys, epoch)
-	r.mu.Unlock()
-	return durable.SyncDir(r.dir)
-}
-
-// overwrite clears the secret where it lies. A file system that copies on
-// write, or a flash drive, may keep the old block all the same.
-func overwrite(path string) error {
-	f, err := os.OpenFile(path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(make([]byte, slotSize))
-	return errors.Join(err, f.Sync(), f.Close())
+	return files
 }

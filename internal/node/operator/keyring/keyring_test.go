@@ -25,6 +25,10 @@ func must[T any](value T, err error) T {
 
 func open(dir string) *Ring { return must(Open(dir, bfv.Toy, network)) }
 
+func seatOf(key *Key, job int) Seat {
+	return Seat{Job: uint64(job), Digest: bfv.Digest{byte(job), byte(job >> 8), byte(job >> 16)}, Epoch: key.Epoch, KeyDigest: key.Digest}
+}
+
 func TestKeysSurviveARestart(t *testing.T) {
 	dir, created := t.TempDir(), time.UnixMilli(1_800_000_000_000)
 	made := must(open(dir).Generate(7, created))
@@ -42,7 +46,8 @@ func TestKeysSurviveARestart(t *testing.T) {
 
 func TestOneTotalForEachJob(t *testing.T) {
 	dir := t.TempDir()
-	key := must(open(dir).Generate(1, time.Now()))
+	ring := open(dir)
+	key := must(ring.Generate(1, time.Now()))
 	const jobs = 2*extentSize/slotSize + 5 // the file must grow twice
 
 	// Two totals race for every job, and exactly one may win.
@@ -51,7 +56,7 @@ func TestOneTotalForEachJob(t *testing.T) {
 	for job := range jobs {
 		for total := range byte(2) {
 			answers.Go(func() {
-				err := key.Answer(bfv.Digest{byte(job), byte(job >> 8)}, bfv.Digest{total})
+				err := ring.Answer(seatOf(key, job), bfv.Digest{total})
 				if err == nil {
 					winners[job].Add(1 + int32(total))
 				} else if !errors.Is(err, ErrOtherTotal) {
@@ -62,16 +67,16 @@ func TestOneTotalForEachJob(t *testing.T) {
 	}
 	answers.Wait()
 
-	key = open(dir).Key(1)
+	ring = open(dir)
 	for job := range jobs {
-		id, winner := bfv.Digest{byte(job), byte(job >> 8)}, byte(winners[job].Load()-1)
+		id, winner := seatOf(key, job), byte(winners[job].Load()-1)
 		if winner > 1 {
 			t.Fatalf("job %d: both totals were answered, or neither", job)
 		}
-		if err := key.Answer(id, bfv.Digest{1 - winner}); !errors.Is(err, ErrOtherTotal) {
+		if err := ring.Answer(id, bfv.Digest{1 - winner}); !errors.Is(err, ErrOtherTotal) {
 			t.Fatalf("job %d: after a restart the other total got %v", job, err)
 		}
-		if err := key.Answer(id, bfv.Digest{winner}); err != nil {
+		if err := ring.Answer(id, bfv.Digest{winner}); err != nil {
 			t.Fatalf("job %d: the same total again: %v", job, err)
 		}
 	}
@@ -86,10 +91,10 @@ func TestDamageCondemnsTheKey(t *testing.T) {
 	}
 	for name, damage := range damages {
 		ring := open(t.TempDir())
-		if err := must(ring.Generate(1, time.Now())).Answer(bfv.Digest{1}, bfv.Digest{2}); err != nil {
+		if err := ring.Answer(seatOf(must(ring.Generate(1, time.Now())), 1), bfv.Digest{2}); err != nil {
 			t.Fatal(err)
 		}
-		os.WriteFile(ring.path(1), damage(must(os.ReadFile(ring.path(1)))), 0o600)
+		os.WriteFile(ring.path(epochFormat, 1), damage(must(os.ReadFile(ring.path(epochFormat, 1)))), 0o600)
 		if ring = open(ring.dir); ring.Key(1) != nil || !slices.Equal(ring.Epochs(), []uint64{1}) {
 			t.Errorf("%s: the key is still in use, or would never be erased", name)
 		}
@@ -101,7 +106,7 @@ func TestErase(t *testing.T) {
 	old, current := must(ring.Generate(1, time.Now())), must(ring.Generate(2, time.Now()))
 	// A second name shows what becomes of the file's blocks.
 	blocks := filepath.Join(t.TempDir(), "blocks")
-	if err := os.Link(ring.path(1), blocks); err != nil || !bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
+	if err := os.Link(ring.path(epochFormat, 1), blocks); err != nil || !bytes.Contains(must(os.ReadFile(blocks)), old.Secret.Seed()) {
 		t.Fatal("cannot see the secret before erasing it:", err)
 	}
 	seed := bytes.Clone(old.Secret.Seed())
@@ -114,7 +119,7 @@ func TestErase(t *testing.T) {
 	if bytes.Equal(old.Secret.Seed(), seed) {
 		t.Error("the secret is still in memory")
 	}
-	if ring.Key(1) != nil || old.Answer(bfv.Digest{1}, bfv.Digest{2}) == nil {
+	if ring.Key(1) != nil || ring.Answer(seatOf(old, 1), bfv.Digest{2}) == nil {
 		t.Error("an erased key still answers")
 	}
 	if left := must(os.ReadDir(ring.dir)); len(left) != 1 || open(ring.dir).Key(2).Digest != current.Digest {
@@ -123,19 +128,34 @@ func TestErase(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(slices.Concat(header{createdMs: 5}.encode(), seal([]byte("job")), make([]byte, slotSize)))
+	ring := open(f.TempDir())
+	seat := seatOf(must(ring.Generate(1, time.Now())), 1)
+	check(f, errors.Join(ring.Keep(seat, testOpening()), ring.Answer(seat, bfv.Digest{2})))
+	for _, secret := range ring.files() {
+		f.Add(must(os.ReadFile(secret.path))[:secret.next+slotSize])
+	}
 	f.Fuzz(func(t *testing.T, contents []byte) {
-		if _, answered, used, err := decode(contents); err == nil && (used > len(contents) || used <= len(answered)*slotSize) {
-			t.Fatalf("%d answers in %d of %d bytes", len(answered), used, len(contents))
+		var decoded *file
+		if key, err := ring.decodeKey(contents); err == nil {
+			decoded = key.file
+		} else if k, err := ring.decodeKept(contents); err == nil {
+			k.opening()
+			decoded = k.file
+		} else {
+			return
+		}
+		if used := int(decoded.next); used > len(contents) || used <= len(decoded.answered)*slotSize {
+			t.Fatalf("%d answers in %d of %d bytes", len(decoded.answered), used, len(contents))
 		}
 	})
 }
 
 // BenchmarkAnswer times the sync that stands between a total and its share.
 func BenchmarkAnswer(b *testing.B) {
-	key := must(open(b.TempDir()).Generate(1, time.Now()))
+	ring := open(b.TempDir())
+	key := must(ring.Generate(1, time.Now()))
 	for job := 0; b.Loop(); job++ {
-		if err := key.Answer(bfv.Digest{byte(job), byte(job >> 8), byte(job >> 16)}, bfv.Digest{}); err != nil {
+		if err := ring.Answer(seatOf(key, job), bfv.Digest{}); err != nil {
 			b.Fatal(err)
 		}
 	}

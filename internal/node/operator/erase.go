@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+)
+
+// errNotYet means that a key will be erased later, and that nothing is wrong.
+var errNotYet = errors.New("the key is still needed")
+
+// eraseFreed erases each epoch key that the log has freed, and that this member
+// can do without. It reports whether one is waiting for the clock alone.
+func (n *node) eraseFreed(ctx context.Context, leaves []*api.Freed) (early bool, err error) {
+	for _, epoch := range n.keys.Epochs() {
+		freed := wholeFreed(leaves, epoch)
+		if freed == nil {
+			continue
+		}
+		if !n.passed(freed.TimeMs) {
+			early = true
+			continue
+		}
+		failure := n.eraseKey(ctx, freed)
+		if failure != nil && !errors.Is(failure, errNotYet) {
+			err = errors.Join(err, fmt.Errorf("epoch %d: %w", epoch, failure))
+		}
+	}
+	return early, err
+}
+
+// wholeFreed joins the leaves that free an epoch, and returns nil if any is missing.
+func wholeFreed(leaves []*api.Freed, epoch uint64) *api.Freed {
+	var whole *api.Freed
+	named := make(map[uint64]bool)
+	for _, leaf := range leaves {
+		if leaf.Epoch != epoch {
+			continue
+		}
+		if whole == nil {
+			whole = &api.Freed{TimeMs: leaf.TimeMs, Epoch: epoch, AnchorsInAll: leaf.AnchorsInAll}
+		}
+		for _, anchor := range leaf.Anchors {
+			if !named[anchor.Job] {
+				named[anchor.Job] = true
+				whole.Anchors = append(whole.Anchors, anchor)
+			}
+		}
+	}
+	if len(named) != int(whole.GetAnchorsInAll()) {
+		return nil
+	}
+	return whole
+}
+
+func (n *node) eraseKey(ctx context.Context, freed *api.Freed) error {
+	for _, anchor := range freed.Anchors {
+		if err := n.checkAnchored(ctx, anchor); err != nil {
+			return err
+		}
+	}
+	if err := n.keys.Erase(freed.Epoch); err != nil {
+		return err
+	}
+	n.log.Info("erased an epoch key", "epoch", freed.Epoch)
+	return nil
+}
+
+// checkAnchored returns nil if a job can do without the epoch key: it has ended,
+// or the opening that is on the disk opens the anchor that is in the log.
+func (n *node) checkAnchored(ctx context.Context, logged *api.Freed_Anchored) error {
+	job, err := n.provedJob(ctx, logged.Job)
+	switch {
+	case err != nil:
+		return err
+	case job.Stage.Final() && n.passed(job.Final.TimeMs):
+		return nil
+	case job.MemberNumber(n.public) == 0:
+		return fmt.Errorf("the replica did not prove the draw of job %d", logged.Job)
+	}
+	opening, err := n.keys.ReadBack(n.placeIn(job))
+	if errors.Is(err, keyring.ErrNoSecret) {
+		return errNotYet
+	} else if err != nil {
+		return err
+	}
+	defer opening.Erase()
+	anchor := opening.Anchor()
+	if !hasHash(anchor, logged.Hash) {
+		// The log has an earlier proof, which should be of the same commitment.
+		anchor, err = n.blob(ctx, logged.Hash)
+	}
+	if err != nil {
+		return err
+	}
+	crypto, err := n.network.Network.Job(job)
+	if err != nil {
+		return err
+	}
+	return crypto.CheckOpening(opening, anchor)
+}
+
+func (n *node) blob(ctx context.Context, hash []byte) ([]byte, error) {
+	request := &api.GetBlobsRequest{Hashes: [][]byte{hash}}
+	response, err := persist(ctx, func() (*api.GetBlobsResponse, error) { return n.ledger.GetBlobs(ctx, request) })
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Blobs) != 1 || !hasHash(response.Blobs[0], hash) {
+		return nil, fmt.Errorf("the replica gave another blob for %x", hash)
+	}
+	return response.Blobs[0], nil
+}
+
+func hasHash(data, want []byte) bool {
+	hash := sha256.Sum256(data)
+	return bytes.Equal(hash[:], want)
+}

@@ -1,0 +1,234 @@
+package keyring
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// A secret's file is a row of slots: a prefix that holds the secret, a
+// checksummed slot for each answer, and zeros. The zeros are written ahead of
+// need, so that recording an answer allocates nothing and its sync is one block
+// and no journal entry. No slot crosses a sector, so a crash cannot tear one.
+const (
+	slotSize   = 128
+	extentSize = 128 * slotSize
+	checksumAt = slotSize - crc32.Size
+	// secretSpan is the first bytes of a file, within which its secret lies.
+	secretSpan = 2 * slotSize
+)
+
+// ErrOtherTotal refuses a second decryption for one job.
+var ErrOtherTotal = errors.New("keyring: another total has been answered for this job")
+
+// ErrNoSecret reports that nothing in the folder can decrypt for a job.
+var ErrNoSecret = errors.New("keyring: the job's secret is lost or erased")
+
+var (
+	errDamaged = errors.New("keyring: the file is damaged")
+	errVersion = errors.New("keyring: a file is of a version that this program does not read")
+)
+
+// A file holds one secret and the totals that it has been used to decrypt.
+type file struct {
+	path  string
+	syncs durable.Group
+
+	mu       sync.Mutex
+	prefix   []byte                    // nil once erased
+	answered map[bfv.Digest]bfv.Digest // job digest to total digest
+	next     int64                     // the offset of the first free slot
+	size     int64
+}
+
+// create writes the file from memory, and needs f.mu held. It uses no temporary
+// file: a crash would leave the secret where nothing erases it.
+func (f *file) create() error {
+	contents := make([]byte, 0, len(f.prefix)+len(f.answered)*slotSize+extentSize)
+	defer clear(contents[:cap(contents)])
+	contents = append(contents, f.prefix...)
+	for job, total := range f.answered {
+		contents = append(contents, seal(job[:], total[:])...)
+	}
+	next := len(contents)
+	contents = contents[:next+extentSize-slotSize]
+
+	out, err := os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(contents)
+	err = errors.Join(err, out.Sync(), out.Close(), durable.SyncDir(filepath.Dir(f.path)))
+	if err != nil {
+		return errors.Join(err, shred(f.path))
+	}
+	f.next, f.size = int64(next), int64(len(contents))
+	return nil
+}
+
+// mend writes the file again if it has gone, or its prefix has changed, and
+// reports whether it had to.
+func (f *file) mend() (mended bool, err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.prefix == nil {
+		return false, ErrNoSecret
+	}
+	sound, err := f.looksSound()
+	if sound || err != nil {
+		return false, err
+	}
+	if err := errors.Join(durable.MkdirAll(filepath.Dir(f.path)), shred(f.path)); err != nil {
+		return false, err
+	}
+	return true, f.create()
+}
+
+func (f *file) looksSound() (bool, error) {
+	in, err := os.Open(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer in.Close()
+	prefix := make([]byte, len(f.prefix))
+	defer clear(prefix)
+	_, readErr := io.ReadFull(in, prefix)
+	size, err := in.Seek(0, io.SeekEnd)
+	return readErr == nil && size >= f.size && subtle.ConstantTimeCompare(prefix, f.prefix) == 1, err
+}
+
+// answer returns once the file durably names total as the job's one answer.
+func (f *file) answer(job, total bfv.Digest) error {
+	out, err := f.record(job, total)
+	if err != nil {
+		return err
+	}
+	defer out.Close()
+	// An answer found in the file is synced too: its writer may have died first.
+	return f.syncs.Sync(func() error { return durable.SyncData(out) })
+}
+
+func (f *file) record(job, total bfv.Digest) (*os.File, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	earlier, answered := f.answered[job]
+	switch {
+	case f.prefix == nil:
+		return nil, ErrNoSecret
+	case answered && earlier != total:
+		return nil, ErrOtherTotal
+	}
+	out, err := os.OpenFile(f.path, os.O_WRONLY, 0)
+	if answered || err != nil {
+		return out, err
+	}
+	data := seal(job[:], total[:])
+	if f.next == f.size {
+		data = append(data, make([]byte, extentSize-slotSize)...)
+	}
+	if _, err := out.WriteAt(data, f.next); err != nil {
+		return nil, errors.Join(err, out.Close())
+	}
+	f.answered[job] = total
+	f.size = max(f.size, f.next+int64(len(data)))
+	f.next += slotSize
+	return out, nil
+}
+
+// erase overwrites the secret, on disk and in memory, and removes the file.
+func (f *file) erase() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	clear(f.prefix)
+	f.prefix = nil
+	return shred(f.path)
+}
+
+// shred clears a file's secret where it lies, and removes the file. A file system
+// that copies on write, or a flash drive, may keep the old block all the same.
+func shred(path string) error {
+	out, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	_, err = out.Write(make([]byte, secretSpan))
+	if err := errors.Join(err, out.Sync(), out.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Remove(path), durable.SyncDir(filepath.Dir(path)))
+}
+
+// decodeFile reads the answers that follow a prefix. A damaged answer might have
+// been for any job, so it condemns the secret.
+func decodeFile(contents []byte, prefixLen int) (*file, error) {
+	if len(contents)%slotSize != 0 || prefixLen > len(contents) {
+		return nil, errDamaged
+	}
+	f := &file{answered: make(map[bfv.Digest]bfv.Digest), next: int64(prefixLen), size: int64(len(contents))}
+	for offset := prefixLen; offset < len(contents); offset += slotSize {
+		switch slot := contents[offset : offset+slotSize]; {
+		case sound(slot):
+			f.answered[bfv.Digest(slot)] = bfv.Digest(slot[32:])
+			f.next = int64(offset + slotSize)
+		case [slotSize]byte(slot) != [slotSize]byte{}:
+			return nil, errDamaged
+		}
+	}
+	f.prefix = slices.Clone(contents[:prefixLen])
+	return f, nil
+}
+
+// headerFields returns what follows the magic in a file's first slot. The last
+// byte of a magic is its version.
+func headerFields(contents []byte, magic string) ([]byte, error) {
+	if ofAnotherVersion(contents, magic) {
+		return nil, errVersion
+	}
+	if len(contents) < slotSize || !bytes.HasPrefix(contents, []byte(magic)) || !sound(contents[:slotSize]) {
+		return nil, errDamaged
+	}
+	return contents[len(magic):checksumAt], nil
+}
+
+// ofAnotherVersion tells a file whose magic ends in another version from one of
+// ours that is damaged just there.
+func ofAnotherVersion(contents []byte, magic string) bool {
+	version := len(magic) - 1
+	if len(contents) < len(magic) || string(contents[:version]) != magic[:version] || contents[version] == magic[version] {
+		return false
+	}
+	var mended [slotSize]byte
+	defer clear(mended[:])
+	copy(mended[:], contents)
+	mended[version] = magic[version]
+	return !sound(mended[:])
+}
+
+// seal makes a slot of the fields.
+func seal(fields ...[]byte) []byte {
+	slot := make([]byte, checksumAt, slotSize)
+	rest := slot
+	for _, field := range fields {
+		rest = rest[copy(rest, field):]
+	}
+	return binary.LittleEndian.AppendUint32(slot, crc32.ChecksumIEEE(slot))
+}
+
+func sound(slot []byte) bool {
+	return crc32.ChecksumIEEE(slot[:checksumAt]) == binary.LittleEndian.Uint32(slot[checksumAt:])
+}

@@ -1,0 +1,169 @@
+package keyring
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+)
+
+// A poll's prefix is one slot (the magic, the network, the job digest, and the
+// opening's SHA-256 and length), and then the opening, padded to whole slots.
+const (
+	pollFormat = "poll-%d.key"
+	pollMagic  = "QGOPEN_1"
+)
+
+// A kept is the file of one poll's opening.
+type kept struct {
+	digest bfv.Digest // of the job
+	length int
+
+	*file
+}
+
+// Polls lists the jobs that have an opening's file, sound or damaged, oldest first.
+func (r *Ring) Polls() []uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Sorted(maps.Keys(r.openings))
+}
+
+// Keep syncs a job's opening to disk, unless it is there. The seat's epoch key
+// must still be held, since the opening inherits what that has answered.
+func (r *Ring) Keep(seat Seat, opening *bfv.Opening) error {
+	key := r.Pinned(seat)
+	if key == nil {
+		return ErrNoSecret
+	}
+	// An answer is recorded in the key's file first. So while this lock is held,
+	// each is either there to be copied, or will find the opening.
+	key.mu.Lock()
+	defer key.mu.Unlock()
+	switch {
+	case r.kept(seat) != nil:
+		return nil
+	case key.prefix == nil:
+		return ErrNoSecret
+	}
+	k := r.newKept(seat, opening)
+	if total, ok := key.answered[seat.Digest]; ok {
+		k.answered[seat.Digest] = total
+	}
+	if err := r.Forget(seat.Job); err != nil { // a crash may have left half a file
+		return err
+	}
+	if err := k.create(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.openings[seat.Job] = k
+	return nil
+}
+
+func (r *Ring) newKept(seat Seat, opening *bfv.Opening) *kept {
+	data := opening.Bytes()
+	defer clear(data)
+	hash, length := sha256.Sum256(data), binary.LittleEndian.AppendUint32(nil, uint32(len(data)))
+	prefix := make([]byte, pollPrefixLen(len(data)))
+	copy(prefix, seal([]byte(pollMagic), r.network[:], seat.Digest[:], hash[:], length))
+	copy(prefix[slotSize:], data)
+	f := &file{path: r.path(pollFormat, seat.Job), prefix: prefix, answered: make(map[bfv.Digest]bfv.Digest)}
+	return &kept{digest: seat.Digest, length: len(data), file: f}
+}
+
+func pollPrefixLen(opening int) int { return (opening + 2*slotSize - 1) / slotSize * slotSize }
+
+func (r *Ring) kept(seat Seat) *kept {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k := r.openings[seat.Job]; k != nil && k.digest == seat.Digest {
+		return k
+	}
+	return nil
+}
+
+// Keeps reports whether the folder has a seat's opening.
+func (r *Ring) Keeps(seat Seat) bool { return r.kept(seat) != nil }
+
+// Opening returns a copy of a seat's opening, which the caller must erase.
+func (r *Ring) Opening(seat Seat) (*bfv.Opening, error) { return r.kept(seat).opening() }
+
+// ReadBack is like Opening, but reads the disk: it returns what a restart would find.
+func (r *Ring) ReadBack(seat Seat) (*bfv.Opening, error) {
+	if !r.Keeps(seat) {
+		return nil, ErrNoSecret
+	}
+	k, err := r.loadKept(seat.Job)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(k.prefix)
+	return k.opening()
+}
+
+func (k *kept) opening() (*bfv.Opening, error) {
+	if k == nil {
+		return nil, ErrNoSecret
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.prefix == nil {
+		return nil, ErrNoSecret
+	}
+	return bfv.ParseOpening(k.prefix[slotSize : slotSize+k.length])
+}
+
+// Forget destroys a job's opening, if there is one. Only the log can show when that is safe.
+func (r *Ring) Forget(job uint64) error {
+	r.mu.Lock()
+	k := r.openings[job]
+	r.mu.Unlock()
+	f := &file{path: r.path(pollFormat, job)}
+	if k != nil {
+		f = k.file
+	}
+	if err := f.erase(); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.openings, job)
+	return nil
+}
+
+// loadKept syncs the file too. Its writer may have died first, and an epoch key
+// is about to be erased on the strength of it.
+func (r *Ring) loadKept(job uint64) (*kept, error) {
+	path := r.path(pollFormat, job)
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	defer clear(contents)
+	k, err := r.decodeKept(contents)
+	if err != nil {
+		return nil, err
+	}
+	k.path = path
+	return k, syncFile(path)
+}
+
+func (r *Ring) decodeKept(contents []byte) (*kept, error) {
+	fields, err := r.ownFields(contents, pollMagic)
+	if err != nil {
+		return nil, err
+	}
+	k := &kept{digest: bfv.Digest(fields), length: int(binary.LittleEndian.Uint32(fields[64:]))}
+	if k.length > len(contents)-slotSize || sha256.Sum256(contents[slotSize:slotSize+k.length]) != [sha256.Size]byte(fields[32:]) {
+		return nil, errDamaged
+	}
+	if k.file, err = decodeFile(contents, pollPrefixLen(k.length)); err != nil {
+		return nil, err
+	}
+	return k, nil
+}

@@ -1,0 +1,151 @@
+// Package seat decides what one operator does on one poll's committee, and when.
+// It has no I/O, clock or goroutine. A driver feeds it events with the ledger's
+// time, and carries out the actions that come back:
+//
+//	for !s.Over() {
+//		event := the next news or outcome, or Tick{} at s.Wake()
+//		for _, action := range s.Step(event, now) { start it }
+//	}
+//
+// A seat knows a poll in two ways. What the log has proved decides whether the
+// member may act at all: it deals only on a proved draw, certifies only on a
+// proved key, gives a share only of a proved total, and erases only on a proved
+// end. What one replica says is advice. It can change who goes first, or waste
+// some work, and nothing else. A replica's "no" is such advice too: the seat reads
+// the poll afresh from another replica, and goes on if its part is still wanted.
+//
+// A seat keeps nothing. After a restart, a new one takes up from the record and
+// from the secrets that are in the keys folder.
+package seat
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Config is what a seat is made with. Its functions are called only from the
+// seat's methods, and must not wait.
+type Config struct {
+	Operator []byte
+	// Secrets says what the keys folder has for a poll that is proved drawn. Send
+	// a Tick when that may have changed.
+	Secrets func(job *api.Job) Secrets
+	// RoundTrip is the time to a replica and back.
+	RoundTrip func() time.Duration
+	// SpareDelay and BackupDelay are the least time for which spare members wait,
+	// and for which each backup waits for the publisher before it.
+	SpareDelay, BackupDelay time.Duration
+	// Random keeps members out of step.
+	Random *rand.Rand
+}
+
+// Secrets is what can decrypt for one poll.
+type Secrets struct {
+	// Key is the epoch key that the poll pinned, and Opening the poll's own secret.
+	Key, Opening bool
+	// EpochOver means that the operator has a later key.
+	EpochOver bool
+}
+
+// An Event is a [Tick], [News] or [Done].
+type Event interface{ event() }
+
+// Tick says only that time has passed.
+type Tick struct{}
+
+// News is a poll's record, in either form or both.
+type News struct {
+	// Heard is one replica's word, which may be anything.
+	Heard *api.Job
+	// Proved was rebuilt from leaves under a cosigned checkpoint.
+	Proved *api.Job
+}
+
+// Done reports the end of a task. That of a cancelled one may be sent or not.
+type Done struct {
+	ID  int
+	Err error
+	// News is the answer to Fetch, and Need that to AskNeed or AskTurn.
+	News News
+	Need *api.AwaitNeedResponse
+}
+
+func (Tick) event() {}
+func (News) event() {}
+func (Done) event() {}
+
+// A task that fails is tried again, unless its error matches one of these.
+var (
+	// ErrUndecryptable means that the poll's proved slice does not open.
+	ErrUndecryptable = errors.New("this member cannot decrypt its slice")
+	// ErrAnswered means that the member has decrypted another total for this poll.
+	ErrAnswered = errors.New("refused a second decryption")
+)
+
+// A Kind is a thing to do. All but Cancel and Check are tasks, which end with a
+// [Done]. A seat has at most one Fetch and one other task under way, not counting
+// those that it has cancelled.
+type Kind int
+
+const (
+	_ Kind = iota
+	// Cancel drops the task that has the action's ID.
+	Cancel
+	// Check makes sure that the replica being watched is alive. With ToLeader,
+	// it also connects to the leader.
+	Check
+	// Fetch reads the record with its proof. Any of at least Stage will do; with
+	// no Stage it must be the latest.
+	Fetch
+	// AskNeed waits until the ledger says that Stage is stuck, and what it lacks.
+	AskNeed
+	// AskTurn asks the ledger whether the poll could use an anchor now.
+	AskTurn
+	// Deal makes and sends a dealing.
+	Deal
+	// Keep opens the proved slice, and syncs an anchor's opening to the keys folder.
+	Keep
+	// Anchor sends an anchor.
+	Anchor
+	// Prepare readies, in memory, a share that will rest on the anchor.
+	Prepare
+	// Share records the proved total as the poll's one answer, and then sends its share.
+	Share
+	// Publish sends the counts that Shares give.
+	Publish
+	// ReportLoss tells the ledger that this member cannot decrypt.
+	ReportLoss
+	// Forget erases the opening, if there is one, once the member's own clock has
+	// passed the poll's end.
+	Forget
+)
+
+var kindNames = [...]string{
+	"nothing", "Cancel", "Check", "Fetch", "AskNeed", "AskTurn", "Deal", "Keep", "Anchor", "Prepare", "Share", "Publish", "ReportLoss", "Forget",
+}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// An Action is for the driver to carry out.
+type Action struct {
+	Kind Kind
+	ID   int
+	// Try counts the attempts that came to nothing. Each should begin at another replica.
+	Try int
+	// ToLeader says that a hop saved is worth a connection to the leader.
+	ToLeader bool
+	Stage    api.Stage
+
+	// These are set for every task but Fetch. Job is proved.
+	Job      *api.Job
+	Member   int
+	Deadline time.Time
+
+	// Anchor is the hash of this member's anchor, if it has one, and Shares are
+	// those to publish. Both are one replica's word, which the ledger will check.
+	Anchor []byte
+	Shares []*api.Share
+}

@@ -1,0 +1,68 @@
+package seat
+
+// A replica may be paused, or cut off, or may drop a write that it has accepted.
+// A missed keepalive would show the first two only seconds after a close, and
+// never the third. So a seat looks for itself whenever news is due.
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+const (
+	// checkAhead of a deadline, and a few round trips, is time to move to another replica.
+	checkAhead = 700 * time.Millisecond
+	// checksBeforeDoubt is how often an overdue replica is only probed. After that
+	// the seat reads the poll elsewhere too.
+	checksBeforeDoubt = 4
+	// confirmsPerWindow leaves time to send a dropped write again.
+	confirmsPerWindow = 4
+)
+
+type lookout struct {
+	at    time.Time
+	looks int
+}
+
+func (s *Seat) keepLookout() {
+	if s.proved == nil || s.round.stage.Final() {
+		return
+	}
+	if at := s.round.confirmAt; !at.IsZero() && s.reached(at) {
+		s.round.confirmAt = time.Time{}
+		s.askElsewhere()
+	}
+	l := &s.round.lookout
+	if l.at.IsZero() {
+		l.at = s.deadline().Add(-checkAhead - s.scaled(0) - s.upTo(firstPause))
+	}
+	if !s.reached(l.at) {
+		return
+	}
+	closing := s.round.stage == api.Stage_STAGE_VOTING
+	s.actions = append(s.actions, Action{Kind: Check, ToLeader: closing && l.looks == 0 && s.leaderIsFar()})
+	if l.looks > checksBeforeDoubt {
+		s.askElsewhere()
+	}
+	// A poll may be held open for minutes, and its seal must not then go unnoticed for long.
+	l.at = s.now.Add(max(0, s.deadline().Sub(s.now)) + pause(min(l.looks, checksBeforeDoubt)))
+	l.looks++
+	s.reached(l.at)
+}
+
+func (s *Seat) askElsewhere() {
+	s.doubt = true
+	s.work.tries++
+}
+
+// planToConfirm follows a write that was accepted. As a rule the stage ends first.
+func (s *Seat) planToConfirm(kind Kind) {
+	from, until := s.window()
+	switch {
+	case kind == Deal || kind == Share || kind == Publish:
+		s.round.confirmAt = s.now.Add(min(until.Sub(from)/confirmsPerWindow, longestPause))
+	case kind == ReportLoss || (kind == Anchor && s.config.Secrets(s.proved).EpochOver):
+		s.round.confirmAt = s.now.Add(pause(s.work.tries))
+	}
+}

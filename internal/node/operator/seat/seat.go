@@ -1,0 +1,261 @@
+package seat
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+const (
+	// Pauses begin at firstPause and double, up to longestPause.
+	firstPause   = 200 * time.Millisecond
+	longestPause = time.Minute
+	// A leader that is nearer than this is not worth seeking out.
+	nearby = 10 * time.Millisecond
+)
+
+// A Seat is for one goroutine at a time.
+type Seat struct {
+	config Config
+	member int
+	over   bool
+
+	proved, heard *api.Job
+	// newsCount tells whether a Fetch has been overtaken.
+	newsCount, newsAtFetch int
+	// doubt asks for the latest record, before any more work.
+	doubt bool
+	// lost and answered are for good: see [ErrUndecryptable] and [ErrAnswered].
+	lost, answered bool
+
+	round       round
+	fetch, work task
+	lastID      int
+
+	// These belong to the step that is being taken.
+	now, wake time.Time
+	actions   []Action
+}
+
+// A round is what a seat remembers of its present stage.
+type round struct {
+	stage api.Stage
+	began time.Time
+	// done has the tasks that have succeeded, as far as their replica said.
+	done [len(kindNames)]bool
+	// confirmAt is when to see whether a write that was accepted is really there.
+	confirmAt time.Time
+
+	turn    turn
+	lookout lookout
+}
+
+// A task is a place for one task to run in.
+type task struct {
+	kind      Kind // zero if none is running
+	id        int
+	tries     int
+	notBefore time.Time
+}
+
+// New returns the seat of a poll of which nothing is known yet.
+func New(config Config) *Seat { return &Seat{config: config} }
+
+// Over reports that the seat has no more to do, and can be dropped.
+func (s *Seat) Over() bool { return s.over }
+
+// Wake returns when the seat next needs a Tick, or zero if it does not.
+func (s *Seat) Wake() time.Time { return s.wake }
+
+// Proved returns the poll as far as the log has shown it, or nil.
+func (s *Seat) Proved() *api.Job { return s.proved }
+
+// MayCertify returns nil if the member may sign a batch of the poll now.
+func (s *Seat) MayCertify(now time.Time) error {
+	switch job := s.proved; {
+	case job == nil || job.Stage < api.Stage_STAGE_VOTING:
+		return api.Refuse(api.Reason_REASON_TOO_EARLY, "this member has no proof of the poll's key yet")
+	case s.member == 0:
+		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this operator is not on the committee of poll %d", job.Id)
+	case job.Stage > api.Stage_STAGE_VOTING || now.UnixMilli() >= records.SealsBy(job.Spec()):
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d takes no more ballots", job.Id)
+	case !s.canDecrypt() || s.heard.HasLost(s.member):
+		return api.Refuse(api.Reason_REASON_GONE, "member %d has lost its key to poll %d", s.member, job.Id)
+	}
+	return nil
+}
+
+func (s *Seat) canDecrypt() bool {
+	secrets := s.config.Secrets(s.proved)
+	return !s.lost && (secrets.Key || secrets.Opening)
+}
+
+// Step takes an event at a moment of ledger time, and returns what is to be done.
+func (s *Seat) Step(event Event, now time.Time) []Action {
+	s.now, s.wake, s.actions = now, time.Time{}, nil
+	switch event := event.(type) {
+	case News:
+		s.learn(event)
+	case Done:
+		s.finish(event)
+	}
+	if s.over {
+		s.run(&s.fetch, 0)
+		s.run(&s.work, 0)
+		return s.actions
+	}
+	if stage := s.stage(); stage != s.round.stage {
+		s.run(&s.work, 0)
+		s.round, s.work, s.doubt = round{stage: stage, began: now}, task{}, false
+		s.fetch.notBefore = time.Time{}
+	}
+	s.keepLookout()
+	s.run(&s.fetch, s.nextFetch())
+	s.run(&s.work, s.nextWork())
+	return s.actions
+}
+
+func (s *Seat) learn(news News) {
+	if news.Proved.GetDrawn() != nil && news.Proved.Stage > s.proved.GetStage() && !s.proved.GetStage().Final() {
+		s.proved, s.member = news.Proved, news.Proved.MemberNumber(s.config.Operator)
+		s.over = s.member == 0
+	}
+	if news.Heard != nil && news.Heard.Stage >= s.proved.GetStage() {
+		s.heard = news.Heard
+		s.newsCount++
+	}
+}
+
+// stage is the proved one. Publishing alone leaves no leaf, and needs none: the
+// ledger refuses wrong counts.
+func (s *Seat) stage() api.Stage {
+	if s.proved.GetStage() == api.Stage_STAGE_DECRYPTING && s.heard.GetStage() == api.Stage_STAGE_PUBLISHING {
+		return api.Stage_STAGE_PUBLISHING
+	}
+	return s.proved.GetStage()
+}
+
+func (s *Seat) nextFetch() Kind {
+	behind := s.proved == nil || s.heard.GetStage() > s.round.stage
+	if s.round.stage.Final() || !(behind || s.doubt) {
+		return 0
+	}
+	return Fetch
+}
+
+// run sees to it that a place has the wanted task, or none.
+func (s *Seat) run(t *task, wanted Kind) {
+	if t.kind == wanted {
+		return
+	}
+	if t.kind != 0 {
+		s.actions = append(s.actions, Action{Kind: Cancel, ID: t.id})
+		t.kind = 0
+	}
+	if wanted == 0 || !s.reached(t.notBefore) || (t == &s.work && s.doubt) {
+		return
+	}
+	s.lastID++
+	t.kind, t.id = wanted, s.lastID
+	if wanted == Fetch {
+		s.newsAtFetch = s.newsCount
+		s.actions = append(s.actions, s.describeFetch())
+	} else {
+		s.actions = append(s.actions, s.describeWork())
+	}
+}
+
+func (s *Seat) describeFetch() Action {
+	action := Action{Kind: Fetch, ID: s.fetch.id, Try: s.fetch.tries + s.work.tries}
+	if !s.doubt {
+		action.Stage = s.heard.GetStage()
+	}
+	return action
+}
+
+func (s *Seat) describeWork() Action {
+	return Action{
+		Kind: s.work.kind, ID: s.work.id, Try: s.work.tries, Stage: s.round.stage,
+		ToLeader: (s.work.kind == Share || s.work.kind == Publish) && s.leaderIsFar(),
+		Job:      s.proved, Member: s.member, Deadline: s.deadline(),
+		Anchor: s.heard.AnchorOf(s.member), Shares: s.heard.GetShares(),
+	}
+}
+
+func (s *Seat) leaderIsFar() bool { return s.config.RoundTrip() >= nearby }
+
+// reached reports whether a time has come, and if not asks to be woken at it.
+func (s *Seat) reached(at time.Time) bool {
+	if !s.now.Before(at) {
+		return true
+	}
+	if s.wake.IsZero() || at.Before(s.wake) {
+		s.wake = at
+	}
+	return false
+}
+
+func (s *Seat) finish(done Done) {
+	switch {
+	case s.fetch.kind != 0 && done.ID == s.fetch.id:
+		s.fetch.kind = 0
+		s.finishFetch(done)
+	case s.work.kind != 0 && done.ID == s.work.id:
+		kind := s.work.kind
+		s.work.kind = 0
+		s.finishWork(kind, done)
+	}
+}
+
+func (s *Seat) finishFetch(done Done) {
+	overtaken := s.newsCount != s.newsAtFetch
+	if overtaken {
+		done.News.Heard = nil // the watch has spoken since, and is likely to be ahead
+	}
+	s.learn(done.News)
+	unproved := s.heard.GetStage() > s.stage() && !overtaken
+	if done.Err != nil || done.News.Proved.GetDrawn() == nil || unproved {
+		s.putOff(&s.fetch)
+		// No replica can prove that the poll exists, so one of them made it up.
+		s.over = s.over || (s.proved == nil && s.fetch.tries > genesis.MaxReplicas)
+		return
+	}
+	if s.doubt {
+		// From here on the record says what has been done.
+		for _, write := range []Kind{Deal, Anchor, Share, Publish, ReportLoss} {
+			s.round.done[write] = false
+		}
+	}
+	s.fetch, s.doubt = task{}, false
+}
+
+func (s *Seat) finishWork(kind Kind, done Done) {
+	switch {
+	case kind == AskNeed || kind == AskTurn:
+		s.noteNeed(kind, done)
+	case kind == Prepare: // the share can do without
+		s.round.done[kind] = true
+	case errors.Is(done.Err, ErrUndecryptable):
+		s.lost = true
+	case errors.Is(done.Err, ErrAnswered):
+		s.answered = true
+	case done.Err != nil:
+		s.putOff(&s.work)
+		s.doubt, s.fetch.notBefore = kind != Forget, s.work.notBefore
+	case kind == Forget:
+		s.over = true
+	default:
+		s.round.done[kind] = true
+		s.planToConfirm(kind)
+	}
+}
+
+func (s *Seat) putOff(t *task) {
+	t.notBefore = s.now.Add(pause(t.tries))
+	t.tries++
+}
+
+func pause(tries int) time.Duration { return min(firstPause<<min(tries, 16), longestPause) }

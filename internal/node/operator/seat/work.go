@@ -1,0 +1,91 @@
+package seat
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// nextWork returns the task that should be running now, if any.
+func (s *Seat) nextWork() Kind {
+	switch stage := s.round.stage; {
+	case s.proved == nil:
+		return 0
+	case stage.Final():
+		return Forget
+	case stage == api.Stage_STAGE_PUBLISHING:
+		return s.whilePublishing()
+	case s.heard.HasLost(s.member):
+		return 0
+	case !s.canDecrypt():
+		return s.once(ReportLoss)
+	case stage == api.Stage_STAGE_KEYGEN:
+		return contribute(s, Deal, s.heard.GetDealings())
+	case stage == api.Stage_STAGE_VOTING:
+		return s.whileVoting()
+	case s.answered:
+		return 0
+	}
+	return contribute(s, Share, s.heard.GetShares())
+}
+
+func (s *Seat) once(kind Kind) Kind {
+	if s.round.done[kind] {
+		return 0
+	}
+	return kind
+}
+
+// contribute deals or gives a share in this member's turn, unless it has done so.
+func contribute[M interface{ GetMember() uint32 }](s *Seat, kind Kind, accepted []M) Kind {
+	if s.round.done[kind] || slices.ContainsFunc(accepted, func(m M) bool { return int(m.GetMember()) == s.member }) {
+		return 0
+	}
+	return s.inTurn(kind)
+}
+
+// whileVoting anchors for either of two reasons. At the end of its epoch every
+// member does, so that the poll's own secret can take the epoch key's place. Near
+// the close some do, which leaves a twentieth of the work on a share for after it.
+func (s *Seat) whileVoting() Kind {
+	secrets := s.config.Secrets(s.proved)
+	anchored := s.round.done[Anchor] || s.heard.AnchorOf(s.member) != nil
+	switch {
+	case secrets.EpochOver && !secrets.Opening:
+		return Keep
+	case secrets.EpochOver && !anchored:
+		return Anchor
+	case !s.nearClose():
+		return 0
+	case anchored:
+		return s.once(Prepare)
+	}
+	return s.inAnchoringTurn()
+}
+
+func (s *Seat) whilePublishing() Kind {
+	delay := time.Duration(publishingRank(s.heard.GetShares(), s.member)) * s.scaled(s.config.BackupDelay)
+	if !s.reached(s.round.began.Add(delay)) {
+		return 0
+	}
+	return s.once(Publish)
+}
+
+// window returns when the present stage began and when it is due to end. Voting
+// is due at the close, though it lasts until the seal.
+func (s *Seat) window() (from, until time.Time) {
+	job, spec := s.proved, s.proved.Spec()
+	switch s.round.stage {
+	case api.Stage_STAGE_KEYGEN:
+		return time.UnixMilli(job.Drawn.TimeMs), time.UnixMilli(min(job.Drawn.TimeMs+spec.KeygenWindowMs, spec.ClosesMs))
+	case api.Stage_STAGE_VOTING:
+		return time.UnixMilli(job.Keyed.TimeMs), time.UnixMilli(spec.ClosesMs)
+	}
+	return time.UnixMilli(job.GetClosed().GetTimeMs()), time.UnixMilli(spec.ClosesMs + spec.DecryptWindowMs)
+}
+
+func (s *Seat) deadline() time.Time {
+	_, until := s.window()
+	return until
+}

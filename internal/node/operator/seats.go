@@ -1,0 +1,207 @@
+package operator
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+)
+
+// maxSeats is twice the jobs that can be open. Only a lying replica could tell of more.
+const maxSeats = 20_000
+
+// seats runs a [seat.Seat] for each of this operator's open jobs.
+type seats struct {
+	*node
+	ctx    context.Context
+	cancel context.CancelFunc
+	// released is told when a job may have ceased to pin an epoch key, and changed
+	// of each stage that is proved. Neither may wait.
+	released func()
+	changed  func(*api.Job)
+	// prepared bounds the shares that are held ready in memory.
+	prepared chan struct{}
+
+	mu      sync.Mutex
+	drivers map[uint64]*driver
+	tasks   sync.WaitGroup
+}
+
+func newSeats(ctx context.Context, n *node, released func(), changed func(*api.Job)) *seats {
+	s := &seats{node: n, released: released, changed: changed, prepared: make(chan struct{}, maxPrepared), drivers: make(map[uint64]*driver)}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	return s
+}
+
+// stop returns once no task is running.
+func (s *seats) stop() {
+	s.mu.Lock()
+	s.cancel()
+	s.mu.Unlock()
+	s.tasks.Wait()
+}
+
+// spawn runs a task, unless the operator is stopping.
+func (s *seats) spawn(task func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() == nil {
+		s.tasks.Go(task)
+	}
+}
+
+// tell gives news to a job's seat, which it makes if there is none. The total, if
+// there is one, need not have been checked.
+func (s *seats) tell(job uint64, news seat.News, total []byte) {
+	s.mu.Lock()
+	d := s.drivers[job]
+	if d == nil && len(s.drivers) < maxSeats {
+		d = s.newDriver(job)
+		s.drivers[job] = d
+		s.metrics.openJobs.Set(float64(len(s.drivers)))
+	}
+	s.mu.Unlock()
+	if d != nil {
+		d.worker.offerTotal(total)
+		d.step(news)
+	}
+}
+
+func (s *seats) drop(job uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.drivers, job)
+	s.metrics.openJobs.Set(float64(len(s.drivers)))
+}
+
+// epochEnded has every seat look at its secrets again.
+func (s *seats) epochEnded() {
+	s.mu.Lock()
+	drivers := slices.Collect(maps.Values(s.drivers))
+	s.mu.Unlock()
+	for _, d := range drivers {
+		d.step(seat.Tick{})
+	}
+}
+
+// mayCertify returns nil if this member may sign a batch now. It must be able to
+// decrypt the job, and to do so after a restart.
+func (s *seats) mayCertify(job uint64) error {
+	s.mu.Lock()
+	d := s.drivers[job]
+	s.mu.Unlock()
+	if d == nil {
+		return errClosed(job)
+	}
+	d.mu.Lock()
+	proved, refusal := d.core.Proved(), d.core.MayCertify(s.ledger.Now())
+	d.mu.Unlock()
+	if refusal != nil {
+		return refusal
+	}
+	if err := s.keys.Secure(s.placeIn(proved)); err != nil {
+		s.metrics.failures.WithLabelValues("Keys").Inc()
+		s.log.Error("the keys folder has failed, so this member signs no batch", "job", job, "error", err)
+		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "this member's keys folder has failed")
+	}
+	return nil
+}
+
+// placeIn names this operator's secrets for a job that is proved to have it as a member.
+func (n *node) placeIn(job *api.Job) keyring.Seat {
+	pinned := job.Drawn.Committee[job.MemberNumber(n.public)-1].Key
+	return keyring.Seat{Job: job.Id, Digest: bfv.Digest(job.Drawn.JobDigest), Epoch: pinned.Epoch, KeyDigest: bfv.Digest(pinned.Digest)}
+}
+
+func (n *node) secretsOf(job *api.Job) seat.Secrets {
+	place := n.placeIn(job)
+	// The key is looked for first, since the opening comes before it goes.
+	secrets := seat.Secrets{Key: n.keys.Pinned(place) != nil}
+	secrets.Opening, secrets.EpochOver = n.keys.Keeps(place), n.keys.Latest() > place.Epoch
+	return secrets
+}
+
+// A driver gives one seat its clock, and runs each of its tasks in a goroutine.
+type driver struct {
+	seats  *seats
+	worker *worker
+
+	mu      sync.Mutex
+	core    *seat.Seat
+	timer   *time.Timer
+	running map[int]context.CancelFunc
+}
+
+func (s *seats) newDriver(job uint64) *driver {
+	return &driver{
+		seats: s, worker: &worker{seats: s, id: job}, running: make(map[int]context.CancelFunc),
+		core: seat.New(seat.Config{
+			Operator: s.public, Secrets: s.secretsOf, RoundTrip: s.ledger.RoundTrip,
+			SpareDelay: s.config.SpareDelay, BackupDelay: s.config.BackupDelay,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		}),
+	}
+}
+
+func (d *driver) step(event seat.Event) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.core.Over() || d.seats.ctx.Err() != nil {
+		return
+	}
+	before, now := d.core.Proved(), d.seats.ledger.Now()
+	for _, action := range d.core.Step(event, now) {
+		d.start(action)
+	}
+	if d.timer != nil {
+		d.timer.Stop()
+	}
+	if d.core.Over() {
+		d.seats.drop(d.worker.id)
+		return
+	}
+	if wake := d.core.Wake(); !wake.IsZero() {
+		// The estimate of ledger time may be corrected during a long wait.
+		d.timer = time.AfterFunc(min(wake.Sub(now), maxRecheck), func() { d.step(seat.Tick{}) })
+	}
+	if proved := d.core.Proved(); proved != before {
+		d.seats.changed(proved)
+	}
+}
+
+func (d *driver) start(action seat.Action) {
+	s := d.seats
+	switch action.Kind {
+	case seat.Cancel:
+		d.release(action.ID)
+	case seat.Check:
+		s.ledger.Check()
+		if action.ToLeader {
+			s.spawn(func() { s.ledger.MeetLeader(s.ctx) })
+		}
+	default:
+		ctx, cancel := context.WithCancel(s.ctx)
+		d.running[action.ID] = cancel
+		s.spawn(func() {
+			done := d.worker.do(ctx, action)
+			d.mu.Lock()
+			d.release(action.ID)
+			d.mu.Unlock()
+			d.step(done)
+		})
+	}
+}
+
+func (d *driver) release(task int) {
+	if cancel := d.running[task]; cancel != nil {
+		cancel()
+		delete(d.running, task)
+	}
+}

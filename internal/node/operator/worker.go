@@ -1,0 +1,175 @@
+package operator
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+)
+
+// A worker carries out the tasks of one seat, and decides nothing.
+type worker struct {
+	*seats
+	id uint64
+	// total is the last that a replica offered.
+	total atomic.Pointer[[]byte]
+
+	// busy is held throughout a task, since one that was cancelled may still be computing.
+	busy    sync.Mutex
+	crypto  *bfv.Job
+	opening *bfv.Opening     // between making an anchor and preparing its share
+	prover  *bfv.ShareProver // of a share that rests on the anchor
+	unhold  func()           // set while the seat has a place in prepared
+}
+
+func (w *worker) offerTotal(total []byte) {
+	if len(total) > 0 {
+		w.total.Store(&total)
+	}
+}
+
+func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
+	if task.ToLeader && task.Try == 0 {
+		ctx = w.ledger.AtLeader(ctx)
+	} else {
+		ctx = w.ledger.Elsewhere(ctx, task.Try)
+	}
+	done := seat.Done{ID: task.ID}
+	switch task.Kind {
+	case seat.Fetch:
+		var record provedRecord
+		record, done.Err = w.fetch(ctx, &api.GetJobRequest{Id: w.id, AtLeast: task.Stage, WithTotal: task.Stage == api.Stage_STAGE_DECRYPTING})
+		done.News = record.News
+		w.offerTotal(record.total)
+	case seat.AskNeed, seat.AskTurn:
+		done.Need, done.Err = w.askNeed(ctx, task)
+	default:
+		done.Err = w.work(ctx, task)
+		w.report(ctx, task, done.Err)
+	}
+	return done
+}
+
+// report passes over the refusals that only mean that others were quicker.
+func (w *worker) report(ctx context.Context, task seat.Action, err error) {
+	reason := api.ReasonOf(err)
+	if err == nil || ctx.Err() != nil || reason == api.Reason_REASON_TOO_LATE || reason == api.Reason_REASON_DUPLICATE {
+		return
+	}
+	w.metrics.failures.WithLabelValues(task.Stage.Name()).Inc()
+	w.log.Error("cannot do this member's part", "job", w.id, "member", task.Member, "task", task.Kind, "error", err)
+}
+
+func (w *worker) askNeed(ctx context.Context, task seat.Action) (*api.AwaitNeedResponse, error) {
+	request := &api.AwaitNeedRequest{Job: w.id, Stage: task.Stage}
+	if task.Kind == seat.AskNeed {
+		return w.ledger.AwaitNeed(ctx, request)
+	}
+	request.Member, request.Signature = uint32(task.Member), records.SignTurn(w.identity, w.network.ID, w.id)
+	return persist(ctx, func() (*api.AwaitNeedResponse, error) { return w.ledger.AwaitNeed(ctx, request) })
+}
+
+func (w *worker) work(ctx context.Context, task seat.Action) (err error) {
+	w.busy.Lock()
+	defer w.busy.Unlock()
+	if w.crypto == nil {
+		w.crypto, err = w.network.Network.Job(task.Job)
+	}
+	if err != nil {
+		return err
+	}
+	switch task.Kind {
+	case seat.Deal:
+		return w.deal(ctx, task)
+	case seat.Keep:
+		return w.keepOpening(ctx, task)
+	case seat.Anchor:
+		return w.anchor(ctx, task)
+	case seat.Prepare:
+		return w.prepare(ctx, task)
+	case seat.Share:
+		return w.giveShare(ctx, task)
+	case seat.Publish:
+		return w.publish(ctx, task)
+	case seat.ReportLoss:
+		return w.reportLoss(ctx, task)
+	case seat.Forget:
+		return w.forget(ctx, task)
+	}
+	return fmt.Errorf("%v is not a task", task.Kind)
+}
+
+// compute runs work in its turn, by the stage's deadline, and times it.
+func (w *worker) compute(ctx context.Context, task seat.Action, name string, work func() error) error {
+	class := sched.Committee
+	if task.Stage == api.Stage_STAGE_VOTING {
+		class = sched.Background
+	}
+	return w.cpu.Do(ctx, class, task.Deadline, w.metrics.timed(name, work))
+}
+
+func (w *worker) deal(ctx context.Context, task seat.Action) error {
+	keys, err := w.committeeKeys(ctx, task.Job)
+	if err != nil {
+		return err
+	}
+	var dealing []byte
+	var hash [sha256.Size]byte
+	err = w.compute(ctx, task, "deal", func() (err error) {
+		dealing, err = w.crypto.Deal(task.Member, keys)
+		hash = sha256.Sum256(dealing)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: w.id, Hash: hash[:]}}}, dealing)
+	return err
+}
+
+// committeeKeys fetches the members' epoch keys. Deal checks them against the draw.
+func (w *worker) committeeKeys(ctx context.Context, job *api.Job) ([]*bfv.OperatorKey, error) {
+	request := new(api.GetBlobsRequest)
+	for _, member := range job.Drawn.Committee {
+		request.Hashes = append(request.Hashes, member.GetKey().GetHash())
+	}
+	response, err := persist(ctx, func() (*api.GetBlobsResponse, error) { return w.ledger.GetBlobs(ctx, request) })
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]*bfv.OperatorKey, len(response.Blobs))
+	for i, blob := range response.Blobs {
+		keys[i], err = bfv.ParseOperatorKey(w.network.Profile, blob)
+		if err != nil {
+			return nil, fmt.Errorf("the key of member %d: %w", i+1, err)
+		}
+	}
+	return keys, nil
+}
+
+func (w *worker) publish(ctx context.Context, task seat.Action) error {
+	counts, err := records.Tally(w.crypto.Params(), task.Job.Closed, task.Shares)
+	if err != nil {
+		return err
+	}
+	w.metrics.publishes.Inc()
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: w.id, Counts: counts}}}, nil)
+	return err
+}
+
+func (w *worker) reportLoss(ctx context.Context, task seat.Action) error {
+	_, err := w.write(ctx, &api.Write{Action: &api.Write_ReportLoss{ReportLoss: &api.ReportLoss{Job: w.id}}}, nil)
+	if err == nil {
+		w.metrics.failures.WithLabelValues("Keys").Inc()
+		w.log.Error("this member's key to a poll is lost; it has said so, and signs no more of its batches", "job", w.id, "member", task.Member)
+		w.released()
+	}
+	return err
+}
