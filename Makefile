@@ -4,7 +4,7 @@ TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 
-.PHONY: wasm build demo test test-drand lint generate clean
+.PHONY: wasm build demo test lint generate clean
 
 # The gateway embeds the voting page's WebAssembly.
 wasm:
@@ -26,12 +26,6 @@ test: wasm $(AXE)
 # The browser tests' accessibility scanner. Without npm, that scan is skipped.
 $(AXE): web/browsertest/package-lock.json
 	-if command -v npm >/dev/null; then cd web/browsertest && npm ci --ignore-scripts --no-audit --no-fund; fi
-
-# Runs a poll against real drand nodes on loopback. drand has a module file of its
-# own, to keep its dependencies out of ours.
-test-drand:
-	go build -C tools/drand -tags conn_insecure -o $(CURDIR)/bin/drand github.com/drand/drand/v2/cmd/drand
-	go test ./internal/net/drand -run RealChain -count=1 -v -drand $(CURDIR)/bin/drand
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }

@@ -1103,10 +1103,8 @@ func (x *Drawn) GetJobDigest() []byte {
 
 // Beacon is the public randomness behind a draw.
 type Beacon struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Signature []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
-	// The drand round, or zero for the ledger's own beacon.
-	Round         uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Signature     []byte                 `protobuf:"bytes,1,opt,name=signature,proto3" json:"signature,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,13 +1144,6 @@ func (x *Beacon) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
-}
-
-func (x *Beacon) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
 }
 
 type Member struct {
@@ -3812,10 +3803,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06beacon\x18\x02 \x01(\v2\x16.quorumglass.v1.BeaconR\x06beacon\x124\n" +
 	"\tcommittee\x18\x03 \x03(\v2\x16.quorumglass.v1.MemberR\tcommittee\x12\x1d\n" +
 	"\n" +
-	"job_digest\x18\x04 \x01(\fR\tjobDigest\"<\n" +
+	"job_digest\x18\x04 \x01(\fR\tjobDigest\"&\n" +
 	"\x06Beacon\x12\x1c\n" +
-	"\tsignature\x18\x01 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05round\"P\n" +
+	"\tsignature\x18\x01 \x01(\fR\tsignature\"P\n" +
 	"\x06Member\x12\x1a\n" +
 	"\boperator\x18\x01 \x01(\fR\boperator\x12*\n" +
 	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"L\n" +

@@ -31,6 +31,10 @@ groups:
         expr: increase(quorumglass_ledger_refused_commands_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refused a forged command. Its log names the sender."}
+      - alert: ReplicaFaulty
+        expr: increase(quorumglass_ledger_replica_faults_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has refused the {{ $labels.kind }} of replica {{ $labels.replica }}."}
       - alert: ReplicaLacksBlobs
         expr: quorumglass_ledger_missing_blobs > 0
         for: 10m

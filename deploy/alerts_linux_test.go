@@ -10,7 +10,7 @@ import (
 // appears only with it.
 func TestAlertsUseMetricsThatAreServed(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, 1, 1, 1)
+	s := newSite(t, 1)
 	var served string
 	for _, m := range s.machines() {
 		served += m.admin("/metrics")

@@ -57,7 +57,7 @@ func TestRunbook(t *testing.T) {
 		t.Skip("this follows the runbook on real processes, in real time")
 	}
 	t.Parallel()
-	s := newSite(t, 5, 2, 6)
+	s := newSite(t, 6)
 	s.doctor()
 	p := s.newPublic()
 
@@ -122,27 +122,27 @@ func (s *site) doctor() {
 
 func (s *site) replaceReplica(i int) {
 	s.ledgers[i].kill()
-	m := s.prepare("ledger", find("`(advertise = l6.*?)`", read("../docs/runbook.md")))
+	m := s.prepare("ledger", find("`(advertise = new.*?)`", read("../docs/runbook.md")))
 	must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
 	s.ledgers[i] = m
 	m.start()
 	m.awaitReady()
 }
 
-// totalOutage also loses two disks. The last replica to return must be missed
-// under the number that its founding folder had.
+// totalOutage also loses three disks. The last replica to return must be missed
+// under the number that it has in the plan.
 func (s *site) totalOutage() {
 	for _, m := range s.ledgers {
 		m.kill()
 	}
-	for _, m := range s.ledgers[1:3] {
+	for _, m := range s.ledgers[1:4] {
 		must(0, os.Rename(m.path("data"), m.path("lost")))
 	}
-	for _, m := range s.ledgers[:4] {
+	for _, m := range s.ledgers[:6] {
 		m.start()
 	}
-	s.ledgers[3].awaitReadiness(`waiting for replicas \[5\]`)
-	s.ledgers[4].start()
+	s.ledgers[5].awaitReadiness(`waiting for replicas \[7\]`)
+	s.ledgers[6].start()
 	for _, m := range s.machines() {
 		m.awaitReady()
 	}
@@ -152,14 +152,10 @@ func (s *site) totalOutage() {
 func (s *site) checkLogs() {
 	for _, m := range s.machines() {
 		log := read(m.path("log"))
-		for _, name := range []string{"identity.key", "beacon.key"} {
-			key, err := keyfile.Read(m.path("keys/" + name))
-			if err != nil {
-				continue // not every kind of node has it
-			}
-			seed := key.Seed()[:30] // whole groups of base 64
+		for _, secret := range m.secrets() {
+			seed := must(hex.DecodeString(secret))[:30] // whole groups of base 64
 			if strings.Contains(log, hex.EncodeToString(seed)) || strings.Contains(log, base64.StdEncoding.EncodeToString(seed)) {
-				s.t.Errorf("the %s logged its %s", m, name)
+				s.t.Errorf("the %s logged one of its keys", m)
 			}
 		}
 		for line := range strings.Lines(log) {

@@ -8,7 +8,6 @@ import (
 	"encoding/pem"
 	"fmt"
 	"io"
-	"io/fs"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -61,7 +60,8 @@ type machine struct {
 	process          *exec.Cmd
 }
 
-func newSite(t *testing.T, ledgers, gateways, operators int) *site {
+func newSite(t *testing.T, operators int) *site {
+	const ledgers, gateways = 7, 2 // as in the runbook's plan
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
 	s.clock, s.idleness = startClock(t), watchIdleness(t)
 	for range ledgers {
@@ -100,31 +100,6 @@ func (s *site) run(args ...string) string {
 		s.t.Fatalf("quorumglass %v: %v\n%s%s", args, err, output, &complaints)
 	}
 	return strings.TrimSpace(string(output))
-}
-
-func (s *site) found() {
-	args := []string{"found", "founding", "--profile", "toy", "--fund", s.run("key", "new", "treasury.key") + "=1000000000"}
-	for _, m := range s.ledgers {
-		args = append(args, "--replica", m.host+":7400")
-	}
-	for _, m := range s.gateways {
-		must(0, os.Mkdir(m.path("keys"), 0o700))
-		key := s.run("key", "new", m.path("keys/identity.key"))
-		args = append(args, "--gateway", key+","+m.url()+","+m.host+":7402")
-	}
-	s.run(append(args, "--allow-private")...)
-	for i, m := range s.ledgers {
-		must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
-		must(0, os.Rename(filepath.Join(s.dir, fmt.Sprintf("founding/replica-%d/data", i+1)), m.path("data")))
-		m.start()
-	}
-	for _, m := range s.ledgers {
-		m.awaitReady()
-	}
-}
-
-func (s *site) offlineKeys(replica int) fs.FS {
-	return os.DirFS(filepath.Join(s.dir, fmt.Sprintf("founding/replica-%d/keys", replica+1)))
 }
 
 // certify gives the gateways one self-signed certificate.
@@ -167,7 +142,7 @@ func (m *machine) adapt(text string) string {
 		"= :443", "= "+m.host+":8443",
 		"= :", "= "+m.host+":",
 		"127.0.0.1", m.host,
-		"l6.example.org", m.host,
+		"new.example.org", m.host,
 	).Replace(text)
 }
 

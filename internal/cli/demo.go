@@ -53,7 +53,9 @@ func demoCommand() *cobra.Command {
 		Short: "Run a poll from request to audit on a network on this machine",
 		Long: `Start a network on this machine, run a poll with simulated voters, kill a member of
 its committee on the way, and print and audit the tally. On a terminal the network
-then stays up, with an open poll, until Ctrl-C. Nothing is left behind.`,
+then stays up, with an open poll, until Ctrl-C. Nothing is left behind.
+
+This one machine is every party and holds every key, so it could read any ballot.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			d.session = &session{out: cmd.OutOrStdout(), notes: cmd.ErrOrStderr()}

@@ -19,7 +19,9 @@ func devnetCommand() *cobra.Command {
 		Short: "Run a whole network on this machine, until Ctrl-C",
 		Long: `Run ledger replicas, gateways and operators on this machine, each as a process of
 its own, until Ctrl-C. If the folder holds a network already, that one is resumed
-as it was founded.`,
+as it was founded.
+
+This one machine is every party and holds every key, so it could read any ballot.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if config.Binary, err = os.Executable(); err != nil {
@@ -52,8 +54,9 @@ as it was founded.`,
 
 // describeDevnet prints the settings with which other commands reach a network.
 func describeDevnet(w io.Writer, network *devnet.Network) {
-	fmt.Fprintf(w, "The network is up: %d replicas, %d gateways, %d operators. In another terminal:\n\n",
+	fmt.Fprintf(w, "The network is up: %d replicas, %d gateways, %d operators.\n",
 		len(network.Ledgers), len(network.Gateways), len(network.Operators))
+	fmt.Fprintf(w, "This one machine is every party, and holds every key. In another terminal:\n\n")
 	fmt.Fprintf(w, "  export QUORUMGLASS_GENESIS=%s\n", network.GenesisPath)
 	fmt.Fprintf(w, "  export QUORUMGLASS_GATEWAY=%s\n", strings.Join(network.GatewayURLs(), ","))
 	fmt.Fprintf(w, "  export QUORUMGLASS_KEY=%s\n\n", network.TreasuryPath)

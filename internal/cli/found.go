@@ -2,7 +2,7 @@ package cli
 
 import (
 	"fmt"
-	"net/http"
+	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -11,49 +11,75 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/quorumglass/quorumglass/internal/net/drand"
 	"github.com/quorumglass/quorumglass/internal/node/ledger"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 func foundCommand() *cobra.Command {
-	g := genesis.New("quorumglass", "standard")
-	var replicas, gateways, funds, relays []string
-	var retention, awayAfter, minWindow time.Duration
-	cmd := &cobra.Command{
-		Use:   "found FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
-		Short: "Found a network: write its genesis file and its replicas' folders",
-		Long: `Found a network. This writes FOLDER/genesis.json, which everybody needs, and a
-secret folder for each replica, to be moved to that replica's machine.
+	plan := planningCommand(&cobra.Command{
+		Use:   "plan FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
+		Short: "Write the plan of a network, for its keepers to found together",
+		Long: `Write FOLDER/plan.json: a network's rules, its replicas' addresses, its gateways and
+its opening funds. It holds no secret. Send it to every keeper, who reads it and runs
+"quorumglass found join".`,
+	}, planNetwork)
+	alone := planningCommand(&cobra.Command{
+		Use:   "alone FOLDER --replica ADDRESS... --fund KEY=AMOUNT...",
+		Short: "Found a network on one machine, which sees every replica's secrets",
+		Long: `Found a network by playing every keeper's part. This writes FOLDER/genesis.json, which
+everybody needs, and a secret folder for each replica.
 
-Do it once. A replica with an empty disk never founds a network by itself, since
-that would look just like the loss of everything.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
-			g.MinWindowMs = minWindow.Milliseconds()
-			if err := checkReplicas(replicas); err != nil {
-				return err
-			}
-			if g.Accounts, err = parseFunds(funds); err != nil {
-				return err
-			}
-			if g.Gateways, err = parseGateways(gateways); err != nil {
-				return err
-			}
-			if g.Drand, err = drand.Describe(cmd.Context(), http.DefaultClient, relays); err != nil {
-				return err
-			}
-			if err := ledger.Found(args[0], g, replicas); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(args[0], "genesis.json"))
-			for i, address := range replicas {
-				fmt.Fprintf(cmd.OutOrStdout(), "Move %s, which is secret, to %s\n", filepath.Join(args[0], fmt.Sprint("replica-", i+1)), address)
-			}
-			return nil
-		},
+This machine sees every key, so however many replicas there are, the network is only
+as honest as whoever runs it. That suits trials, and networks of one organisation.`,
+	}, foundAlone)
+	found := group("found", "Found a network", plan, joinCommand(), alone)
+	found.Long = `Found a network. Do it once. A replica with an empty disk never founds a network by
+itself, since that would look just like the loss of everything.`
+	return found
+}
+
+func planNetwork(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
+	if err := ledger.Plan(folder, g, replicas); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "Send %s to every keeper, with their number:\n", filepath.Join(folder, "plan.json"))
+	for i, address := range replicas {
+		fmt.Fprintf(w, "  %d  %s\n", i+1, address)
+	}
+	return nil
+}
+
+func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error {
+	if err := ledger.Found(folder, g, replicas); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "Founded network %x\nIts genesis file is %s\n", g.ID(), filepath.Join(folder, "genesis.json"))
+	for i, address := range replicas {
+		fmt.Fprintf(w, "Move the keys and data in %s, which is secret, to %s\n", filepath.Join(folder, fmt.Sprint("replica-", i+1)), address)
+	}
+	return nil
+}
+
+// planningCommand gives cmd the flags that describe a network, and makes it call run.
+func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
+	g := genesis.New("quorumglass", "standard")
+	var replicas, gateways, funds []string
+	var retention, awayAfter, minWindow time.Duration
+	cmd.Args = cobra.ExactArgs(1)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
+		g.MinWindowMs = minWindow.Milliseconds()
+		if err := checkReplicas(replicas); err != nil {
+			return err
+		}
+		if g.Accounts, err = parseFunds(funds); err != nil {
+			return err
+		}
+		if g.Gateways, err = parseGateways(gateways); err != nil {
+			return err
+		}
+		return run(cmd.OutOrStdout(), args[0], g, replicas)
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&g.Name, "name", g.Name, "the network's name")
@@ -68,7 +94,6 @@ that would look just like the loss of everything.`,
 	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
 	flags.DurationVar(&minWindow, "min-window", genesis.DefaultMinWindow, "the least key or decryption window of a poll; with less, sound members get blamed")
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
-	flags.StringSliceVar(&relays, "drand", nil, "draw committees with the drand chain served at this `URL`; give several relays")
 	cmd.MarkFlagRequired("replica")
 	cmd.MarkFlagRequired("fund") // no money can be made later, and nothing runs without it
 	return cmd

@@ -134,7 +134,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	args := []string{"found", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"), "--allow-private",
+	args := []string{"found", "alone", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"), "--allow-private",
 		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
 	// Tests and workloads force timeouts with short windows. FoundFlags can raise this.
 	args = append(args, "--min-window", records.MinWindow.String())

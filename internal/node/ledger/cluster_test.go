@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -25,6 +26,11 @@ const treasuryFunds = 1_000_000
 func TestMain(m *testing.M) {
 	flag.Set("test.parallel", "8")
 	m.Run()
+}
+
+func newKey() ed25519.PrivateKey {
+	_, key, err := ed25519.GenerateKey(nil)
+	return must(key, err)
 }
 
 // A cluster is a network whose replicas run inside the test, on real sockets and disks.

@@ -64,6 +64,7 @@ func (n *node) openCosigning(keysDir string) error {
 	}, head)
 	c.latest.Store(&published{replaced: make(chan struct{})})
 	n.cosigning = c
+	n.expectRefusals("signatures", "beacon part")
 	n.state.OnTick(func(head cosign.Head) { c.post(func() { n.mark(head) }) })
 	n.replica.Listen(cosignTopic, n.hearSignatures)
 	return nil

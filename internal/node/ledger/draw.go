@@ -2,78 +2,147 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/drawing"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 const (
-	// drawRetry is how soon a new leader, or one whose draw failed, looks for undrawn jobs.
+	partsTopic = "beacon"
+	// partsQueue bounds the messages that wait while a beacon is combined.
+	partsQueue = 256
+	// drawRetry is how often parts are repeated, and how soon a new leader, or one
+	// whose draw failed, looks for undrawn jobs.
 	drawRetry   = 100 * time.Millisecond
 	drawTimeout = 5 * time.Second
 )
 
-// draw has the leader give each new job its beacon. The jobs go side by side, so
-// none waits for another's signature or drand round. A job that is given its
-// beacon twice, by an old leader and a new, comes to no harm: it has only one.
+var errFalsePart = errors.New("its part of a beacon does not verify")
+
+type heardParts struct {
+	from int
+	data []byte
+}
+
+func (n *node) hearParts(from int, data []byte) {
+	select {
+	case n.parts <- heardParts{from, data}:
+	default: // they are repeated
+	}
+}
+
+// A drawer drives package drawing's table. It makes beacons one at a time, oldest
+// first, so a rush of requests takes one processor and its first jobs start at once.
+type drawer struct {
+	*node
+	table *drawing.Table
+	pacer *backlog.Pacer
+
+	proposing sync.Map // of the ids under way
+	proposals sync.WaitGroup
+}
+
+// draw has the replicas make each new job's beacon, and the leader propose it. A
+// job that is given its beacon twice, by an old leader and a new, comes to no
+// harm: it has only one.
 func (n *node) draw(ctx context.Context) {
-	var drawing sync.Map // of the ids under way
-	pacer := backlog.NewPacer(func() backlog.View {
+	d := &drawer{node: n, table: drawing.New(drawing.Config{
+		Self:     n.replica.Status().Self,
+		Replicas: len(n.genesis.Replicas),
+		Part:     n.secrets.beacon.Part,
+		Combine:  n.checker.Beacons().Combine,
+	})}
+	d.pacer = backlog.NewPacer(func() backlog.View {
 		return backlog.View{Open: n.openJobs(), Now: n.replica.Now(), RoundTrip: n.replica.Status().RoundTrip, Lag: n.lag.Lag()}
 	})
-	var group sync.WaitGroup
-	defer group.Wait()
+	defer d.proposals.Wait()
 	retry := time.NewTicker(drawRetry)
 	defer retry.Stop()
-	for {
+	for ctx.Err() == nil {
+		again := d.step(ctx)
 		select {
 		case <-ctx.Done():
-			return
+		case <-again:
 		case <-n.state.Undrawn():
+		case heard := <-n.parts:
+			d.receive(heard)
 		case <-retry.C:
+			d.tell(d.table.Given())
 		}
-		if !n.leads() {
-			continue
-		}
-		for _, record := range n.state.AwaitingBeacon() {
-			if _, underWay := drawing.LoadOrStore(record.Id, nil); underWay {
-				continue
-			}
-			group.Go(func() {
-				defer drawing.Delete(record.Id)
-				if err := n.drawJob(ctx, record, pacer); err != nil && ctx.Err() == nil {
-					n.log.Warn("could not draw a committee; will try again", "job", record.Id, "error", err)
-				}
-			})
+		for range len(n.parts) {
+			d.receive(<-n.parts)
 		}
 	}
 }
 
-func (n *node) drawJob(ctx context.Context, record *api.Job, pacer *backlog.Pacer) error {
-	beacon, err := n.beaconOf(ctx, record.Requested)
-	if err != nil {
-		return err
+// step does what can be done now, and returns a channel that is ready when there may be more.
+func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
+	// In this order, no job is taken for drawn that was only not yet requested.
+	newest, cosigned := d.state.Summary().Jobs, d.cosigning.latest.Load()
+	waiting := d.state.AwaitingBeacon()
+	d.tell(d.table.Update(waiting, newest, cosigned.Size))
+	if len(waiting) == 0 {
+		return nil
 	}
-	defer pacer.Wait(ctx, record, n.replica.Now())()
+	worked, liars := d.table.Combine()
+	for _, replica := range liars {
+		d.refuseFrom(replica, "beacon part", errFalsePart)
+	}
+	if d.leads() {
+		d.proposeDraws(ctx, waiting)
+	}
+	if !worked {
+		return cosigned.replaced
+	}
+	now := make(chan struct{})
+	close(now)
+	return now
+}
+
+func (d *drawer) tell(parts []drawing.Part) {
+	if len(parts) > 0 {
+		d.replica.Tell(partsTopic, drawing.Encode(parts))
+	}
+}
+
+func (d *drawer) receive(heard heardParts) {
+	parts, err := drawing.Decode(heard.data)
+	if err != nil {
+		d.refuseFrom(heard.from, "beacon part", err)
+		return
+	}
+	d.table.Receive(heard.from, parts)
+}
+
+func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job) {
+	for _, record := range waiting {
+		beacon := d.table.Beacon(record.Id)
+		if beacon == nil {
+			continue
+		}
+		if _, underWay := d.proposing.LoadOrStore(record.Id, nil); underWay {
+			continue
+		}
+		d.proposals.Go(func() {
+			defer d.proposing.Delete(record.Id)
+			if err := d.drawJob(ctx, record, beacon); err != nil && ctx.Err() == nil {
+				d.log.Warn("could not draw a committee; will try again", "job", record.Id, "error", err)
+				time.Sleep(drawRetry)
+			}
+		})
+	}
+}
+
+func (d *drawer) drawJob(ctx context.Context, record *api.Job, beacon *api.Beacon) error {
+	defer d.pacer.Wait(ctx, record, d.replica.Now())()
 	ctx, cancel := context.WithTimeout(ctx, drawTimeout)
 	defer cancel()
 	draw := &rulespb.Draw{Entries: []*rulespb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}
-	_, err = n.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}})
+	_, err := d.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}})
 	return err
-}
-
-// beaconOf returns the verified beacon of a committed request.
-func (n *node) beaconOf(ctx context.Context, requested *api.Requested) (beacon *api.Beacon, err error) {
-	if n.drand != nil {
-		return n.drand.Beacon(ctx, requested, n.replica.Now())
-	}
-	err = n.pool.Do(ctx, workpool.Urgent, func() error {
-		beacon = n.secrets.beacon.Sign(requested)
-		return nil
-	})
-	return beacon, err
 }

@@ -3,75 +3,86 @@ package ledger
 import (
 	"cmp"
 	"crypto/ed25519"
-	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
-	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+	"github.com/quorumglass/quorumglass/internal/protocol/founding"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// Found makes a network with one replica at each address. It gives g its
-// replicas and keys, and writes dir/genesis.json and, for each N from 1,
-// dir/replica-N/keys and dir/replica-N/data. It overwrites nothing.
-func Found(dir string, g *genesis.Genesis, addresses []string) error {
-	genesisPath := filepath.Join(dir, "genesis.json")
-	if _, err := os.Stat(genesisPath); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is in the way: a network is founded only once", genesisPath)
-	}
-	beaconKey := newKey()
-	signer, err := beacon.NewKey(beaconKey.Seed())
-	if err != nil {
-		return err
-	}
-	g.BeaconKey = signer.Public()
-	identities, keepers := make([]ed25519.PrivateKey, len(addresses)), make([]ed25519.PrivateKey, len(addresses))
-	g.Replicas = make([]genesis.Replica, len(addresses))
-	for i, address := range addresses {
-		identities[i], keepers[i] = newKey(), newKey()
-		g.Replicas[i] = genesis.Replica{Key: genesis.Hex(keyfile.Public(identities[i])), Keeper: genesis.Hex(keyfile.Public(keepers[i])), Address: address}
-	}
-	g.Signers = cmp.Or(g.Signers, genesis.Majority(len(addresses)))
-	if err := g.Check(); err != nil {
-		return fmt.Errorf("invalid genesis: %w", err)
-	}
-	if _, err := beacon.NewSource(g); err != nil {
-		return err
-	}
+const (
+	planFile    = "plan.json"
+	genesisFile = "genesis.json"
+)
 
-	for i, identity := range identities {
-		keys := map[string]ed25519.PrivateKey{identityFile: identity, beaconKeyFile: beaconKey, "../keeper.key": keepers[i]}
-		if err := foundReplica(filepath.Join(dir, fmt.Sprintf("replica-%d", i+1)), g, keys); err != nil {
+// Plan begins the founding of a network with g's rules and one replica at each
+// address. It writes the plan into a folder, for each keeper's [Founder].
+func Plan(folder string, g *genesis.Genesis, addresses []string) error {
+	plan := *g
+	plan.Signers, plan.Replicas = cmp.Or(g.Signers, genesis.Majority(len(addresses))), nil
+	for _, address := range addresses {
+		plan.Replicas = append(plan.Replicas, genesis.Replica{Address: address})
+	}
+	if err := founding.CheckPlan(&plan); err != nil {
+		return err
+	}
+	path := filepath.Join(folder, planFile)
+	if exists(path) {
+		return fmt.Errorf("%s is in the way: a network is founded only once", path)
+	}
+	if err := durable.MkdirAll(folder); err != nil {
+		return err
+	}
+	return durable.CreateFile(path, plan.Marshal(), 0o644)
+}
+
+func readPlan(folder string) (*genesis.Genesis, error) {
+	plan, path := new(genesis.Genesis), filepath.Join(folder, planFile)
+	if err := readJSON(path, plan); err != nil {
+		return nil, fmt.Errorf("reading the plan: %w", err)
+	}
+	return plan, nil
+}
+
+// Found plays every keeper's part on this one machine, which therefore sees every
+// secret. It gives g its replicas and keys, and writes dir/genesis.json and, for
+// each N from 1, dir/replica-N with keys, data and keeper.key. It overwrites nothing.
+func Found(dir string, g *genesis.Genesis, addresses []string) error {
+	folder := filepath.Join(dir, "founding")
+	if err := Plan(folder, g, addresses); err != nil {
+		return err
+	}
+	founders := make([]Founder, len(addresses))
+	for i := range founders {
+		home := filepath.Join(dir, fmt.Sprint("replica-", i+1))
+		if err := durable.MkdirAll(home); err != nil {
 			return err
 		}
+		keeper, err := keyfile.Generate(filepath.Join(home, "keeper.key"))
+		if err != nil {
+			return err
+		}
+		founders[i] = Founder{folder, i + 1, keyfile.Public(keeper), filepath.Join(home, "keys"), filepath.Join(home, "data")}
+	}
+
+	// Each takes its turn until it has finished, which is by its third.
+	for len(founders) > 0 {
+		progress, err := founders[0].Join()
+		if err != nil {
+			return err
+		}
+		if progress.Genesis == nil {
+			founders = append(founders, founders[0])
+		} else {
+			*g = *progress.Genesis
+		}
+		founders = founders[1:]
 	}
 	// Last, so that a folder with a genesis file is complete.
-	return durable.CreateFile(genesisPath, g.Marshal(), 0o644)
-}
-
-func newKey() ed25519.PrivateKey {
-	seed := make([]byte, ed25519.SeedSize)
-	rand.Read(seed)
-	return ed25519.NewKeyFromSeed(seed)
-}
-
-func foundReplica(dir string, g *genesis.Genesis, keys map[string]ed25519.PrivateKey) error {
-	keysDir := filepath.Join(dir, "keys")
-	if err := durable.MkdirAll(keysDir); err != nil {
-		return err
-	}
-	for name, key := range keys {
-		if err := keyfile.Write(filepath.Join(keysDir, name), key); err != nil {
-			return err
-		}
-	}
-	return replica.Found(replicaConfig(g, filepath.Join(dir, "data"), keys[identityFile]))
+	return durable.CreateFile(filepath.Join(dir, genesisFile), g.Marshal(), 0o644)
 }
 
 func replicaConfig(g *genesis.Genesis, dataDir string, identity ed25519.PrivateKey) replica.Config {

@@ -3,52 +3,75 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/hex"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// The secrets in a replica's keys folder.
+// The secrets in a replica's keys folder. No other machine has either.
 const (
 	identityFile  = "identity.key"
 	beaconKeyFile = "beacon.key"
+
+	sharePrefix = "QUORUMGLASS-BEACON-SHARE-1-"
 )
 
 type secrets struct {
 	identity ed25519.PrivateKey
-	beacon   *beacon.Key
+	beacon   *beacon.Share
 }
 
 // loadSecrets reads a keys folder, and checks it against the genesis.
 func loadSecrets(dir string, g *genesis.Genesis) (secrets, error) {
-	var keys [2]ed25519.PrivateKey
-	for i, name := range []string{identityFile, beaconKeyFile} {
-		var err error
-		if keys[i], err = keyfile.Read(filepath.Join(dir, name)); err != nil {
-			return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
-		}
-	}
-	beaconKey, err := beacon.NewKey(keys[1].Seed())
+	identity, err := keyfile.Read(filepath.Join(dir, identityFile))
 	if err != nil {
-		return secrets{}, err
+		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
+	}
+	share, err := ReadBeaconShare(dir)
+	if err != nil {
+		return secrets{}, fmt.Errorf("reading the replica's keys: %w", err)
 	}
 
 	foreign := func(name string) error {
 		return fmt.Errorf("%s is not a key of this genesis file's network", filepath.Join(dir, name))
 	}
+	self := slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, keyfile.Public(identity)) })
 	switch {
-	case !isReplica(g, keyfile.Public(keys[0])):
+	case self < 0:
 		return secrets{}, foreign(identityFile)
-	case !bytes.Equal(beaconKey.Public(), g.BeaconKey):
+	case !bytes.Equal(share.Public(), g.Replicas[self].BeaconKey):
 		return secrets{}, foreign(beaconKeyFile)
 	}
-	return secrets{identity: keys[0], beacon: beaconKey}, nil
+	return secrets{identity: identity, beacon: share}, nil
 }
 
-func isReplica(g *genesis.Genesis, identity ed25519.PublicKey) bool {
-	return slices.ContainsFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, identity) })
+// ReadBeaconShare returns the share of the beacon's key that a keys folder holds.
+func ReadBeaconShare(keysDir string) (*beacon.Share, error) {
+	path := filepath.Join(keysDir, beaconKeyFile)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	digits, ok := strings.CutPrefix(strings.TrimSpace(string(text)), sharePrefix)
+	secret, err := hex.DecodeString(digits)
+	if !ok || err != nil {
+		return nil, fmt.Errorf("%s is damaged, or is not a share of a beacon's key", path)
+	}
+	share, err := beacon.ParseShare(secret)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return share, nil
+}
+
+func writeBeaconShare(keysDir string, share *beacon.Share) error {
+	return durable.WriteFile(filepath.Join(keysDir, beaconKeyFile), fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
 }

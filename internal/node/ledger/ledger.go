@@ -30,7 +30,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/net/drand"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
@@ -118,7 +117,6 @@ type node struct {
 	verifier *verify.Verifier
 	checker  *authority.Checker
 	presence *presence.Tracker
-	drand    *drand.Fetcher // nil if the ledger signs its own beacons
 
 	smallBlobs *cache.Cache[replica.Hash, []byte]
 	inFlight   singleflight.Group
@@ -129,6 +127,7 @@ type node struct {
 	lag        lag.Meter
 
 	cosigning *cosigning
+	parts     chan heardParts
 	// jobProofs are kept under the index of their last leaf.
 	jobProofs   *cache.Cache[uint64, *api.LogProof]
 	refusalLogs refusalLogs
@@ -203,14 +202,10 @@ func open(life context.Context, cfg Config) (*node, error) {
 		presence:   presence.NewTracker(),
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
 		jobProofs:  cache.New[uint64, *api.LogProof](jobProofBudget),
+		parts:      make(chan heardParts, partsQueue),
 	}
 	n.commandLogs = newCommandLogs()
 	n.state = state.New(cfg.Genesis, checker, n.refusedCommand)
-	if cfg.Genesis.Drand != nil {
-		if n.drand, err = drand.NewFetcher(cfg.Genesis, http.DefaultClient); err != nil {
-			return nil, err
-		}
-	}
 
 	settings := replicaConfig(cfg.Genesis, cfg.DataDir, secrets.identity)
 	for i, address := range cfg.Ledgers {
@@ -241,6 +236,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	if err := n.openCosigning(cfg.KeysDir); err != nil {
 		return nil, errors.Join(err, n.closeUnused())
 	}
+	n.replica.Listen(partsTopic, n.hearParts)
 	n.replica.Listen(heardTopic, n.hearNews)
 	n.replica.Listen(silenceTopic, n.hearSilence)
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped

@@ -13,6 +13,15 @@ import (
 // refusalLogs keeps a replica that sends nothing but faults from filling the log.
 type refusalLogs struct{ bySource sync.Map }
 
+// expectRefusals starts some counts at zero, so that an alert sees the first rise.
+func (n *node) expectRefusals(kinds ...string) {
+	for replica := range n.genesis.Replicas {
+		for _, what := range kinds {
+			n.metrics.peerRefusals.WithLabelValues(strconv.Itoa(replica+1), what)
+		}
+	}
+}
+
 // refuseFrom counts and logs something that a replica sent, and that no honest
 // replica would. What it is, in a word or two, labels the count.
 func (n *node) refuseFrom(replica int, what string, why error) {

@@ -40,6 +40,9 @@ func New(g *genesis.Genesis) (*Checker, error) {
 	return &Checker{genesis: g, network: g.ID(), beacons: beacons}, nil
 }
 
+// Beacons returns what verifies draws. A beacon that it has combined is not verified again.
+func (c *Checker) Beacons() *beacon.Source { return c.beacons }
+
 // Encode returns a command as it goes into the replicated log. Of a write it
 // leaves out what [Checker.Decode] works out again.
 func Encode(command *rulespb.Command) ([]byte, error) {

@@ -1,17 +1,20 @@
 // Package beacon makes and verifies the public randomness behind a draw.
 //
-// Either way it is a BLS signature, of which a key has only one for each
-// message, so that whoever delivers it has no choice to make. By default the
-// ledger signs the request. A genesis may name a drand chain instead; then not
-// even the ledger can know a committee in advance.
+// A request's beacon is a BLS signature on its digest. A key has only one
+// signature for each message, so whoever delivers it has no choice to make. No
+// replica holds the key: each has a share, with which it makes a part, and any k
+// parts give the signature. So fewer than k replicas cannot try out requests in
+// private to find a committee that they like.
+//
+// Keys are in G2 of BLS12-381 and signatures in G1, under the basic scheme of
+// draft-irtf-cfrg-bls-signature.
 package beacon
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"fmt"
-	"time"
+	"sync"
 
 	"github.com/cloudflare/circl/ecc/bls12381"
 	"github.com/cloudflare/circl/sign/bls"
@@ -21,65 +24,53 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// The drand schemes that a genesis may name. Both are unchained, so that a round
-// can be verified alone, and both hash to the curve as RFC 9380 says.
-const (
-	// SchemeQuicknet has its signatures in G1.
-	SchemeQuicknet = "bls-unchained-g1-rfc9380"
-	// SchemeUnchained has its signatures in G2.
-	SchemeUnchained = "pedersen-bls-unchained"
-)
+// Size is that of a beacon, and of a part of one.
+const Size = bls12381.G1SizeCompressed
 
 const (
-	keyLabel     = "quorumglass/v1/beacon-key"
-	requestLabel = "quorumglass/v1/beacon\n"
+	requestLabel = "quorumglass/v2/beacon\n"
+	// maxRemembered is as many jobs as can await their draws at once.
+	maxRemembered = 10_000
 )
 
 var (
-	// ErrInvalidSource reports a genesis whose beacon key or drand chain cannot be used.
-	ErrInvalidSource = errors.New("beacon: unusable source")
+	// ErrInvalidSource reports a genesis whose beacon keys cannot be used.
+	ErrInvalidSource = errors.New("beacon: unusable key")
 	// ErrBadBeacon reports a beacon other than the one that a request must have.
 	ErrBadBeacon = errors.New("beacon: not the request's beacon")
 )
 
-// A Key signs the ledger's own beacons. It is safe for concurrent use.
-type Key struct {
-	private *bls.PrivateKey[bls.KeyG2SigG1]
-	public  []byte
-}
+type publicKey = bls.PublicKey[bls.KeyG2SigG1]
 
-// NewKey derives a key from a secret seed of at least 32 bytes.
-func NewKey(seed []byte) (*Key, error) {
-	salt := sha256.Sum256([]byte(keyLabel))
-	private, err := bls.KeyGen[bls.KeyG2SigG1](seed, salt[:], nil)
-	if err != nil {
-		return nil, fmt.Errorf("beacon: cannot derive a key: %w", err)
+func parsePublic(data []byte) (*publicKey, error) {
+	key := new(publicKey)
+	if len(data) != bls12381.G2SizeCompressed || key.UnmarshalBinary(data) != nil || !key.Validate() {
+		return nil, ErrInvalidSource
 	}
-	public, err := private.PublicKey().MarshalBinary()
-	if err != nil {
-		return nil, fmt.Errorf("beacon: cannot encode the key: %w", err)
-	}
-	return &Key{private: private, public: public}, nil
-}
-
-// Public returns the key as a genesis names it.
-func (k *Key) Public() []byte { return k.public }
-
-// Sign returns the beacon of a request, which must be committed: shown for one
-// that is not, it would let the requester choose whether to go ahead.
-func (k *Key) Sign(requested *api.Requested) *api.Beacon {
-	return &api.Beacon{Signature: bls.Sign(k.private, requestMessage(requested))}
+	return key, nil
 }
 
 func requestMessage(requested *api.Requested) []byte {
 	return append([]byte(requestLabel), requested.GetDigest()...)
 }
 
+// verify insists on the compressed size: the draw hashes a signature's bytes, and
+// the library would take other encodings of the same point.
+func verify(key *publicKey, requested *api.Requested, signature []byte) bool {
+	return len(signature) == Size && bls.Verify(key, requestMessage(requested), signature)
+}
+
 // A Source verifies one network's beacons. It is safe for concurrent use.
 type Source struct {
-	network records.Network
-	drand   *genesis.Drand // nil if the ledger signs
-	verify  verifier
+	network   records.Network
+	threshold int
+	key       *publicKey
+	shareKeys []*publicKey
+
+	// verified has the latest beacons, by their requests' digests. A replica meets
+	// each twice, and the second time every entry behind it is waiting.
+	mu       sync.Mutex
+	verified map[string][]byte
 }
 
 // NewSource returns the source that a genesis names.
@@ -88,73 +79,47 @@ func NewSource(g *genesis.Genesis) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{network: network, drand: g.Drand}
-	if g.Drand == nil {
-		s.verify, err = newVerifier[bls.KeyG2SigG1](g.BeaconKey, bls12381.G1SizeCompressed)
-	} else {
-		s.verify, err = drandVerifier(g.Drand, g.DrawWindowMs)
-	}
+	roster := g.Roster()
+	s := &Source{network: network, threshold: g.Attesters(), verified: map[string][]byte{}}
+	s.key, err = parsePublic(roster.BeaconKey)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidSource, err)
+		return nil, err
+	}
+	for i, replica := range roster.Replicas {
+		key, err := parsePublic(replica.BeaconKey)
+		if err != nil {
+			return nil, fmt.Errorf("%w, for replica %d", err, i+1)
+		}
+		s.shareKeys = append(s.shareKeys, key)
 	}
 	return s, nil
 }
 
-func drandVerifier(chain *genesis.Drand, drawWindowMs int64) (verifier, error) {
-	// A request's round appears up to two periods after it.
-	if chain.Period <= 0 || chain.Period > drawWindowMs/3000 {
-		return nil, fmt.Errorf("the draw window of %d ms must hold three of drand's periods of %d s", drawWindowMs, chain.Period)
-	}
-	switch chain.Scheme {
-	case SchemeQuicknet:
-		return newVerifier[bls.KeyG2SigG1](chain.PublicKey, bls12381.G1SizeCompressed)
-	case SchemeUnchained:
-		return newVerifier[bls.KeyG1SigG2](chain.PublicKey, bls12381.G2SizeCompressed)
-	}
-	return nil, fmt.Errorf("drand's scheme is %q, and must be %s or %s", chain.Scheme, SchemeQuicknet, SchemeUnchained)
-}
-
-type verifier func(message, signature []byte) bool
-
-// newVerifier insists on the compressed size: the draw hashes a signature's
-// bytes, and the library would take other encodings of the same point.
-func newVerifier[K bls.KeyGroup](key []byte, signatureSize int) (verifier, error) {
-	public := new(bls.PublicKey[K])
-	if err := public.UnmarshalBinary(key); err != nil || !public.Validate() {
-		return nil, errors.New("the public key is not a BLS12-381 key of that scheme")
-	}
-	return func(message, signature []byte) bool {
-		return len(signature) == signatureSize && bls.Verify(public, message, signature)
-	}, nil
-}
-
-// Round returns the drand round that a request is drawn with, and when it is
-// due: the first at least a full period after the request, so that it was
-// unknown then even if ledger time lags a little. Without drand the round is zero.
-func (s *Source) Round(requested *api.Requested) (round uint64, due time.Time) {
-	if s.drand == nil {
-		return 0, time.UnixMilli(requested.GetTimeMs())
-	}
-	// Round 1 is due at the chain's genesis.
-	first, period := s.drand.GenesisTime*1000, s.drand.Period*1000
-	wait := max(requested.GetTimeMs()+period-first, 0)
-	periods := (wait + period - 1) / period
-	return uint64(periods) + 1, time.UnixMilli(first + periods*period)
-}
-
-// Verify refuses with [ErrBadBeacon] any beacon but the request's one.
+// Verify refuses with [ErrBadBeacon] any beacon but the request's one. It takes
+// about 2 ms, unless this Source has lately verified or combined the same.
 func (s *Source) Verify(requested *api.Requested, beacon *api.Beacon) error {
-	round, _ := s.Round(requested)
-	if beacon.GetRound() != round {
-		return fmt.Errorf("%w: its round is %d, and must be %d", ErrBadBeacon, beacon.GetRound(), round)
+	digest, signature := string(requested.GetDigest()), beacon.GetSignature()
+	if known := s.recall(digest); known != nil && bytes.Equal(known, signature) {
+		return nil
 	}
-	message := requestMessage(requested)
-	if s.drand != nil {
-		hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, round))
-		message = hash[:]
+	if !verify(s.key, requested, signature) {
+		return ErrBadBeacon
 	}
-	if !s.verify(message, beacon.GetSignature()) {
-		return fmt.Errorf("%w: its signature does not verify", ErrBadBeacon)
-	}
+	s.remember(digest, signature)
 	return nil
+}
+
+func (s *Source) recall(digest string) []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.verified[digest]
+}
+
+func (s *Source) remember(digest string, signature []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.verified) == maxRemembered {
+		clear(s.verified)
+	}
+	s.verified[digest] = bytes.Clone(signature)
 }

@@ -3,7 +3,6 @@ package beacon_test
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"slices"
 	"testing"
@@ -13,6 +12,8 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+	"github.com/quorumglass/quorumglass/internal/protocol/beacon/beacontest"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -24,25 +25,18 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func unhex(text string) []byte { return must(hex.DecodeString(text)) }
+// A key is all the shares of a network in which k is 3 of 5.
+type key struct {
+	beacontest.Shares
+	genesis *genesis.Genesis
+}
 
-func ownBeacon(seed byte) (*genesis.Genesis, *beacon.Key) {
-	key := must(beacon.NewKey(bytes.Repeat([]byte{seed}, 32)))
+func (k key) Sign(requested *api.Requested) *api.Beacon { return k.Beacon(k.genesis, requested) }
+
+func ownBeacon(seed byte) (*genesis.Genesis, key) {
 	g := genesis.New("test", "toy")
-	g.BeaconKey, g.DrawWindowMs = key.Public(), 30_000
-	return g, key
-}
-
-func withDrand(chain genesis.Drand) *genesis.Genesis {
-	g, _ := ownBeacon(1)
-	g.Drand = &chain
-	return g
-}
-
-var quicknet = genesis.Drand{
-	PublicKey: unhex("83cf0f2896adee7eb8b5f01fcad3912212c437e0073e911fb90022d3e760183c8c4b450b6a0a6c3ac6a5776a2d106451" +
-		"0d1fec758c921cc22b0e17e63aaf4bcb5ed66304de9cf809bd274ca73bab4af5a6e9c76a4bc09e76eae8991ef5ece45a"),
-	Scheme: beacon.SchemeQuicknet, GenesisTime: 1692803367, Period: 3,
+	checkpointtest.Enrol(g, 4, 5)
+	return g, key{beacontest.Enrol(g, seed), g}
 }
 
 func TestARequestHasOneBeacon(t *testing.T) {
@@ -61,7 +55,7 @@ func TestARequestHasOneBeacon(t *testing.T) {
 		"none":                   nil,
 		"another request's":      key.Sign(&api.Requested{Digest: []byte("other")}),
 		"another key's":          otherKey.Sign(requested),
-		"with a round":           {Signature: good.Signature, Round: 1},
+		"one replica's part":     {Signature: key.Shares[0].Part(requested)},
 		"with a byte after it":   {Signature: append(slices.Clone(good.Signature), 0)},
 		"encoded uncompressed":   {Signature: point.Bytes()},
 		"the identity's in full": {Signature: append([]byte{0xc0}, make([]byte, 47)...)},
@@ -79,60 +73,17 @@ func TestARequestHasOneBeacon(t *testing.T) {
 	}
 }
 
-// The first round is from the public quicknet chain, and the second from the
-// unchained chain in drand's own tests, whose times do not matter here.
-func TestPublishedRounds(t *testing.T) {
-	for _, c := range []struct {
-		chain     genesis.Drand
-		round     uint64
-		signature string
-	}{
-		{quicknet, 1000, "b44679b9a59af2ec876b1a6b1ad52ea9b1615fc3982b19576350f93447cb1125e342b73a8dd2bacbe47e4b6b63ed5e39"},
-		{
-			genesis.Drand{
-				PublicKey: unhex("8200fc249deb0148eb918d6e213980c5d01acd7fc251900d9260136da3b54836ce125172399ddc69c4e3e11429b62c11"),
-				Scheme:    beacon.SchemeUnchained, Period: 3,
-			},
-			7601003,
-			"af7eac5897b72401c0f248a26b612c5ef68e0ff830b4d78927988c89b5db3e997bfcdb7c24cb19f549830cd02cb854a1" +
-				"143fd53a1d4e0713ded471260869439060d170a77187eb6371742840e43eccfa225657c4cc2d9619f7c3d680470c9743",
-		},
+func TestUnusableKeys(t *testing.T) {
+	identity := append([]byte{0xc0}, make([]byte, 95)...)
+	for name, spoil := range map[string]func(*genesis.Genesis){
+		"no key":                   func(g *genesis.Genesis) { g.BeaconKey = nil },
+		"the identity as key":      func(g *genesis.Genesis) { g.BeaconKey = identity },
+		"a key of the other group": func(g *genesis.Genesis) { g.BeaconKey = bls12381.G1Generator().BytesCompressed() },
+		"the identity as a share":  func(g *genesis.Genesis) { g.Replicas[2].BeaconKey = identity },
 	} {
-		source := must(beacon.NewSource(withDrand(c.chain)))
-		published := &api.Beacon{Round: c.round, Signature: unhex(c.signature)}
-		dueMs := (c.chain.GenesisTime + int64(c.round-1)*c.chain.Period) * 1000
-		for before, good := range map[int64]bool{0: false, 2999: false, 3000: true, 5999: true, 6000: false} {
-			if err := source.Verify(&api.Requested{TimeMs: dueMs - before}, published); (err == nil) != good {
-				t.Errorf("%s, requested %d ms before the round: %v", c.chain.Scheme, before, err)
-			}
-		}
-		published.Round++
-		if source.Verify(&api.Requested{TimeMs: dueMs}, published) == nil {
-			t.Errorf("%s: an old round passes as the next", c.chain.Scheme)
-		}
-	}
-}
-
-func TestRequestBeforeTheChainBegins(t *testing.T) {
-	round, due := must(beacon.NewSource(withDrand(quicknet))).Round(&api.Requested{TimeMs: 1})
-	if round != 1 || due.Unix() != quicknet.GenesisTime {
-		t.Errorf("round %d at %v", round, due)
-	}
-}
-
-func TestUnusableChains(t *testing.T) {
-	for name, spoil := range map[string]func(*genesis.Drand){
-		"chained":                  func(c *genesis.Drand) { c.Scheme = "pedersen-bls-chained" },
-		"not RFC 9380":             func(c *genesis.Drand) { c.Scheme = "bls-unchained-on-g1" },
-		"another curve":            func(c *genesis.Drand) { c.Scheme = "bls-bn254-unchained-on-g1" },
-		"a key of the other group": func(c *genesis.Drand) { c.Scheme = beacon.SchemeUnchained },
-		"no key":                   func(c *genesis.Drand) { c.PublicKey = nil },
-		"the identity as key":      func(c *genesis.Drand) { c.PublicKey = append([]byte{0xc0}, make([]byte, 95)...) },
-		"too slow for the window":  func(c *genesis.Drand) { c.Period = 11 },
-	} {
-		chain := quicknet
-		spoil(&chain)
-		if _, err := beacon.NewSource(withDrand(chain)); !errors.Is(err, beacon.ErrInvalidSource) {
+		g, _ := ownBeacon(1)
+		spoil(g)
+		if _, err := beacon.NewSource(g); !errors.Is(err, beacon.ErrInvalidSource) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -191,17 +142,20 @@ func TestCheckDraw(t *testing.T) {
 func BenchmarkBeacon(b *testing.B) {
 	g, key := ownBeacon(1)
 	source, requested := must(beacon.NewSource(g)), &api.Requested{Digest: make([]byte, 32)}
-	signed := key.Sign(requested)
-	b.Run("sign", func(b *testing.B) {
+	parts, other := key.Parts(requested), key.Sign(new(api.Requested))
+	b.Run("part", func(b *testing.B) {
 		for b.Loop() {
-			key.Sign(requested)
+			key.Shares[0].Part(requested)
+		}
+	})
+	b.Run("combine three that were verified before", func(b *testing.B) {
+		for b.Loop() {
+			source.Combine(requested, parts)
 		}
 	})
 	b.Run("verify", func(b *testing.B) {
 		for b.Loop() {
-			if err := source.Verify(requested, signed); err != nil {
-				b.Fatal(err)
-			}
+			source.Verify(requested, other) // a true one would be remembered
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -48,9 +49,8 @@ type Genesis struct {
 	Gateways []Gateway `json:"gateways"`
 	// AllowPrivate lets members dial gateways at loopback and private addresses.
 	AllowPrivate bool `json:"allow_private"`
-	// BeaconKey verifies the ledger's own beacon, used unless Drand is set.
-	BeaconKey Hex    `json:"beacon_key"`
-	Drand     *Drand `json:"drand,omitempty"`
+	// BeaconKey verifies the beacon. No machine holds its secret.
+	BeaconKey Hex `json:"beacon_key"`
 	// Accounts are the opening balances. The network's id covers only their hash,
 	// so a copy may leave them out. Marshal fills AccountsHash in.
 	Accounts     []Account `json:"accounts,omitempty"`
@@ -73,8 +73,10 @@ type Replica struct {
 	// Key is the replica's identity, with which it signs.
 	Key Hex `json:"key"`
 	// Keeper is the offline key of whoever runs it.
-	Keeper  Hex    `json:"keeper"`
-	Address string `json:"address"`
+	Keeper Hex `json:"keeper"`
+	// BeaconKey verifies the replica's parts of beacons.
+	BeaconKey Hex    `json:"beacon_key"`
+	Address   string `json:"address"`
 }
 
 // Gateway is a gateway's identity, its URL for voters, and its address for members.
@@ -88,15 +90,6 @@ type Gateway struct {
 type Account struct {
 	Key     Hex    `json:"key"`
 	Balance uint64 `json:"balance"`
-}
-
-// Drand names a drand chain, in the terms of that chain's own info page.
-type Drand struct {
-	PublicKey   Hex      `json:"public_key"`
-	Scheme      string   `json:"scheme"`
-	GenesisTime int64    `json:"genesis_time"`
-	Period      int64    `json:"period"`
-	URLs        []string `json:"urls"`
 }
 
 // Hex is bytes that appear in JSON as hex digits.
@@ -183,12 +176,10 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("it has %d replicas, not 1 to %d", n, MaxReplicas)
 	case g.Signers < Majority(n) || g.Signers > n:
 		return fmt.Errorf("%d replicas need %d to %d signers, not %d", n, Majority(n), n, g.Signers)
-	case len(g.BeaconKey) == 0:
-		return errors.New("it lacks the beacon key")
+	case len(g.BeaconKey) == 0 || slices.ContainsFunc(g.Replicas, func(r Replica) bool { return len(r.BeaconKey) == 0 }):
+		return errors.New("it lacks a key of the beacon")
 	case g.MinStake == 0 || g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
 		return errors.New("the least stake, the draw window, the away time and the retention must be positive")
-	case g.Drand != nil && (g.Drand.Period <= 0 || len(g.Drand.URLs) == 0):
-		return errors.New("a drand chain needs a period and at least one URL")
 	}
 	replicas := keySet{}
 	for i, replica := range g.Replicas {

@@ -15,9 +15,9 @@ func example() *Genesis {
 	g.DrawWindowMs = 30_000 // a default may change
 	g.BeaconKey = key(9)
 	g.Replicas = []Replica{
-		{Key: key(1), Keeper: key(11), Address: "a:1"},
-		{Key: key(2), Keeper: key(12), Address: "b:1"},
-		{Key: key(3), Keeper: key(13), Address: "c:1"},
+		{Key: key(1), Keeper: key(11), BeaconKey: key(21), Address: "a:1"},
+		{Key: key(2), Keeper: key(12), BeaconKey: key(22), Address: "b:1"},
+		{Key: key(3), Keeper: key(13), BeaconKey: key(23), Address: "c:1"},
 	}
 	g.Signers = 2
 	g.Gateways = []Gateway{{key(6), "https://g", "g:1"}}
@@ -31,7 +31,7 @@ func TestIDIsPinned(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const want = "e0a00902df936dba0e4e32b94a746b3fa45c494f0118afe4200ab2651566af15"
+	const want = "1455d84dfe145807f49a8cc7676ac75620ef79217c6599c905e85c85a7de0d1f"
 	if got := fmt.Sprintf("%x", g.ID()); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -25,7 +25,7 @@ func (g *Genesis) Roster() Roster {
 func (r Roster) Hash() [32]byte {
 	text := fmt.Appendf(nil, "quorumglass roster v2\nsigners %d\nbeacon %x\n", r.Signers, r.BeaconKey)
 	for _, replica := range r.Replicas {
-		text = fmt.Appendf(text, "replica %x %x\n", replica.Key, replica.Keeper)
+		text = fmt.Appendf(text, "replica %x %x %x\n", replica.Key, replica.Keeper, replica.BeaconKey)
 	}
 	return sha256.Sum256(text)
 }

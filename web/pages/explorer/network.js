@@ -66,7 +66,7 @@ function genesisCard(genesis, id) {
     facts(
       ["Name", quoted(genesis.name)],
       ["Profile", genesis.profile === "toy" ? "toy: ballots are not secret" : genesis.profile],
-      ["Randomness", genesis.drand ? "drand" : "The ledger's beacon"],
+      ["Replicas that must sign", `${genesis.signers} of ${genesis.replicas.length}`],
       ["Least stake", number(genesis.min_stake)],
       ["Charge for a draw", number(genesis.draw_charge)],
       ["Ballots are kept for", duration(genesis.retention_ms)],

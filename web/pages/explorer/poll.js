@@ -100,7 +100,6 @@ function recordCard({ id, requested, drawn, keyed, closed, final }) {
   return card("On the record", null,
     facts(
       ["Requester", short(requested.requester)],
-      drawn && ["Randomness", drawn.beacon.round ? `drand round ${number(drawn.beacon.round)}` : "The ledger's beacon"],
       keyed && ["Key digest", short(keyed.keyDigest)],
       closed && ["Total's digest", short(closed.totalDigest)],
       final && !final.failure && ["Published by", final.publisher ? short(final.publisher) : "The ledger"],

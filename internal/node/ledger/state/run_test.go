@@ -107,10 +107,10 @@ func (s *script) forgeWrites() {
 }
 
 func (s *script) forgeKey() {
-	s.refuse("a draw for no job", drawOf(1, s.beacon.Sign(new(api.Requested))), api.Reason_REASON_NOT_FOUND)
+	s.refuse("a draw for no job", drawOf(1, s.beacon.Beacon(s.genesis, new(api.Requested))), api.Reason_REASON_NOT_FOUND)
 	s.accept(s.request())
-	s.refuse("another request's beacon", drawOf(1, s.beacon.Sign(new(api.Requested))), badSignature)
-	s.accept(drawOf(1, s.beacon.Sign(s.job().Requested)))
+	s.refuse("another request's beacon", drawOf(1, s.beacon.Beacon(s.genesis, new(api.Requested))), badSignature)
+	s.accept(drawOf(1, s.beacon.Beacon(s.genesis, s.job().Requested)))
 
 	attested := func() *rulespb.Command { return s.attested(s.deal(1), s.job(), 1, 2, 3) }
 	s.refuse("a dealing in a member's name", changed(attested(), func(w *rulespb.Write) { w.Signed.Signature[0] ^= 1 }), badSignature)

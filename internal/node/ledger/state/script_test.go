@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
-	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+	"github.com/quorumglass/quorumglass/internal/protocol/beacon/beacontest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -44,7 +44,7 @@ type script struct {
 	t       testing.TB
 	genesis *genesis.Genesis
 	checker *authority.Checker
-	beacon  *beacon.Key
+	beacon  beacontest.Shares
 	now     time.Time
 
 	machine *machine
@@ -54,11 +54,11 @@ type script struct {
 
 func newScript(t testing.TB) *script {
 	s := &script{t: t, genesis: genesis.New("test", "toy"), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), forged: map[uint64]bool{}}
-	s.beacon = must(beacon.NewKey(hashOf("beacon")))
-	s.genesis.BeaconKey, s.genesis.Signers = s.beacon.Public(), 4
+	s.genesis.Signers = 4
 	for _, name := range replicaNames {
 		s.genesis.Replicas = append(s.genesis.Replicas, genesis.Replica{Key: publicOf(name)})
 	}
+	s.beacon = beacontest.Enrol(s.genesis, 1)
 	for _, name := range append([]string{"alice"}, operatorNames...) {
 		s.genesis.Accounts = append(s.genesis.Accounts, genesis.Account{Key: publicOf(name), Balance: 1000})
 	}

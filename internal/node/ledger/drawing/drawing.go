@@ -1,0 +1,158 @@
+// Package drawing gathers the replicas' parts of each waiting job's beacon. It has
+// no I/O, clock or goroutine, and knows nothing of leaders: every replica tells
+// every other, so each has verified a beacon by the time that it must apply it, and
+// a new leader has it at once.
+//
+// A replica gives its part only once the request is cosigned. Before that, a lying
+// leader could see the committee and then drop the request. Parts are not stored
+// and may be lost, so a replica repeats its own until the draw is logged.
+package drawing
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
+)
+
+// maxAhead bounds the jobs for which parts are kept before this replica has
+// applied their requests.
+const maxAhead = 1024
+
+// Config describes one replica. Replicas are numbered from 0.
+type Config struct {
+	Self, Replicas int
+	// Part and Combine are those of a [beacon.Share] and a [beacon.Source].
+	Part    func(*api.Requested) []byte
+	Combine func(requested *api.Requested, parts [][]byte) (beacon *api.Beacon, liars []int)
+}
+
+// A Part is one replica's, of one job's beacon.
+type Part struct {
+	Job   uint64
+	Bytes []byte
+}
+
+// A Table is for one goroutine.
+type Table struct {
+	cfg     Config
+	waiting []*api.Job
+	newest  uint64
+	rows    map[uint64]*row // by job
+}
+
+type row struct {
+	parts [][]byte // by replica
+	// heard marks the replicas that have had their one try, true or false.
+	heard  []bool
+	tried  bool // these very parts gave no beacon
+	beacon *api.Beacon
+}
+
+// New returns an empty table.
+func New(cfg Config) *Table { return &Table{cfg: cfg, rows: map[uint64]*row{}} }
+
+func (t *Table) row(job uint64) *row {
+	if t.rows[job] == nil {
+		t.rows[job] = &row{parts: make([][]byte, t.cfg.Replicas), heard: make([]bool, t.cfg.Replicas)}
+	}
+	return t.rows[job]
+}
+
+func (r *row) add(from int, part []byte) {
+	if !r.heard[from] {
+		r.parts[from], r.heard[from], r.tried = bytes.Clone(part), true, false
+	}
+}
+
+// Update takes the jobs that await their beacons, oldest first, the number of the
+// newest job of all, and how many of the log's leaves are cosigned. It returns the
+// parts that this replica may now give for the first time.
+func (t *Table) Update(waiting []*api.Job, newest, cosigned uint64) (fresh []Part) {
+	t.waiting, t.newest = waiting, newest
+	wanted := make(map[uint64]bool, len(waiting))
+	for _, job := range waiting {
+		wanted[job.Id] = true
+		r, request := t.row(job.Id), job.Leaves[0]
+		if request < cosigned && !r.heard[t.cfg.Self] {
+			r.add(t.cfg.Self, t.cfg.Part(job.Requested))
+			fresh = append(fresh, Part{job.Id, r.parts[t.cfg.Self]})
+		}
+	}
+	maps.DeleteFunc(t.rows, func(job uint64, _ *row) bool { return job <= newest && !wanted[job] })
+	return fresh
+}
+
+// Given returns all of this replica's parts that are to be repeated.
+func (t *Table) Given() (parts []Part) {
+	for _, job := range t.waiting {
+		if part := t.rows[job.Id].parts[t.cfg.Self]; part != nil {
+			parts = append(parts, Part{job.Id, part})
+		}
+	}
+	return parts
+}
+
+// Receive takes parts that are known to be from a peer.
+func (t *Table) Receive(from int, parts []Part) {
+	for _, part := range parts {
+		soon := part.Job > t.newest && part.Job-t.newest <= maxAhead
+		if soon || t.rows[part.Job] != nil {
+			t.row(part.Job).add(from, part.Bytes)
+		}
+	}
+}
+
+// Combine works on the oldest job that has new parts and no beacon, which takes
+// milliseconds. It reports whether there was one, and whose parts it found false.
+func (t *Table) Combine() (worked bool, liars []int) {
+	for _, job := range t.waiting {
+		r := t.rows[job.Id]
+		if r.beacon != nil || r.tried {
+			continue
+		}
+		r.beacon, liars = t.cfg.Combine(job.Requested, r.parts)
+		r.tried = len(liars) == 0
+		for _, replica := range liars {
+			r.parts[replica] = nil
+		}
+		if r.beacon != nil || len(liars) > 0 {
+			return true, liars
+		}
+	}
+	return false, nil
+}
+
+// Beacon returns a waiting job's verified beacon, or nil.
+func (t *Table) Beacon(job uint64) *api.Beacon {
+	if r := t.rows[job]; r != nil {
+		return r.beacon
+	}
+	return nil
+}
+
+// On the wire a part is its job's number, in 8 bytes, and then its point.
+const partSize = 8 + beacon.Size
+
+// Encode returns parts as they are sent.
+func Encode(parts []Part) (data []byte) {
+	for _, part := range parts {
+		data = append(binary.BigEndian.AppendUint64(data, part.Job), part.Bytes...)
+	}
+	return data
+}
+
+// Decode undoes Encode. The result shares data's memory.
+func Decode(data []byte) (parts []Part, err error) {
+	if len(data)%partSize != 0 {
+		return nil, errors.New("the message is malformed")
+	}
+	for encoded := range slices.Chunk(data, partSize) {
+		parts = append(parts, Part{binary.BigEndian.Uint64(encoded), encoded[8:]})
+	}
+	return parts, nil
+}

@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/founding"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// These are in the keys folder only while a founding is under way.
+const (
+	seedFile = "founding.key"
+	// dealtFile has the hash of the one set of cards that the replica deals to.
+	dealtFile = "founding.dealt"
+)
+
+// ErrFounded refuses to take part in a founding with keys that have finished one.
+// A blank data folder of theirs is a lost one, and must never be stamped as new.
+var ErrFounded = errors.New("these keys have already founded a network")
+
+// A Founder is one keeper's part in founding a network, on the replica's own machine.
+type Founder struct {
+	// Folder holds the plan and the other files that keepers pass on. None is secret.
+	Folder string
+	// Number is the replica's place in the plan, from 1.
+	Number int
+	// Keeper is the public half of the keeper's offline key.
+	Keeper           ed25519.PublicKey
+	KeysDir, DataDir string
+}
+
+// Progress is how far a founding has come. The names are of files in its folder.
+type Progress struct {
+	// Plan is what the keeper is agreeing to.
+	Plan *genesis.Genesis
+	// Wrote is what must now reach every other keeper, and Awaits what must come from them.
+	Wrote, Awaits []string
+	// Genesis is set once the replica is ready to run.
+	Genesis *genesis.Genesis
+}
+
+// Join goes as far as the files in the folder allow. Call it again when more have come.
+func (f Founder) Join() (progress Progress, err error) {
+	progress.Plan, err = readPlan(f.Folder)
+	if err != nil {
+		return progress, err
+	}
+	party, identity, err := f.party(progress.Plan)
+	if err != nil {
+		return progress, err
+	}
+	cards, err := exchange(f, &progress, "card", party.Card())
+	if cards == nil {
+		return progress, err
+	}
+	deal, err := party.Deal(cards)
+	if err != nil {
+		return progress, err
+	}
+	if err := placeOnce(filepath.Join(f.KeysDir, dealtFile), deal.Cards, 0o600); err != nil {
+		return progress, fmt.Errorf("this replica has dealt to other cards, and cannot deal again: %w", err)
+	}
+	deals, err := exchange(f, &progress, "deal", deal)
+	if deals == nil {
+		return progress, err
+	}
+
+	g, share, err := party.Finish(cards, deals)
+	if err != nil {
+		return progress, err
+	}
+	if err := placeOnce(filepath.Join(f.Folder, genesisFile), g.Marshal(), 0o644); err != nil {
+		return progress, err
+	}
+	if err := writeBeaconShare(f.KeysDir, share); err != nil {
+		return progress, err
+	}
+	progress.Genesis = g
+	return progress, f.finish(g, identity)
+}
+
+// party makes the replica's secrets, or finds those of an earlier round.
+func (f Founder) party(plan *genesis.Genesis) (*founding.Party, ed25519.PrivateKey, error) {
+	if exists(filepath.Join(f.KeysDir, beaconKeyFile)) && !exists(filepath.Join(f.KeysDir, seedFile)) {
+		return nil, nil, fmt.Errorf("%s: %w", f.KeysDir, ErrFounded)
+	}
+	if err := durable.MkdirAll(f.KeysDir); err != nil {
+		return nil, nil, err
+	}
+	identity, err := readOrGenerate(filepath.Join(f.KeysDir, identityFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	seed, err := readOrGenerate(filepath.Join(f.KeysDir, seedFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	party, err := founding.NewParty(plan, f.Number-1, identity, f.Keeper, seed.Seed())
+	return party, identity, err
+}
+
+// finish stamps the data folder, and erases the seed: with it, the sealed values in
+// the public deals could be opened, and the folder stamped again.
+func (f Founder) finish(g *genesis.Genesis, identity ed25519.PrivateKey) error {
+	err := replica.Found(replicaConfig(g, f.DataDir, identity))
+	if err != nil && !errors.Is(err, replica.ErrAlreadyFounded) {
+		return err
+	}
+	for _, name := range []string{seedFile, dealtFile} {
+		if err := os.Remove(filepath.Join(f.KeysDir, name)); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDir(f.KeysDir)
+}
+
+// exchange writes this replica's file of a round, unless it is there, and returns
+// everybody's once they all are.
+func exchange[T any](f Founder, progress *Progress, kind string, own T) ([]T, error) {
+	all := make([]T, len(progress.Plan.Replicas))
+	for i := range all {
+		name := fmt.Sprintf("%s-%d.json", kind, i+1)
+		path := filepath.Join(f.Folder, name)
+		var err error
+		switch {
+		case exists(path):
+			err = readJSON(path, &all[i])
+		case i+1 == f.Number:
+			all[i], progress.Wrote = own, append(progress.Wrote, name)
+			err = writeJSON(path, own)
+		default:
+			progress.Awaits = append(progress.Awaits, name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	if len(progress.Awaits) > 0 {
+		return nil, nil
+	}
+	return all, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+func readOrGenerate(path string) (ed25519.PrivateKey, error) {
+	if exists(path) {
+		return keyfile.Read(path)
+	}
+	return keyfile.Generate(path)
+}
+
+// placeOnce creates a file, or checks that the one that is there is the same.
+func placeOnce(path string, data []byte, perm fs.FileMode) error {
+	if !exists(path) {
+		return durable.CreateFile(path, data, perm)
+	}
+	found, err := os.ReadFile(path)
+	if err == nil && !bytes.Equal(found, data) {
+		return fmt.Errorf("%s is there already, and differs", path)
+	}
+	return err
+}
+
+func readJSON(path string, value any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}
+
+func writeJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.CreateFile(path, append(text, '\n'), 0o644)
+}

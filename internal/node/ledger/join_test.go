@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+func newFounder(t *testing.T, folder string, number int) Founder {
+	home := t.TempDir()
+	return Founder{folder, number, keyfile.Public(newKey()), filepath.Join(home, "keys"), filepath.Join(home, "data")}
+}
+
+func planForTwo(t *testing.T) (folder string) {
+	folder = t.TempDir()
+	must(0, Plan(folder, genesis.New("test", "toy"), []string{"a:1", "b:1"}))
+	return folder
+}
+
+// Whoever carries the files shows a keeper a card of their own, and keeps the value
+// that is dealt to it. The keeper must not then use that polynomial with the true card.
+func TestAKeeperDealsToOneSetOfCards(t *testing.T) {
+	t.Parallel()
+	folder := planForTwo(t)
+	victim := newFounder(t, folder, 1)
+	must(newFounder(t, folder, 2).Join())
+	must(victim.Join())
+	must(0, errors.Join(os.Remove(filepath.Join(folder, "card-2.json")), os.Remove(filepath.Join(folder, "deal-1.json"))))
+
+	must(newFounder(t, folder, 2).Join())
+	_, err := victim.Join()
+	if err == nil || !strings.Contains(err.Error(), "dealt to other cards") || exists(filepath.Join(folder, "deal-1.json")) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestALostDataFolderIsNotFoundedAgain(t *testing.T) {
+	t.Parallel()
+	folder := planForTwo(t)
+	first, second := newFounder(t, folder, 1), newFounder(t, folder, 2)
+	must(first.Join())
+	must(second.Join())
+	if must(first.Join()).Genesis == nil {
+		t.Fatal("with every file there, the founding has not finished")
+	}
+	must(0, os.RemoveAll(first.DataDir))
+	if _, err := first.Join(); !errors.Is(err, ErrFounded) || exists(first.DataDir) {
+		t.Errorf("got %v", err)
+	}
+}
