@@ -119,10 +119,13 @@ func (x *SubmitResponse) GetOutcome() *Outcome {
 }
 
 type SubmitBatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Certificate   *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Sum           []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Certificate *Certificate           `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Sum         []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The ciphertexts of the entries whose serials have voted or are revoked, in
+	// any order. Without them the batch is refused, and the refusal names them.
+	Clashing      [][]byte `protobuf:"bytes,4,rep,name=clashing,proto3" json:"clashing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,6 +181,211 @@ func (x *SubmitBatchRequest) GetSum() []byte {
 	return nil
 }
 
+func (x *SubmitBatchRequest) GetClashing() [][]byte {
+	if x != nil {
+		return x.Clashing
+	}
+	return nil
+}
+
+type KeepHoldsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 256.
+	Released      []*KeepHoldsRequest_Released `protobuf:"bytes,1,rep,name=released,proto3" json:"released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepHoldsRequest) Reset() {
+	*x = KeepHoldsRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepHoldsRequest) ProtoMessage() {}
+
+func (x *KeepHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepHoldsRequest.ProtoReflect.Descriptor instead.
+func (*KeepHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeepHoldsRequest) GetReleased() []*KeepHoldsRequest_Released {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+type KeepHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Polls that have closed, and whose release by this gateway the replica lacks.
+	Awaited       []uint64 `protobuf:"varint,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepHoldsResponse) Reset() {
+	*x = KeepHoldsResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepHoldsResponse) ProtoMessage() {}
+
+func (x *KeepHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepHoldsResponse.ProtoReflect.Descriptor instead.
+func (*KeepHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KeepHoldsResponse) GetAwaited() []uint64 {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+type GetFatesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// At most 4,096.
+	Serials       []uint32 `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFatesRequest) Reset() {
+	*x = GetFatesRequest{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFatesRequest) ProtoMessage() {}
+
+func (x *GetFatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFatesRequest.ProtoReflect.Descriptor instead.
+func (*GetFatesRequest) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *GetFatesRequest) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *GetFatesRequest) GetSerials() []uint32 {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
+type GetFatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The batches that counted those serials and the events that revoked them, up
+	// to 200; the job's latest batch; and its seal and its end, if it has them.
+	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Once the job is sealed: the counted serials, as GetJobResponse has them.
+	Serials       []byte `protobuf:"bytes,2,opt,name=serials,proto3" json:"serials,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFatesResponse) Reset() {
+	*x = GetFatesResponse{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFatesResponse) ProtoMessage() {}
+
+func (x *GetFatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFatesResponse.ProtoReflect.Descriptor instead.
+func (*GetFatesResponse) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetFatesResponse) GetProof() *LogProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetFatesResponse) GetSerials() []byte {
+	if x != nil {
+		return x.Serials
+	}
+	return nil
+}
+
 type SubmitBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The proof that goes into the receipt of each ballot in the batch.
@@ -188,7 +396,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +408,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +421,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitBatchResponse) GetProof() *LogProof {
@@ -231,7 +439,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +451,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +464,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 type GetStatusResponse struct {
@@ -287,7 +495,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +507,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +520,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetStatusResponse) GetNetwork() []byte {
@@ -422,7 +630,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +642,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +655,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetAccountRequest) GetAccount() []byte {
@@ -466,7 +674,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +686,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +699,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetAccountResponse) GetBalance() uint64 {
@@ -513,7 +721,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +733,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +746,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOperatorRequest) GetIdentity() []byte {
@@ -573,7 +781,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +793,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +806,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -626,7 +834,7 @@ type ListOperatorsRequest struct {
 
 func (x *ListOperatorsRequest) Reset() {
 	*x = ListOperatorsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +846,7 @@ func (x *ListOperatorsRequest) String() string {
 func (*ListOperatorsRequest) ProtoMessage() {}
 
 func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +859,7 @@ func (x *ListOperatorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperatorsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListOperatorsRequest) GetPage() []byte {
@@ -679,7 +887,7 @@ type ListOperatorsResponse struct {
 
 func (x *ListOperatorsResponse) Reset() {
 	*x = ListOperatorsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +899,7 @@ func (x *ListOperatorsResponse) String() string {
 func (*ListOperatorsResponse) ProtoMessage() {}
 
 func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +912,7 @@ func (x *ListOperatorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperatorsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperatorsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListOperatorsResponse) GetOperators() []*Operator {
@@ -737,7 +945,7 @@ type GetJobRequest struct {
 
 func (x *GetJobRequest) Reset() {
 	*x = GetJobRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +957,7 @@ func (x *GetJobRequest) String() string {
 func (*GetJobRequest) ProtoMessage() {}
 
 func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +970,7 @@ func (x *GetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobRequest.ProtoReflect.Descriptor instead.
 func (*GetJobRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetJobRequest) GetId() uint64 {
@@ -816,15 +1024,17 @@ type GetJobResponse struct {
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// The committed ciphertext, once there is one.
 	Total []byte `protobuf:"bytes,4,opt,name=total,proto3" json:"total,omitempty"`
-	// While voting: bit s%8 of byte s/8 is set if serial s has voted.
-	Serials       []byte `protobuf:"bytes,5,opt,name=serials,proto3" json:"serials,omitempty"`
+	// Bit s%8 of byte s/8 is set if serial s has voted. It goes with the retention.
+	Serials []byte `protobuf:"bytes,5,opt,name=serials,proto3" json:"serials,omitempty"`
+	// With the proof: what gateways have logged of the ballots that they left in line.
+	Notes         *LogProof `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetJobResponse) Reset() {
 	*x = GetJobResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1046,7 @@ func (x *GetJobResponse) String() string {
 func (*GetJobResponse) ProtoMessage() {}
 
 func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1059,7 @@ func (x *GetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetJobResponse.ProtoReflect.Descriptor instead.
 func (*GetJobResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetJobResponse) GetJob() *Job {
@@ -887,6 +1097,13 @@ func (x *GetJobResponse) GetSerials() []byte {
 	return nil
 }
 
+func (x *GetJobResponse) GetNotes() *LogProof {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Jobs come newest first, from below this id; zero starts at the newest.
@@ -905,7 +1122,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1134,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1147,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListJobsRequest) GetBefore() uint64 {
@@ -986,7 +1203,7 @@ type ListJobsResponse struct {
 
 func (x *ListJobsResponse) Reset() {
 	*x = ListJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1215,7 @@ func (x *ListJobsResponse) String() string {
 func (*ListJobsResponse) ProtoMessage() {}
 
 func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1228,7 @@ func (x *ListJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsResponse.ProtoReflect.Descriptor instead.
 func (*ListJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListJobsResponse) GetJobs() []*Job {
@@ -1053,7 +1270,7 @@ type WatchJobsRequest struct {
 
 func (x *WatchJobsRequest) Reset() {
 	*x = WatchJobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1282,7 @@ func (x *WatchJobsRequest) String() string {
 func (*WatchJobsRequest) ProtoMessage() {}
 
 func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1295,7 @@ func (x *WatchJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchJobsRequest) GetIds() []uint64 {
@@ -1148,7 +1365,7 @@ type WatchJobsResponse struct {
 
 func (x *WatchJobsResponse) Reset() {
 	*x = WatchJobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1377,7 @@ func (x *WatchJobsResponse) String() string {
 func (*WatchJobsResponse) ProtoMessage() {}
 
 func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[17]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1390,7 @@ func (x *WatchJobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchJobsResponse) GetUpdates() []*WatchJobsResponse_Update {
@@ -1232,7 +1449,7 @@ type AwaitNeedRequest struct {
 
 func (x *AwaitNeedRequest) Reset() {
 	*x = AwaitNeedRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1461,7 @@ func (x *AwaitNeedRequest) String() string {
 func (*AwaitNeedRequest) ProtoMessage() {}
 
 func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[18]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1474,7 @@ func (x *AwaitNeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedRequest.ProtoReflect.Descriptor instead.
 func (*AwaitNeedRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AwaitNeedRequest) GetJob() uint64 {
@@ -1300,7 +1517,7 @@ type AwaitNeedResponse struct {
 
 func (x *AwaitNeedResponse) Reset() {
 	*x = AwaitNeedResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1529,7 @@ func (x *AwaitNeedResponse) String() string {
 func (*AwaitNeedResponse) ProtoMessage() {}
 
 func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[19]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1542,7 @@ func (x *AwaitNeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitNeedResponse.ProtoReflect.Descriptor instead.
 func (*AwaitNeedResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AwaitNeedResponse) GetMissing() uint32 {
@@ -1355,7 +1572,7 @@ type ListBatchesRequest struct {
 
 func (x *ListBatchesRequest) Reset() {
 	*x = ListBatchesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1584,7 @@ func (x *ListBatchesRequest) String() string {
 func (*ListBatchesRequest) ProtoMessage() {}
 
 func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[20]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1597,7 @@ func (x *ListBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesRequest.ProtoReflect.Descriptor instead.
 func (*ListBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListBatchesRequest) GetJob() uint64 {
@@ -1422,7 +1639,7 @@ type ListBatchesResponse struct {
 
 func (x *ListBatchesResponse) Reset() {
 	*x = ListBatchesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1651,7 @@ func (x *ListBatchesResponse) String() string {
 func (*ListBatchesResponse) ProtoMessage() {}
 
 func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[21]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1664,7 @@ func (x *ListBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBatchesResponse.ProtoReflect.Descriptor instead.
 func (*ListBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListBatchesResponse) GetBatches() []*Batch {
@@ -1474,7 +1691,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1703,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[22]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1716,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetReceiptRequest) GetJob() uint64 {
@@ -1525,7 +1742,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1754,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[23]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1767,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetReceiptResponse) GetReceipt() *Receipt {
@@ -1570,7 +1787,7 @@ type GetBlobsRequest struct {
 
 func (x *GetBlobsRequest) Reset() {
 	*x = GetBlobsRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1799,7 @@ func (x *GetBlobsRequest) String() string {
 func (*GetBlobsRequest) ProtoMessage() {}
 
 func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[24]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1812,7 @@ func (x *GetBlobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsRequest.ProtoReflect.Descriptor instead.
 func (*GetBlobsRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetBlobsRequest) GetHashes() [][]byte {
@@ -1614,7 +1831,7 @@ type GetBlobsResponse struct {
 
 func (x *GetBlobsResponse) Reset() {
 	*x = GetBlobsResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1843,7 @@ func (x *GetBlobsResponse) String() string {
 func (*GetBlobsResponse) ProtoMessage() {}
 
 func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[25]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1856,7 @@ func (x *GetBlobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlobsResponse.ProtoReflect.Descriptor instead.
 func (*GetBlobsResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetBlobsResponse) GetBlobs() [][]byte {
@@ -1662,7 +1879,7 @@ type GetSlicesRequest struct {
 
 func (x *GetSlicesRequest) Reset() {
 	*x = GetSlicesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1891,7 @@ func (x *GetSlicesRequest) String() string {
 func (*GetSlicesRequest) ProtoMessage() {}
 
 func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[26]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1904,7 @@ func (x *GetSlicesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesRequest.ProtoReflect.Descriptor instead.
 func (*GetSlicesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetSlicesRequest) GetJob() uint64 {
@@ -1722,7 +1939,7 @@ type GetSlicesResponse struct {
 
 func (x *GetSlicesResponse) Reset() {
 	*x = GetSlicesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1951,7 @@ func (x *GetSlicesResponse) String() string {
 func (*GetSlicesResponse) ProtoMessage() {}
 
 func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[27]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1964,7 @@ func (x *GetSlicesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSlicesResponse.ProtoReflect.Descriptor instead.
 func (*GetSlicesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetSlicesResponse) GetSlices() [][]byte {
@@ -1776,7 +1993,7 @@ type DealtSlice struct {
 
 func (x *DealtSlice) Reset() {
 	*x = DealtSlice{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2005,7 @@ func (x *DealtSlice) String() string {
 func (*DealtSlice) ProtoMessage() {}
 
 func (x *DealtSlice) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[28]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2018,7 @@ func (x *DealtSlice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DealtSlice.ProtoReflect.Descriptor instead.
 func (*DealtSlice) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DealtSlice) GetSlice() []byte {
@@ -1831,7 +2048,7 @@ type GetCheckpointRequest struct {
 
 func (x *GetCheckpointRequest) Reset() {
 	*x = GetCheckpointRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +2060,7 @@ func (x *GetCheckpointRequest) String() string {
 func (*GetCheckpointRequest) ProtoMessage() {}
 
 func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[29]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +2073,7 @@ func (x *GetCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*GetCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetCheckpointRequest) GetSinceSize() uint64 {
@@ -1887,7 +2104,7 @@ type GetCheckpointResponse struct {
 
 func (x *GetCheckpointResponse) Reset() {
 	*x = GetCheckpointResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2116,7 @@ func (x *GetCheckpointResponse) String() string {
 func (*GetCheckpointResponse) ProtoMessage() {}
 
 func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[30]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2129,7 @@ func (x *GetCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*GetCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetCheckpointResponse) GetCheckpoint() string {
@@ -1946,7 +2163,7 @@ type GetLeavesRequest struct {
 
 func (x *GetLeavesRequest) Reset() {
 	*x = GetLeavesRequest{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2175,7 @@ func (x *GetLeavesRequest) String() string {
 func (*GetLeavesRequest) ProtoMessage() {}
 
 func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2188,7 @@ func (x *GetLeavesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesRequest.ProtoReflect.Descriptor instead.
 func (*GetLeavesRequest) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetLeavesRequest) GetFrom() uint64 {
@@ -1997,7 +2214,7 @@ type GetLeavesResponse struct {
 
 func (x *GetLeavesResponse) Reset() {
 	*x = GetLeavesResponse{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2226,7 @@ func (x *GetLeavesResponse) String() string {
 func (*GetLeavesResponse) ProtoMessage() {}
 
 func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,12 +2239,64 @@ func (x *GetLeavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLeavesResponse.ProtoReflect.Descriptor instead.
 func (*GetLeavesResponse) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLeavesResponse) GetProof() *LogProof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+type KeepHoldsRequest_Released struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Release       *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepHoldsRequest_Released) Reset() {
+	*x = KeepHoldsRequest_Released{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepHoldsRequest_Released) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepHoldsRequest_Released) ProtoMessage() {}
+
+func (x *KeepHoldsRequest_Released) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepHoldsRequest_Released.ProtoReflect.Descriptor instead.
+func (*KeepHoldsRequest_Released) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3, 0}
+}
+
+func (x *KeepHoldsRequest_Released) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *KeepHoldsRequest_Released) GetRelease() *Release {
+	if x != nil {
+		return x.Release
 	}
 	return nil
 }
@@ -2044,7 +2313,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2325,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2338,7 @@ func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobsResponse_Update.ProtoReflect.Descriptor instead.
 func (*WatchJobsResponse_Update) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{17, 0}
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *WatchJobsResponse_Update) GetJob() *Job {
@@ -2104,11 +2373,25 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"attachment\x18\x02 \x01(\fR\n" +
 	"attachment\"C\n" +
 	"\x0eSubmitResponse\x121\n" +
-	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"w\n" +
+	"\aoutcome\x18\x01 \x01(\v2\x17.quorumglass.v1.OutcomeR\aoutcome\"\x93\x01\n" +
 	"\x12SubmitBatchRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\fR\x03sum\"E\n" +
+	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xaa\x01\n" +
+	"\x10KeepHoldsRequest\x12E\n" +
+	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x1aO\n" +
+	"\bReleased\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
+	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\"-\n" +
+	"\x11KeepHoldsResponse\x12\x18\n" +
+	"\aawaited\x18\x01 \x03(\x04R\aawaited\"=\n" +
+	"\x0fGetFatesRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\"\\\n" +
+	"\x10GetFatesResponse\x12.\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x18\n" +
+	"\aserials\x18\x02 \x01(\fR\aserials\"E\n" +
 	"\x13SubmitBatchResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x12\n" +
 	"\x10GetStatusRequest\"\x97\x03\n" +
@@ -2154,13 +2437,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"with_total\x18\x04 \x01(\bR\twithTotal\x12!\n" +
 	"\fwith_serials\x18\x05 \x01(\bR\vwithSerials\x120\n" +
-	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\"\xa9\x01\n" +
+	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\"\xd9\x01\n" +
 	"\x0eGetJobResponse\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
-	"\aserials\x18\x05 \x01(\fR\aserials\"\xac\x01\n" +
+	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
+	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\"\xac\x01\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -2245,11 +2529,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
 	"\x11GetLeavesResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\xc9\n" +
-	"\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\xea\v\n" +
 	"\rLedgerService\x12G\n" +
 	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12V\n" +
 	"\vSubmitBatch\x12\".quorumglass.v1.SubmitBatchRequest\x1a#.quorumglass.v1.SubmitBatchResponse\x12P\n" +
+	"\tKeepHolds\x12 .quorumglass.v1.KeepHoldsRequest\x1a!.quorumglass.v1.KeepHoldsResponse\x12P\n" +
 	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\x12S\n" +
 	"\n" +
 	"GetAccount\x12!.quorumglass.v1.GetAccountRequest\x1a\".quorumglass.v1.GetAccountResponse\x12V\n" +
@@ -2262,6 +2546,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\x12S\n" +
 	"\n" +
 	"GetReceipt\x12!.quorumglass.v1.GetReceiptRequest\x1a\".quorumglass.v1.GetReceiptResponse\x12M\n" +
+	"\bGetFates\x12\x1f.quorumglass.v1.GetFatesRequest\x1a .quorumglass.v1.GetFatesResponse\x12M\n" +
 	"\bGetBlobs\x12\x1f.quorumglass.v1.GetBlobsRequest\x1a .quorumglass.v1.GetBlobsResponse\x12P\n" +
 	"\tGetSlices\x12 .quorumglass.v1.GetSlicesRequest\x1a!.quorumglass.v1.GetSlicesResponse\x12\\\n" +
 	"\rGetCheckpoint\x12$.quorumglass.v1.GetCheckpointRequest\x1a%.quorumglass.v1.GetCheckpointResponse\x12P\n" +
@@ -2279,113 +2564,127 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
-	(*SubmitRequest)(nil),            // 0: quorumglass.v1.SubmitRequest
-	(*SubmitResponse)(nil),           // 1: quorumglass.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),       // 2: quorumglass.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),      // 3: quorumglass.v1.SubmitBatchResponse
-	(*GetStatusRequest)(nil),         // 4: quorumglass.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 5: quorumglass.v1.GetStatusResponse
-	(*GetAccountRequest)(nil),        // 6: quorumglass.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 7: quorumglass.v1.GetAccountResponse
-	(*GetOperatorRequest)(nil),       // 8: quorumglass.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),      // 9: quorumglass.v1.GetOperatorResponse
-	(*ListOperatorsRequest)(nil),     // 10: quorumglass.v1.ListOperatorsRequest
-	(*ListOperatorsResponse)(nil),    // 11: quorumglass.v1.ListOperatorsResponse
-	(*GetJobRequest)(nil),            // 12: quorumglass.v1.GetJobRequest
-	(*GetJobResponse)(nil),           // 13: quorumglass.v1.GetJobResponse
-	(*ListJobsRequest)(nil),          // 14: quorumglass.v1.ListJobsRequest
-	(*ListJobsResponse)(nil),         // 15: quorumglass.v1.ListJobsResponse
-	(*WatchJobsRequest)(nil),         // 16: quorumglass.v1.WatchJobsRequest
-	(*WatchJobsResponse)(nil),        // 17: quorumglass.v1.WatchJobsResponse
-	(*AwaitNeedRequest)(nil),         // 18: quorumglass.v1.AwaitNeedRequest
-	(*AwaitNeedResponse)(nil),        // 19: quorumglass.v1.AwaitNeedResponse
-	(*ListBatchesRequest)(nil),       // 20: quorumglass.v1.ListBatchesRequest
-	(*ListBatchesResponse)(nil),      // 21: quorumglass.v1.ListBatchesResponse
-	(*GetReceiptRequest)(nil),        // 22: quorumglass.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),       // 23: quorumglass.v1.GetReceiptResponse
-	(*GetBlobsRequest)(nil),          // 24: quorumglass.v1.GetBlobsRequest
-	(*GetBlobsResponse)(nil),         // 25: quorumglass.v1.GetBlobsResponse
-	(*GetSlicesRequest)(nil),         // 26: quorumglass.v1.GetSlicesRequest
-	(*GetSlicesResponse)(nil),        // 27: quorumglass.v1.GetSlicesResponse
-	(*DealtSlice)(nil),               // 28: quorumglass.v1.DealtSlice
-	(*GetCheckpointRequest)(nil),     // 29: quorumglass.v1.GetCheckpointRequest
-	(*GetCheckpointResponse)(nil),    // 30: quorumglass.v1.GetCheckpointResponse
-	(*GetLeavesRequest)(nil),         // 31: quorumglass.v1.GetLeavesRequest
-	(*GetLeavesResponse)(nil),        // 32: quorumglass.v1.GetLeavesResponse
-	(*WatchJobsResponse_Update)(nil), // 33: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),              // 34: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                  // 35: quorumglass.v1.Outcome
-	(*Certificate)(nil),              // 36: quorumglass.v1.Certificate
-	(*LogProof)(nil),                 // 37: quorumglass.v1.LogProof
-	(*LogHead)(nil),                  // 38: quorumglass.v1.LogHead
-	(*Operator)(nil),                 // 39: quorumglass.v1.Operator
-	(Stage)(0),                       // 40: quorumglass.v1.Stage
-	(*Job)(nil),                      // 41: quorumglass.v1.Job
-	(*Batch)(nil),                    // 42: quorumglass.v1.Batch
-	(*Receipt)(nil),                  // 43: quorumglass.v1.Receipt
+	(*SubmitRequest)(nil),             // 0: quorumglass.v1.SubmitRequest
+	(*SubmitResponse)(nil),            // 1: quorumglass.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),        // 2: quorumglass.v1.SubmitBatchRequest
+	(*KeepHoldsRequest)(nil),          // 3: quorumglass.v1.KeepHoldsRequest
+	(*KeepHoldsResponse)(nil),         // 4: quorumglass.v1.KeepHoldsResponse
+	(*GetFatesRequest)(nil),           // 5: quorumglass.v1.GetFatesRequest
+	(*GetFatesResponse)(nil),          // 6: quorumglass.v1.GetFatesResponse
+	(*SubmitBatchResponse)(nil),       // 7: quorumglass.v1.SubmitBatchResponse
+	(*GetStatusRequest)(nil),          // 8: quorumglass.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),         // 9: quorumglass.v1.GetStatusResponse
+	(*GetAccountRequest)(nil),         // 10: quorumglass.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),        // 11: quorumglass.v1.GetAccountResponse
+	(*GetOperatorRequest)(nil),        // 12: quorumglass.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),       // 13: quorumglass.v1.GetOperatorResponse
+	(*ListOperatorsRequest)(nil),      // 14: quorumglass.v1.ListOperatorsRequest
+	(*ListOperatorsResponse)(nil),     // 15: quorumglass.v1.ListOperatorsResponse
+	(*GetJobRequest)(nil),             // 16: quorumglass.v1.GetJobRequest
+	(*GetJobResponse)(nil),            // 17: quorumglass.v1.GetJobResponse
+	(*ListJobsRequest)(nil),           // 18: quorumglass.v1.ListJobsRequest
+	(*ListJobsResponse)(nil),          // 19: quorumglass.v1.ListJobsResponse
+	(*WatchJobsRequest)(nil),          // 20: quorumglass.v1.WatchJobsRequest
+	(*WatchJobsResponse)(nil),         // 21: quorumglass.v1.WatchJobsResponse
+	(*AwaitNeedRequest)(nil),          // 22: quorumglass.v1.AwaitNeedRequest
+	(*AwaitNeedResponse)(nil),         // 23: quorumglass.v1.AwaitNeedResponse
+	(*ListBatchesRequest)(nil),        // 24: quorumglass.v1.ListBatchesRequest
+	(*ListBatchesResponse)(nil),       // 25: quorumglass.v1.ListBatchesResponse
+	(*GetReceiptRequest)(nil),         // 26: quorumglass.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),        // 27: quorumglass.v1.GetReceiptResponse
+	(*GetBlobsRequest)(nil),           // 28: quorumglass.v1.GetBlobsRequest
+	(*GetBlobsResponse)(nil),          // 29: quorumglass.v1.GetBlobsResponse
+	(*GetSlicesRequest)(nil),          // 30: quorumglass.v1.GetSlicesRequest
+	(*GetSlicesResponse)(nil),         // 31: quorumglass.v1.GetSlicesResponse
+	(*DealtSlice)(nil),                // 32: quorumglass.v1.DealtSlice
+	(*GetCheckpointRequest)(nil),      // 33: quorumglass.v1.GetCheckpointRequest
+	(*GetCheckpointResponse)(nil),     // 34: quorumglass.v1.GetCheckpointResponse
+	(*GetLeavesRequest)(nil),          // 35: quorumglass.v1.GetLeavesRequest
+	(*GetLeavesResponse)(nil),         // 36: quorumglass.v1.GetLeavesResponse
+	(*KeepHoldsRequest_Released)(nil), // 37: quorumglass.v1.KeepHoldsRequest.Released
+	(*WatchJobsResponse_Update)(nil),  // 38: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),               // 39: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                   // 40: quorumglass.v1.Outcome
+	(*Certificate)(nil),               // 41: quorumglass.v1.Certificate
+	(*LogProof)(nil),                  // 42: quorumglass.v1.LogProof
+	(*LogHead)(nil),                   // 43: quorumglass.v1.LogHead
+	(*Operator)(nil),                  // 44: quorumglass.v1.Operator
+	(Stage)(0),                        // 45: quorumglass.v1.Stage
+	(*Job)(nil),                       // 46: quorumglass.v1.Job
+	(*Batch)(nil),                     // 47: quorumglass.v1.Batch
+	(*Receipt)(nil),                   // 48: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 49: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	34, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	35, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	36, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
-	37, // 3: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	38, // 4: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	39, // 5: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	37, // 6: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	39, // 7: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	40, // 8: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	41, // 9: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	37, // 10: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	41, // 11: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	33, // 12: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	38, // 13: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	40, // 14: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	42, // 15: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	37, // 16: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	43, // 17: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	28, // 18: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	37, // 19: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	41, // 20: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	37, // 21: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 22: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 23: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	4,  // 24: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	6,  // 25: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	8,  // 26: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	10, // 27: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	12, // 28: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	14, // 29: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	16, // 30: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	18, // 31: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	20, // 32: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	22, // 33: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	24, // 34: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	26, // 35: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	29, // 36: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	31, // 37: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 38: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	3,  // 39: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	5,  // 40: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	7,  // 41: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	9,  // 42: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	11, // 43: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	13, // 44: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	15, // 45: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	17, // 46: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	19, // 47: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	21, // 48: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	23, // 49: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	25, // 50: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	27, // 51: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	30, // 52: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	32, // 53: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	38, // [38:54] is the sub-list for method output_type
-	22, // [22:38] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	39, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	40, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	41, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
+	37, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
+	42, // 4: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	42, // 5: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
+	43, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	44, // 7: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	42, // 8: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	44, // 9: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	45, // 10: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	46, // 11: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	42, // 12: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	42, // 13: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	46, // 14: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	38, // 15: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	43, // 16: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	45, // 17: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	47, // 18: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	42, // 19: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 20: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	32, // 21: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	42, // 22: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	49, // 23: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	46, // 24: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	42, // 25: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 26: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 27: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 28: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 29: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 30: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	12, // 31: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	14, // 32: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	16, // 33: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	18, // 34: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	20, // 35: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	22, // 36: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	24, // 37: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	26, // 38: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 39: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	28, // 40: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	30, // 41: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	33, // 42: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	35, // 43: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 44: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 45: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 46: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 47: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 48: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	13, // 49: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	15, // 50: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	17, // 51: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	19, // 52: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	21, // 53: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	23, // 54: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	25, // 55: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	27, // 56: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 57: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	29, // 58: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	31, // 59: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	34, // 60: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	36, // 61: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	44, // [44:62] is the sub-list for method output_type
+	26, // [26:44] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -2401,7 +2700,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

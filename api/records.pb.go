@@ -226,7 +226,8 @@ type Job struct {
 	// The ledger revision at which this record last changed.
 	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Stage    Stage  `protobuf:"varint,3,opt,name=stage,proto3,enum=quorumglass.v1.Stage" json:"stage,omitempty"`
-	// When the present stage ends at the latest; zero once the job is final.
+	// When the present stage ends at the latest; zero once the job is final. While
+	// voting it is the close, and from then on the time by which the job is sealed.
 	DeadlineMs int64      `protobuf:"varint,4,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	Requested  *Requested `protobuf:"bytes,5,opt,name=requested,proto3" json:"requested,omitempty"`
 	Drawn      *Drawn     `protobuf:"bytes,6,opt,name=drawn,proto3" json:"drawn,omitempty"`
@@ -250,7 +251,9 @@ type Job struct {
 	Sealed *Sealed `protobuf:"bytes,17,opt,name=sealed,proto3" json:"sealed,omitempty"`
 	Roll   *Roll   `protobuf:"bytes,18,opt,name=roll,proto3" json:"roll,omitempty"`
 	// The signatures of the dealings or shares that await their leaf.
-	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
+	Signed []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
+	// Between the close and the seal: the releases so far, if the seal is overdue.
+	Holds         []*Hold `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +424,13 @@ func (x *Job) GetRoll() *Roll {
 func (x *Job) GetSigned() []*Signed {
 	if x != nil {
 		return x.Signed
+	}
+	return nil
+}
+
+func (x *Job) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
 	}
 	return nil
 }
@@ -1397,7 +1407,9 @@ type Turnout struct {
 	// The ballots of each group, if the job has groups.
 	Groups []uint32 `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// And their weight.
-	GroupWeights  []uint64 `protobuf:"varint,5,rep,packed,name=group_weights,json=groupWeights,proto3" json:"group_weights,omitempty"`
+	GroupWeights []uint64 `protobuf:"varint,5,rep,packed,name=group_weights,json=groupWeights,proto3" json:"group_weights,omitempty"`
+	// The ballots that were counted at or after the close.
+	AfterClose    uint32 `protobuf:"varint,9,opt,name=after_close,json=afterClose,proto3" json:"after_close,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1477,13 @@ func (x *Turnout) GetGroupWeights() []uint64 {
 		return x.GroupWeights
 	}
 	return nil
+}
+
+func (x *Turnout) GetAfterClose() uint32 {
+	if x != nil {
+		return x.AfterClose
+	}
+	return 0
 }
 
 // Certificate says that a threshold of members verified and stored a batch of
@@ -1923,12 +1942,9 @@ type Sealed struct {
 	// Voters who came in time may have been shut out.
 	CutShort bool `protobuf:"varint,3,opt,name=cut_short,json=cutShort,proto3" json:"cut_short,omitempty"`
 	// The SHA-256 of the counted serials, as GetJobResponse has them.
-	SerialsHash []byte `protobuf:"bytes,4,opt,name=serials_hash,json=serialsHash,proto3" json:"serials_hash,omitempty"`
-	Roll        *Roll  `protobuf:"bytes,5,opt,name=roll,proto3" json:"roll,omitempty"`
-	// How many ballots were counted at or after the close.
-	CountedAfterClose uint32 `protobuf:"varint,6,opt,name=counted_after_close,json=countedAfterClose,proto3" json:"counted_after_close,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	SerialsHash   []byte `protobuf:"bytes,4,opt,name=serials_hash,json=serialsHash,proto3" json:"serials_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Sealed) Reset() {
@@ -1987,20 +2003,6 @@ func (x *Sealed) GetSerialsHash() []byte {
 		return x.SerialsHash
 	}
 	return nil
-}
-
-func (x *Sealed) GetRoll() *Roll {
-	if x != nil {
-		return x.Roll
-	}
-	return nil
-}
-
-func (x *Sealed) GetCountedAfterClose() uint32 {
-	if x != nil {
-		return x.CountedAfterClose
-	}
-	return 0
 }
 
 // LeftInLine is a gateway's count of the valid ballots that it had in line at a
@@ -3703,7 +3705,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xc8\x06\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xf4\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -3726,7 +3728,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04lost\x18\x19 \x03(\rR\x04lost\x12.\n" +
 	"\x06sealed\x18\x11 \x01(\v2\x16.quorumglass.v1.SealedR\x06sealed\x12(\n" +
 	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
-	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\"4\n" +
+	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12*\n" +
+	"\x05holds\x18\x13 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"4\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\"G\n" +
@@ -3823,13 +3826,15 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1d\n" +
 	"\n" +
 	"key_digest\x18\x02 \x01(\fR\tkeyDigest\x123\n" +
-	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"\x92\x01\n" +
+	"\bdealings\x18\x03 \x03(\v2\x17.quorumglass.v1.DealingR\bdealings\"\xb3\x01\n" +
 	"\aTurnout\x12\x18\n" +
 	"\aballots\x18\x01 \x01(\rR\aballots\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x04R\x06weight\x12\x18\n" +
 	"\abatches\x18\x03 \x01(\rR\abatches\x12\x16\n" +
 	"\x06groups\x18\x04 \x03(\rR\x06groups\x12#\n" +
-	"\rgroup_weights\x18\x05 \x03(\x04R\fgroupWeights\"\xb6\x03\n" +
+	"\rgroup_weights\x18\x05 \x03(\x04R\fgroupWeights\x12\x1f\n" +
+	"\vafter_close\x18\t \x01(\rR\n" +
+	"afterClose\"\xb6\x03\n" +
 	"\vCertificate\x12;\n" +
 	"\aentries\x18\x01 \x03(\v2!.quorumglass.v1.Certificate.EntryR\aentries\x12\x1d\n" +
 	"\n" +
@@ -3872,14 +3877,12 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\"h\n" +
 	"\x04Hold\x121\n" +
 	"\arelease\x18\x01 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12-\n" +
-	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\"\xe7\x01\n" +
+	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\"\x8d\x01\n" +
 	"\x06Sealed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12*\n" +
 	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1b\n" +
 	"\tcut_short\x18\x03 \x01(\bR\bcutShort\x12!\n" +
-	"\fserials_hash\x18\x04 \x01(\fR\vserialsHash\x12(\n" +
-	"\x04roll\x18\x05 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
-	"\x13counted_after_close\x18\x06 \x01(\rR\x11countedAfterClose\"Y\n" +
+	"\fserials_hash\x18\x04 \x01(\fR\vserialsHash\"Y\n" +
 	"\n" +
 	"LeftInLine\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +
@@ -4092,23 +4095,23 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	24, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	4,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
 	34, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
-	7,  // 14: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
-	5,  // 15: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
-	2,  // 16: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
-	6,  // 17: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
-	5,  // 18: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	40, // 19: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
-	11, // 20: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
-	12, // 21: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
-	13, // 22: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
-	14, // 23: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	41, // 24: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	42, // 25: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
-	17, // 26: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	21, // 27: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
-	22, // 28: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	23, // 29: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	4,  // 30: quorumglass.v1.Sealed.roll:type_name -> quorumglass.v1.Roll
+	23, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
+	7,  // 15: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
+	5,  // 16: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
+	2,  // 17: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
+	6,  // 18: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
+	5,  // 19: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
+	40, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	11, // 21: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
+	12, // 22: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
+	13, // 23: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
+	14, // 24: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
+	41, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	42, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	17, // 27: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	21, // 28: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
+	22, // 29: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
+	23, // 30: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
 	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
 	43, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
 	1,  // 33: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure

@@ -25,6 +25,8 @@ const (
 	pollFile       = "poll.json"
 	proofFile      = "proof.json" // beside poll.json, and in each batch's folder
 	checkpointFile = "checkpoint.json"
+	notesFile      = "notes.json"
+	revokedFile    = "revoked.json" // in the folder of a batch that skipped a revoked serial
 	registryFile   = "registry"
 	keyFile        = "key"
 	totalFile      = "total"

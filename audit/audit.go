@@ -106,7 +106,7 @@ func Export(ctx context.Context, c *client.Client, id uint64, w io.Writer, optio
 		defer mu.Unlock()
 		dir := path.Join(batchesDir, name)
 		unavailable = append(unavailable, batch.unavailable(dir)...)
-		progress.add(len(batch) - 1) // all but its proof
+		progress.add(len(batch) - 1) // near enough: all but its proof
 		return batch.writeTo(archive, dir)
 	})
 	if err != nil {
@@ -183,6 +183,9 @@ func examine(ctx context.Context, g *client.Genesis, s source, options Options) 
 	}
 	e.run("authors", e.checkAuthors)
 	e.run("rules", e.checkRules)
+	if e.record.GetSealed() != nil {
+		e.run("seal", e.checkSeal)
+	}
 	e.run("draw", e.checkDraw)
 	if options.Depth == Full && e.record.GetKeyed() != nil {
 		e.run("key", e.checkKey)

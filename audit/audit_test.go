@@ -145,7 +145,23 @@ var byTheLedger = []tampering{
 	{"serial counted twice", func(g *forgery) {
 		g.replaceBatch(1, g.ballot(0))
 	}, faults(audit.BallotAdded, audit.WrongTotal), false},
-	{"late ballot", func(g *forgery) { g.batches[3].TimeMs = g.job.Spec().ClosesMs + 1 }, faults(audit.BallotAdded), false},
+	{"late ballot", func(g *forgery) {
+		g.batches[3].TimeMs = records.SealsBy(g.job.Spec())
+		g.job.Closed.Turnout.AfterClose, g.job.Final.Turnout.AfterClose = 1, 1
+	}, faults(audit.BallotAdded), false},
+	{"ballot after the close not owned up to", func(g *forgery) { g.batches[3].TimeMs = g.job.Spec().ClosesMs }, faults(audit.BrokenRule), false},
+	{"a clash", func(g *forgery) { g.addSkipped(1, 0) }, nil, false},
+	{"a ballot skipped before it was counted", func(g *forgery) { g.addSkipped(0, 1) }, faults(audit.BallotDropped), false},
+	{"a clash that is not marked", func(g *forgery) {
+		g.addSkipped(1, 0)
+		g.batches[1].Skipped = nil
+	}, faults(audit.BallotAdded, audit.BallotDropped), false},
+	{"sealed with no release", func(g *forgery) { g.job.Sealed.Holds[0].Release, g.job.Sealed.CutShort = nil, true }, faults(audit.WrongSeal), true},
+	{"sealed with a forged release", func(g *forgery) { g.job.Sealed.Holds[0].Release.TurnedAway++ }, faults(audit.WrongSeal), true},
+	{"cut short and not marked", func(g *forgery) {
+		g.job.Sealed.Holds[0].Release, g.job.Sealed.TimeMs = nil, records.SealsBy(g.job.Spec())
+	}, faults(audit.WrongSeal), true},
+	{"sealed over other serials", func(g *forgery) { g.job.Sealed.SerialsHash = []byte("others") }, faults(audit.WrongSeal), false},
 	{"total of other ballots", func(g *forgery) { g.replaceBatch(1, g.ballot(1)) }, faults(audit.WrongTotal), false},
 	{"illegal vote certified", func(g *forgery) {
 		crypto := g.poll.Crypto()
@@ -203,6 +219,21 @@ func (g *forgery) replaceBatch(number int, data []byte) {
 	g.recertify(number)
 	g.remove(ballotFile(number))
 	g.write(batchFile(number, fmt.Sprintf("%d.ballot", parts.Credential.Serial)), data)
+}
+
+// addSkipped puts into one batch the ballot of another, marked as skipped.
+func (g *forgery) addSkipped(number, other int) {
+	crypto := g.poll.Crypto()
+	data := g.files[ballotFile(other)].Data
+	ballots := []*ballot.Ballot{must(crypto.Verify(g.files[ballotFile(number)].Data)), must(crypto.Verify(data))}
+	batch, _, err := crypto.NewBatch(ballots)
+	must(0, err)
+	logged := g.batches[number]
+	signatures := logged.Certificate.Signatures
+	logged.Certificate, logged.Skipped = records.Certificate(batch, nil), []uint32{uint32(other)}
+	logged.Certificate.Signatures = signatures
+	g.recertify(number)
+	g.write(batchFile(number, fmt.Sprintf("%d.ballot", other)), data)
 }
 
 func (g *forgery) recertify(number int) {

@@ -27,10 +27,9 @@ type recount struct {
 	sum      *bfv.Ciphertext
 	summed   int // how many batches are in sum
 	numbers  map[uint32]bool
-	serials  map[uint32]bool
-	ballots  uint32
-	weight   uint64
-	groups   api.Turnout // only its lists of groups
+	serials  map[uint32]uint32 // the batch that counted each
+	skips    []skip
+	turnout  *api.Turnout
 	signed   []uint32
 }
 
@@ -38,9 +37,10 @@ type recount struct {
 type batchCount struct {
 	check
 	logged      *api.Batch // nil unless it is in the log
+	skips       []skip
 	verified    []*ballot.Ballot
 	unavailable []uint32
-	sum         *bfv.Ciphertext // nil unless every ballot was verified
+	sum         *bfv.Ciphertext // of the counted ballots; nil unless every ballot was verified
 	// unconfirmed means that its signatures hold, and what they say was not shown.
 	unconfirmed bool
 }
@@ -55,7 +55,8 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 		check:       c,
 		progress:    progress{report: report, total: int(e.record.GetFinal().GetTurnout().GetBallots())},
 		numbers:     map[uint32]bool{},
-		serials:     map[uint32]bool{},
+		serials:     map[uint32]uint32{},
+		turnout:     new(api.Turnout),
 		signed:      make([]uint32, params.Members),
 	}
 	e.unconfirmed = make([]uint32, params.Members)
@@ -77,31 +78,35 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 }
 
 // loggedBatch returns the batch that a folder's proof shows.
-func (r *recount) loggedBatch(files folder) (*api.Batch, error) {
+func (r *recount) loggedBatch(files folder) (batch *api.Batch, leaf uint64, err error) {
 	proof := new(api.LogProof)
 	if err := files.getJSON(proofFile, proof); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	events, err := r.network.Events(proof)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if len(events) != 1 || events[0].GetBatch() == nil || events[0].GetJob() != r.record.GetId() {
-		return nil, errors.New("its proof is not of a batch of this poll")
+		return nil, 0, errors.New("its proof is not of a batch of this poll")
 	}
-	return events[0].GetBatch(), nil
+	return events[0].GetBatch(), events[0].Index, nil
 }
 
 func (r *recount) countBatch(name string, files folder) *batchCount {
 	count := new(batchCount)
-	logged, err := r.loggedBatch(files)
+	logged, leaf, err := r.loggedBatch(files)
 	if err != nil {
 		count.find(BallotAdded, "batch %q was never acknowledged: %v", name, err)
 		return count
 	}
 	count.logged = logged
-	if logged.GetTimeMs() > r.record.Spec().GetClosesMs() {
-		count.find(BallotAdded, "batch %d was taken after the closing time", logged.GetNumber())
+	// The third milestone is the key, and the seal follows it.
+	if leaves := r.record.GetLeaves(); r.record.GetSealed() != nil && len(leaves) > 3 && leaf > leaves[3] {
+		count.find(BallotAdded, "batch %d was taken after the seal", logged.GetNumber())
+	}
+	if spec := r.record.Spec(); logged.GetTimeMs() >= records.SealsBy(spec) || logged.GetTimeMs() < spec.GetOpensMs() {
+		count.find(BallotAdded, "batch %d was taken outside the time for voting", logged.GetNumber())
 	}
 	batch, err := records.VerifyCertificate(r.job.Crypto, r.record, logged.GetCertificate())
 	if err != nil {
@@ -109,6 +114,12 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 		return count
 	}
 	delete(files, proofFile)
+	skipped := func(entry ballot.Entry) bool { return slices.Contains(logged.GetSkipped(), entry.Serial) }
+	counted := records.Counted(logged)
+	count.skips = r.skipsOf(count, leaf, files)
+	if len(counted) < max(1, len(logged.GetSkipped())) {
+		count.find(BrokenRule, "batch %d counts %d ballots and skips %d", logged.GetNumber(), len(counted), len(logged.GetSkipped()))
+	}
 	for _, entry := range batch.Entries {
 		r.countBallot(count, entry, files)
 	}
@@ -120,6 +131,10 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 		redone, sum, err := r.poll.NewBatch(count.verified)
 		if count.sum = sum; err != nil || redone.SumDigest != batch.SumDigest {
 			count.find(WrongCertificate, "batch %d, %s, has a sum that is not that of its ballots", logged.GetNumber(), signedBy(logged))
+		}
+		if len(counted) < len(batch.Entries) {
+			count.verified = slices.DeleteFunc(count.verified, func(b *ballot.Ballot) bool { return skipped(b.Entry) })
+			_, count.sum, _ = r.poll.NewBatch(count.verified) // it has just taken them in larger company
 		}
 	}
 	count.unconfirmed = count.sum == nil || len(count.findings) > 0
@@ -172,15 +187,16 @@ func (r *recount) add(count *batchCount) {
 	if counted := r.record.GetFinal().GetTurnout().GetBatches(); number >= counted {
 		r.check.find(BallotDropped, "the log acknowledges a batch %d, and the record counts only %d batches, from 0", number, counted)
 	}
-	for _, entry := range certificate.GetEntries() {
-		if r.serials[entry.GetSerial()] {
+	for _, entry := range records.Counted(count.logged) {
+		if _, twice := r.serials[entry.GetSerial()]; twice {
 			r.check.find(BallotAdded, "serial %d was counted twice", entry.GetSerial())
 		}
-		r.serials[entry.GetSerial()] = true
+		r.serials[entry.GetSerial()] = number
 		r.search.see(count.logged, entry)
-		r.ballots, r.weight = r.ballots+1, r.weight+entry.GetWeight()
-		records.CountInGroup(r.record.Spec(), &r.groups, entry.GetGroup(), entry.GetWeight())
+		records.Count(r.turnout, r.record.Spec(), entry, count.logged.GetTimeMs())
 	}
+	r.turnout.Batches++
+	r.skips = append(r.skips, count.skips...)
 	for _, signature := range certificate.GetSignatures() {
 		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
 			r.signed[member-1]++
@@ -195,7 +211,7 @@ func (r *recount) add(count *batchCount) {
 	}
 	r.report.Ballots += len(count.verified)
 	r.report.UnavailableSerials = append(r.report.UnavailableSerials, count.unavailable...)
-	r.progress.add(len(certificate.GetEntries()))
+	r.progress.add(len(records.Counted(count.logged)))
 }
 
 // conclude compares the recount with the record's turnout and total.
@@ -205,26 +221,31 @@ func (r *recount) conclude() {
 	r.report.Counted = slices.AppendSeq([]uint32{}, maps.Keys(r.serials))
 	slices.Sort(r.report.Counted)
 	if lost := len(r.report.UnavailableSerials); lost > 0 {
-		c.cannot("%d of %d ballots could not be had, so the total is not shown to be their sum", lost, r.ballots)
+		c.cannot("%d of %d ballots could not be had, so the total is not shown to be their sum", lost, r.turnout.Ballots)
 	}
 	switch batches := uint32(len(r.numbers)); {
 	case batches < turnout.GetBatches():
 		c.find(BallotDropped, "the record counts %d batches, and only %d are here", turnout.GetBatches(), batches)
 		return
-	case r.ballots > turnout.GetBallots():
-		c.find(BallotDropped, "the log acknowledges %d ballots, and only %d were counted", r.ballots, turnout.GetBallots())
-	case r.ballots < turnout.GetBallots():
-		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.ballots)
-	case r.weight != turnout.GetWeight():
-		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.weight, turnout.GetWeight())
-	case !r.checkGroups():
+	case r.turnout.Ballots > turnout.GetBallots():
+		c.find(BallotDropped, "the log acknowledges %d ballots, and only %d were counted", r.turnout.Ballots, turnout.GetBallots())
+	case r.turnout.Ballots < turnout.GetBallots():
+		c.find(BallotAdded, "%d ballots were counted, and the log acknowledges only %d", turnout.GetBallots(), r.turnout.Ballots)
+	case r.turnout.Weight != turnout.GetWeight():
+		c.find(BallotAltered, "the ballots weigh %d, and the record says %d", r.turnout.Weight, turnout.GetWeight())
 	case !slices.Equal(r.signed, r.record.GetFinal().GetBatchesSigned()):
 		c.find(BrokenRule, "the record misstates which members signed the batches")
+	case !r.checkGroups():
+	case r.turnout.AfterClose != turnout.GetAfterClose():
+		c.find(BrokenRule, "%d ballots were counted after the close, and the record says %d", r.turnout.AfterClose, turnout.GetAfterClose())
+	case r.record.GetSealed() != nil && !equal(r.serialsHash(), r.record.Sealed.GetSerialsHash()):
+		c.find(WrongSeal, "the seal does not name the serials that were counted")
 	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
 		c.find(WrongTotal, "the committed total is not the sum of the acknowledged ballots")
 	default:
-		c.show("%s", soundBallots(r.ballots, closed != nil))
+		c.show("%s", soundBallots(r.turnout.Ballots, closed != nil))
 	}
+	r.checkSkips()
 	r.examination.signed = r.signed
 }
 

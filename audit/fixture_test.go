@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"fmt"
 	"io/fs"
 	"path"
@@ -24,6 +25,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -170,9 +172,17 @@ func (g *forgery) resign() {
 		{Kind: &api.Event_Drawn{Drawn: g.job.Drawn}},
 		{Kind: &api.Event_Keyed{Keyed: g.job.Keyed}},
 	}
+	counted := make([]byte, (g.job.Spec().MaxVoters+7)/8)
 	for _, batch := range g.batches {
 		events = append(events, &api.Event{Kind: &api.Event_Batch{Batch: batch}})
+		for _, entry := range records.Counted(batch) {
+			counted[entry.Serial/8] |= 1 << (entry.Serial % 8)
+		}
 	}
+	if hash := sha256.Sum256(counted); len(g.job.Sealed.SerialsHash) == len(hash) {
+		g.job.Sealed.SerialsHash = hash[:]
+	}
+	events = append(events, &api.Event{Kind: &api.Event_Sealed{Sealed: g.job.Sealed}})
 	if g.job.Closed != nil {
 		events = append(events, &api.Event{Kind: &api.Event_Closed{Closed: g.job.Closed}})
 	}

@@ -10,12 +10,12 @@ import (
 // again which of them had to be withheld. It reports whether all is well.
 func (r *recount) checkGroups() bool {
 	turnout, closed := r.record.GetFinal().GetTurnout(), r.record.GetClosed()
-	if !slices.Equal(r.groups.Groups, turnout.GetGroups()) || !slices.Equal(r.groups.GroupWeights, turnout.GetGroupWeights()) {
+	if !slices.Equal(r.turnout.Groups, turnout.GetGroups()) || !slices.Equal(r.turnout.GroupWeights, turnout.GetGroupWeights()) {
 		r.check.find(BallotAltered, "the groups have %v ballots weighing %v, and the record says %v weighing %v",
-			r.groups.Groups, r.groups.GroupWeights, turnout.GetGroups(), turnout.GetGroupWeights())
+			r.turnout.Groups, r.turnout.GroupWeights, turnout.GetGroups(), turnout.GetGroupWeights())
 		return false
 	}
-	due := records.Withheld(r.record.Spec(), &r.groups)
+	due := records.Withheld(r.record.Spec(), r.turnout)
 	if closed != nil && !slices.Equal(due, closed.GetWithheld()) {
 		r.check.find(BrokenRule, "groups %v, counted from 0, had to be withheld, and the record withholds %v", due, closed.GetWithheld())
 		return false

@@ -82,6 +82,11 @@ func (s *liveSource) record(ctx context.Context) (folder, error) {
 	if s.job.GetClosed() != nil {
 		files.put(totalFile, s.proven.Total)
 	}
+	if len(s.proven.Notes.GetLeaves()) > 0 {
+		if err := files.putJSON(notesFile, s.proven.Notes); err != nil {
+			return nil, err
+		}
+	}
 	return files, errors.Join(
 		files.putJSON(pollFile, s.job),
 		files.putJSON(proofFile, s.proven.Proof),
@@ -206,7 +211,23 @@ func (s *liveSource) batch(ctx context.Context, batch *api.Batch, proof *api.Log
 	for i, entry := range entries {
 		files.put(ballotFile(entry.GetSerial()), ballots[i])
 	}
-	return files, files.putJSON(proofFile, proof)
+	return files, errors.Join(files.putJSON(proofFile, proof), s.addRevocations(ctx, files, batch))
+}
+
+func (s *liveSource) addRevocations(ctx context.Context, files folder, batch *api.Batch) error {
+	if len(batch.GetSkipped()) == 0 {
+		return nil
+	}
+	proof, err := fetch(ctx, s.timeout, func(ctx context.Context) (*api.LogProof, error) {
+		return s.client.Revocations(ctx, s.job.GetId(), batch)
+	})
+	switch {
+	case proof == nil:
+		files.put(revokedFile, nil)
+	case len(proof.Leaves) > 0:
+		return files.putJSON(revokedFile, proof)
+	}
+	return err
 }
 
 // ballots waits for members that are down. The batches share one wait, or a dead

@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // An examination is one audit under way.
@@ -139,12 +140,13 @@ func (e *examination) checkRules(c *check) {
 		if !proto.Equal(closed.GetTurnout(), turnout) {
 			c.find(BrokenRule, "the turnout changed after the close")
 		}
-		if turnout.GetBallots() < spec.GetMinBallots() {
-			c.find(BrokenRule, "%d ballots went to be decrypted, and the minimum is %d", turnout.GetBallots(), spec.GetMinBallots())
+		if records.TooFew(turnout, spec) {
+			c.find(BrokenRule, "%d ballots of weight %d went to be decrypted, and the minimum is %d of weight %d",
+				turnout.GetBallots(), turnout.GetWeight(), spec.GetMinBallots(), spec.GetMinWeight())
 		}
 	}
 	switch failure := final.GetFailure(); {
-	case failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && turnout.GetBallots() >= max(spec.GetMinBallots(), 1):
+	case failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && !records.TooFew(turnout, spec):
 		c.find(BrokenRule, "the poll failed for too few ballots, yet had %d", turnout.GetBallots())
 	case failure == api.Failure_FAILURE_CANCELLED && turnout.GetBallots() > 0:
 		c.find(BrokenRule, "the poll was cancelled after %d ballots", turnout.GetBallots())

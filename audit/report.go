@@ -38,6 +38,7 @@ const (
 	InvalidBallot    Fault = "invalid ballot"
 	WrongCertificate Fault = "wrong certificate"
 	WrongTotal       Fault = "wrong total"
+	WrongSeal        Fault = "wrong seal"
 	WrongShare       Fault = "wrong share"
 	WrongResult      Fault = "wrong result"
 	WrongFee         Fault = "wrong fee"
@@ -56,7 +57,7 @@ type Finding struct {
 
 // A Check is one part of an audit.
 type Check struct {
-	// Name is log, authors, rules, draw, key, ballots, shares, result, fee or receipt.
+	// Name is log, authors, rules, seal, draw, key, ballots, shares, result, fee or receipt.
 	Name    string  `json:"name"`
 	Verdict Verdict `json:"verdict"`
 	// Detail says what was shown, or what stood in the way.
@@ -86,6 +87,12 @@ type Report struct {
 	// Counted lists, in order, the voter numbers in the poll's batches. It is nil
 	// unless the batches were gone through, as only a full audit does.
 	Counted []uint32 `json:"counted,omitzero"`
+	// ShutOut has the signs that voters who came in time were not counted.
+	ShutOut client.ShutOut `json:"shut_out"`
+	// CountedAfterClose ballots were in line at the close, by their gateways' word.
+	CountedAfterClose uint32 `json:"counted_after_close"`
+	// Revoked is how many passes the organiser withdrew.
+	Revoked uint32 `json:"revoked"`
 	// Counts is the result that the record claims, if it has one.
 	Counts []uint64 `json:"counts"`
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // sumUp says what the checks establish, and whose word stands for the rest.
@@ -40,7 +41,7 @@ func (e *examination) checkOutage(c *check) {
 		timeout = api.Failure_FAILURE_RANDOMNESS_TIMEOUT
 	case e.record.GetKeyed() == nil:
 		timeout = api.Failure_FAILURE_KEYGEN_TIMEOUT
-	case final.GetTurnout().GetBallots() < max(e.record.Spec().GetMinBallots(), 1):
+	case records.TooFew(final.GetTurnout(), e.record.Spec()):
 		c.find(BrokenRule, "the poll failed as LedgerUnavailable, and had too few ballots to need a decryption")
 	}
 	if early := e.deadline(timeout) - final.GetTimeMs(); early > 0 {

@@ -77,7 +77,7 @@ func (c *Client) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*a
 func withProgress(proven, said *api.Job) *api.Job {
 	job := proto.CloneOf(proven)
 	job.Revision, job.BatchesSigned = said.GetRevision(), said.GetBatchesSigned()
-	job.Roll = cmp.Or(job.Final.GetRoll(), job.Sealed.GetRoll(), said.GetRoll())
+	job.Roll = cmp.Or(job.Final.GetRoll(), said.GetRoll())
 	if job.Stage.Final() {
 		job.BatchesSigned = job.Final.GetBatchesSigned()
 		return job
@@ -87,7 +87,7 @@ func withProgress(proven, said *api.Job) *api.Job {
 		job.Dealings = said.GetDealings()
 	}
 	if job.Closed == nil {
-		job.Turnout = said.GetTurnout()
+		job.Turnout, job.Holds = said.GetTurnout(), said.GetHolds()
 	} else if said.GetStage() == api.Stage_STAGE_PUBLISHING {
 		job.Stage = api.Stage_STAGE_PUBLISHING
 	}

@@ -89,7 +89,7 @@ func (c *Client) Open(ctx context.Context, id uint64) (*Poll, error) {
 
 // pollFrom leaves crypto unset for a poll that has no key yet, or has failed.
 func (c *Client) pollFrom(ctx context.Context, g *gateway, id uint64) (*Poll, error) {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true})
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 	if err != nil {
 		return nil, err
 	}

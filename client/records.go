@@ -33,6 +33,8 @@ type Record struct {
 	Proof *api.LogProof
 	// Key and Total are empty if the poll never had them, or they are gone.
 	Key, Total []byte
+	// Notes shows what gateways have logged of the ballots that they left in line.
+	Notes *api.LogProof
 
 	// partial means that the gateway may be keeping something back, which no
 	// proof would show: a later milestone, or a value that the milestones name.
@@ -48,7 +50,7 @@ func (c *Client) Record(ctx context.Context, id uint64) (Record, error) {
 			if err != nil {
 				return Record{}, err
 			}
-			record := Record{Proof: response.GetProof(), Key: response.GetKey(), Total: response.GetTotal()}
+			record := Record{Proof: response.GetProof(), Key: response.GetKey(), Total: response.GetTotal(), Notes: response.GetNotes()}
 			err = c.checkRecord(id, &record)
 			return record, falseAnswer(err)
 		},
@@ -66,6 +68,9 @@ func (c *Client) checkRecord(id uint64, record *Record) error {
 	}
 	if digest := bfv.CiphertextDigest(record.Total); len(record.Total) > 0 && !bytes.Equal(digest[:], job.GetClosed().GetTotalDigest()) {
 		return evidence.ErrWrongTotal
+	}
+	if _, err := c.network.Notes(id, record.Notes); err != nil {
+		return err
 	}
 	record.partial = !job.GetStage().Final() ||
 		(job.GetKeyed() != nil && len(record.Key) == 0) || (job.GetClosed() != nil && len(record.Total) == 0)

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/outcome"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // QuestionResult is the outcome of one question: each option's total and, as its
@@ -38,7 +39,13 @@ type Result struct {
 	Trusted []string
 	// Signers are the members on whose word the ballots were taken, as the log names them.
 	Signers []Signer
+	// ShutOut has the signs that voters who came in time were not counted. If it
+	// says that this is possible, show its sentences beside the margin.
+	ShutOut ShutOut
 }
+
+// A ShutOut is read from a poll's seal, and from its gateways' notes.
+type ShutOut = seal.ShutOut
 
 // A Signer is a member that vouched for batches of ballots.
 type Signer = evidence.Signer
@@ -55,6 +62,7 @@ func newResult(job *api.Job) (*Result, error) {
 		Questions: read.Questions,
 		Groups:    read.Groups,
 		Trusted:   []string{evidence.TrustedBallots, evidence.TrustedKey},
+		ShutOut:   seal.Examine(job, nil),
 		Signers:   evidence.Signers(job, final.GetBatchesSigned()),
 	}, nil
 }
@@ -74,7 +82,24 @@ func (c *Client) Result(ctx context.Context, id uint64) (*Result, error) {
 	if err := failure(job); err != nil {
 		return nil, err
 	}
-	return newResult(job)
+	result, err := newResult(job)
+	if err == nil && len(result.ShutOut.Unknown) > 0 {
+		result.ShutOut, err = c.ShutOut(ctx, job)
+	}
+	return result, err
+}
+
+// ShutOut fetches what the gateways of a sealed poll have logged of their lines,
+// which they may do after it has ended.
+func (c *Client) ShutOut(ctx context.Context, job *api.Job) (ShutOut, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (ShutOut, error) {
+		response, err := g.ledger.GetJob(ctx, &api.GetJobRequest{Id: job.GetId(), WithProof: true})
+		if err != nil {
+			return ShutOut{}, err
+		}
+		notes, err := c.network.Notes(job.GetId(), response.GetNotes())
+		return seal.Examine(job, notes), falseAnswer(err)
+	})
 }
 
 // resultFrom takes everything from one gateway. The log does not name the

@@ -38,6 +38,8 @@ const (
 	// LedgerServiceSubmitBatchProcedure is the fully-qualified name of the LedgerService's SubmitBatch
 	// RPC.
 	LedgerServiceSubmitBatchProcedure = "/quorumglass.v1.LedgerService/SubmitBatch"
+	// LedgerServiceKeepHoldsProcedure is the fully-qualified name of the LedgerService's KeepHolds RPC.
+	LedgerServiceKeepHoldsProcedure = "/quorumglass.v1.LedgerService/KeepHolds"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/quorumglass.v1.LedgerService/GetStatus"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
@@ -63,6 +65,8 @@ const (
 	// LedgerServiceGetReceiptProcedure is the fully-qualified name of the LedgerService's GetReceipt
 	// RPC.
 	LedgerServiceGetReceiptProcedure = "/quorumglass.v1.LedgerService/GetReceipt"
+	// LedgerServiceGetFatesProcedure is the fully-qualified name of the LedgerService's GetFates RPC.
+	LedgerServiceGetFatesProcedure = "/quorumglass.v1.LedgerService/GetFates"
 	// LedgerServiceGetBlobsProcedure is the fully-qualified name of the LedgerService's GetBlobs RPC.
 	LedgerServiceGetBlobsProcedure = "/quorumglass.v1.LedgerService/GetBlobs"
 	// LedgerServiceGetSlicesProcedure is the fully-qualified name of the LedgerService's GetSlices RPC.
@@ -78,10 +82,12 @@ const (
 type LedgerServiceClient interface {
 	// Submit returns once the write is durable on a majority and applied.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// SubmitBatch acknowledges a batch of ballots, whole or not at all. The
-	// certificate is its signature. A batch that was taken before gets the same
-	// answer again, even after the close.
+	// SubmitBatch acknowledges a batch of ballots. The certificate is its signature.
+	// A batch that was taken before gets the same answer again, even after the seal.
 	SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
+	// KeepHolds is how a gateway, known by its TLS key, tells one replica that it
+	// is alive, and which polls it releases. It is answered without a quorum.
+	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
@@ -99,6 +105,8 @@ type LedgerServiceClient interface {
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
+	// GetFates proves what has become of some serials.
+	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
 	// GetBlobs fetches epoch keys, dealings, anchors, share proofs and registries.
 	GetBlobs(context.Context, *api.GetBlobsRequest) (*api.GetBlobsResponse, error)
 	// GetSlices fetches members' parts of a job's summed dealings.
@@ -128,6 +136,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceSubmitBatchProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
+			connect.WithClientOptions(opts...),
+		),
+		keepHolds: connect.NewClient[api.KeepHoldsRequest, api.KeepHoldsResponse](
+			httpClient,
+			baseURL+LedgerServiceKeepHoldsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("KeepHolds")),
 			connect.WithClientOptions(opts...),
 		),
 		getStatus: connect.NewClient[api.GetStatusRequest, api.GetStatusResponse](
@@ -190,6 +204,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("GetReceipt")),
 			connect.WithClientOptions(opts...),
 		),
+		getFates: connect.NewClient[api.GetFatesRequest, api.GetFatesResponse](
+			httpClient,
+			baseURL+LedgerServiceGetFatesProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetFates")),
+			connect.WithClientOptions(opts...),
+		),
 		getBlobs: connect.NewClient[api.GetBlobsRequest, api.GetBlobsResponse](
 			httpClient,
 			baseURL+LedgerServiceGetBlobsProcedure,
@@ -221,6 +241,7 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 type ledgerServiceClient struct {
 	submit        *connect.Client[api.SubmitRequest, api.SubmitResponse]
 	submitBatch   *connect.Client[api.SubmitBatchRequest, api.SubmitBatchResponse]
+	keepHolds     *connect.Client[api.KeepHoldsRequest, api.KeepHoldsResponse]
 	getStatus     *connect.Client[api.GetStatusRequest, api.GetStatusResponse]
 	getAccount    *connect.Client[api.GetAccountRequest, api.GetAccountResponse]
 	getOperator   *connect.Client[api.GetOperatorRequest, api.GetOperatorResponse]
@@ -231,6 +252,7 @@ type ledgerServiceClient struct {
 	awaitNeed     *connect.Client[api.AwaitNeedRequest, api.AwaitNeedResponse]
 	listBatches   *connect.Client[api.ListBatchesRequest, api.ListBatchesResponse]
 	getReceipt    *connect.Client[api.GetReceiptRequest, api.GetReceiptResponse]
+	getFates      *connect.Client[api.GetFatesRequest, api.GetFatesResponse]
 	getBlobs      *connect.Client[api.GetBlobsRequest, api.GetBlobsResponse]
 	getSlices     *connect.Client[api.GetSlicesRequest, api.GetSlicesResponse]
 	getCheckpoint *connect.Client[api.GetCheckpointRequest, api.GetCheckpointResponse]
@@ -249,6 +271,15 @@ func (c *ledgerServiceClient) Submit(ctx context.Context, req *api.SubmitRequest
 // SubmitBatch calls quorumglass.v1.LedgerService.SubmitBatch.
 func (c *ledgerServiceClient) SubmitBatch(ctx context.Context, req *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
 	response, err := c.submitBatch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// KeepHolds calls quorumglass.v1.LedgerService.KeepHolds.
+func (c *ledgerServiceClient) KeepHolds(ctx context.Context, req *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
+	response, err := c.keepHolds.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -341,6 +372,15 @@ func (c *ledgerServiceClient) GetReceipt(ctx context.Context, req *api.GetReceip
 	return nil, err
 }
 
+// GetFates calls quorumglass.v1.LedgerService.GetFates.
+func (c *ledgerServiceClient) GetFates(ctx context.Context, req *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	response, err := c.getFates.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetBlobs calls quorumglass.v1.LedgerService.GetBlobs.
 func (c *ledgerServiceClient) GetBlobs(ctx context.Context, req *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {
 	response, err := c.getBlobs.CallUnary(ctx, connect.NewRequest(req))
@@ -381,10 +421,12 @@ func (c *ledgerServiceClient) GetLeaves(ctx context.Context, req *api.GetLeavesR
 type LedgerServiceHandler interface {
 	// Submit returns once the write is durable on a majority and applied.
 	Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error)
-	// SubmitBatch acknowledges a batch of ballots, whole or not at all. The
-	// certificate is its signature. A batch that was taken before gets the same
-	// answer again, even after the close.
+	// SubmitBatch acknowledges a batch of ballots. The certificate is its signature.
+	// A batch that was taken before gets the same answer again, even after the seal.
 	SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
+	// KeepHolds is how a gateway, known by its TLS key, tells one replica that it
+	// is alive, and which polls it releases. It is answered without a quorum.
+	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
@@ -402,6 +444,8 @@ type LedgerServiceHandler interface {
 	AwaitNeed(context.Context, *api.AwaitNeedRequest) (*api.AwaitNeedResponse, error)
 	ListBatches(context.Context, *api.ListBatchesRequest) (*api.ListBatchesResponse, error)
 	GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error)
+	// GetFates proves what has become of some serials.
+	GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error)
 	// GetBlobs fetches epoch keys, dealings, anchors, share proofs and registries.
 	GetBlobs(context.Context, *api.GetBlobsRequest) (*api.GetBlobsResponse, error)
 	// GetSlices fetches members' parts of a job's summed dealings.
@@ -427,6 +471,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceSubmitBatchProcedure,
 		svc.SubmitBatch,
 		connect.WithSchema(ledgerServiceMethods.ByName("SubmitBatch")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceKeepHoldsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceKeepHoldsProcedure,
+		svc.KeepHolds,
+		connect.WithSchema(ledgerServiceMethods.ByName("KeepHolds")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
@@ -489,6 +539,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("GetReceipt")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceGetFatesHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetFatesProcedure,
+		svc.GetFates,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetFates")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetBlobsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetBlobsProcedure,
 		svc.GetBlobs,
@@ -519,6 +575,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSubmitHandler.ServeHTTP(w, r)
 		case LedgerServiceSubmitBatchProcedure:
 			ledgerServiceSubmitBatchHandler.ServeHTTP(w, r)
+		case LedgerServiceKeepHoldsProcedure:
+			ledgerServiceKeepHoldsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
@@ -539,6 +597,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceListBatchesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetReceiptProcedure:
 			ledgerServiceGetReceiptHandler.ServeHTTP(w, r)
+		case LedgerServiceGetFatesProcedure:
+			ledgerServiceGetFatesHandler.ServeHTTP(w, r)
 		case LedgerServiceGetBlobsProcedure:
 			ledgerServiceGetBlobsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetSlicesProcedure:
@@ -562,6 +622,10 @@ func (UnimplementedLedgerServiceHandler) Submit(context.Context, *api.SubmitRequ
 
 func (UnimplementedLedgerServiceHandler) SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.SubmitBatch is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.KeepHolds is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
@@ -602,6 +666,10 @@ func (UnimplementedLedgerServiceHandler) ListBatches(context.Context, *api.ListB
 
 func (UnimplementedLedgerServiceHandler) GetReceipt(context.Context, *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetReceipt is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetFates is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetBlobs(context.Context, *api.GetBlobsRequest) (*api.GetBlobsResponse, error) {

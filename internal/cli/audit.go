@@ -17,6 +17,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -159,6 +160,10 @@ func (v auditView) writeText(w io.Writer) {
 	if v.Counted != nil {
 		fmt.Fprintf(w, "Voter numbers that were counted: %s\n", cmp.Or(ranges(v.Counted), "none"))
 	}
+	if v.Revoked > 0 {
+		fmt.Fprintf(w, "Passes that the organiser withdrew: %d\n", v.Revoked)
+	}
+	writeShutOut(w, v.ShutOut)
 	writeTrusted(w, v.Trusted)
 	writeSigners(w, "These members signed for ballots that this audit has not confirmed:", v.Signers)
 	switch {
@@ -256,4 +261,10 @@ func streamToNewFile(path string, write func(io.Writer) error) error {
 		os.Remove(path)
 	}
 	return err
+}
+
+func writeShutOut(w io.Writer, signs client.ShutOut) {
+	for _, sentence := range signs.Sentences() {
+		fmt.Fprintln(w, plain(sentence))
+	}
 }

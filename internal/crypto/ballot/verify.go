@@ -53,62 +53,83 @@ type Verdict struct {
 	Err    error
 }
 
-// A candidate is a ballot that has passed every check so far.
-type candidate struct {
-	Parts
-	data    []byte
-	hashes  hashes
-	verdict *Verdict
+// A Signed is a ballot whose credential and signature hold. Its proof is yet to be
+// checked, and that is most of the work. It refers to the ballot's bytes.
+type Signed struct {
+	Entry
+	Data       []byte
+	Ciphertext []byte
+	parts      Parts
+}
+
+// CheckSigned is the first half of [Poll.Verify], and [Poll.VerifyProof] the second.
+func (p *Poll) CheckSigned(data []byte) (*Signed, error) {
+	signed, errs := p.checkSigned([][]byte{data})
+	return signed[0], errs[0]
+}
+
+// VerifyProof completes the check of a ballot that [Poll.CheckSigned] has passed.
+func (p *Poll) VerifyProof(s *Signed) (*Ballot, error) {
+	ciphertext, err := p.verifyVote(s.parts)
+	if err != nil {
+		return nil, err
+	}
+	return &Ballot{Entry: s.Entry, Ciphertext: ciphertext}, nil
 }
 
 // VerifyEach gives each ballot the verdict of [Poll.Verify], whatever its
 // company. It saves time by checking the signatures together.
 func (p *Poll) VerifyEach(ballots [][]byte) []Verdict {
 	verdicts := make([]Verdict, len(ballots))
-	var candidates []*candidate
-	for i, data := range ballots {
-		parts, err := Split(p.Job.Params(), data)
-		if err == nil {
-			err = p.checkTerms(parts.Credential)
-		}
-		if verdicts[i].Err = err; err == nil {
-			candidates = append(candidates, &candidate{Parts: parts, data: data, verdict: &verdicts[i]})
-		}
-	}
-	candidates = keepSigned(candidates, errNotRegistered, func(c *candidate) signature.Claim {
-		return p.registrarClaim(c.Credential)
-	})
-	candidates = keepSigned(candidates, ErrBadSignature, func(c *candidate) signature.Claim {
-		c.hashes = hashBallot(c.data)
-		return signature.Claim{Key: c.Credential.Voter[:], Message: c.hashes.signed, Signature: c.Signature}
-	})
-	for _, c := range candidates {
-		ciphertext, err := p.verifyVote(c.Parts)
-		if c.verdict.Err = err; err == nil {
-			c.verdict.Ballot = &Ballot{Entry: c.hashes.entry(c.Credential.Terms), Ciphertext: ciphertext}
+	signed, errs := p.checkSigned(ballots)
+	for i := range verdicts {
+		verdicts[i].Err = errs[i]
+		if errs[i] == nil {
+			verdicts[i].Ballot, verdicts[i].Err = p.VerifyProof(signed[i])
 		}
 	}
 	return verdicts
 }
 
-func (h hashes) entry(t Terms) Entry {
-	return Entry{Serial: t.Serial, Group: t.Group, Weight: t.Weight, Digest: h.ballot, CiphertextDigest: h.ciphertext}
+// checkSigned gives each ballot either a Signed or an error.
+func (p *Poll) checkSigned(ballots [][]byte) ([]*Signed, []error) {
+	signed, errs := make([]*Signed, len(ballots)), make([]error, len(ballots))
+	var claims []signature.Claim
+	for i, data := range ballots {
+		parts, err := Split(p.Job.Params(), data)
+		if err == nil {
+			err = p.checkTerms(parts.Credential)
+		}
+		errs[i] = err
+		if err != nil {
+			continue
+		}
+		hashes := hashBallot(data)
+		signed[i] = &Signed{Entry: hashes.entry(parts.Credential.Terms), Data: data, Ciphertext: parts.Ciphertext, parts: parts}
+		own := signature.Claim{Key: parts.Credential.Voter[:], Message: hashes.signed, Signature: parts.Signature}
+		claims = append(claims, p.registrarClaim(parts.Credential), own)
+	}
+	if claims == nil {
+		return signed, errs
+	}
+	holds := signature.WhichHold(claims)
+	for i := range signed {
+		if signed[i] == nil {
+			continue
+		}
+		switch {
+		case !holds[0]:
+			signed[i], errs[i] = nil, errNotRegistered
+		case !holds[1]:
+			signed[i], errs[i] = nil, ErrBadSignature
+		}
+		holds = holds[2:]
+	}
+	return signed, errs
 }
 
-// keepSigned returns the candidates whose claims hold, and refuses the others.
-func keepSigned(candidates []*candidate, refusal error, claimOf func(*candidate) signature.Claim) (kept []*candidate) {
-	claims := make([]signature.Claim, len(candidates))
-	for i, c := range candidates {
-		claims[i] = claimOf(c)
-	}
-	for i, holds := range signature.WhichHold(claims) {
-		if holds {
-			kept = append(kept, candidates[i])
-		} else {
-			candidates[i].verdict.Err = refusal
-		}
-	}
-	return kept
+func (h hashes) entry(t Terms) Entry {
+	return Entry{Serial: t.Serial, Group: t.Group, Weight: t.Weight, Digest: h.ballot, CiphertextDigest: h.ciphertext}
 }
 
 func (p *Poll) verifyVote(parts Parts) (*bfv.Ciphertext, error) {

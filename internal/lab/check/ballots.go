@@ -13,6 +13,7 @@ import (
 const (
 	tooLate      = "TooLate"
 	notCounted   = "NotCounted"
+	overloaded   = "Overloaded"
 	alreadyVoted = "AlreadyVoted"
 )
 
@@ -39,6 +40,12 @@ func (j *judge) receipts(p *Poll) {
 		if what := p.unfairAnswer(cast); what != "" {
 			unfair.add(what, cast.Serial)
 		}
+		for _, try := range cast.Tries {
+			_, ours := j.troubled[try.Gateway]
+			if what := p.unfairWord(cast, try); ours && what != "" {
+				unfair.add(what, cast.Serial)
+			}
+		}
 	}
 	j.violateAll(p, RightResult, &wrong)
 	j.violateAll(p, Receipts, &unfair)
@@ -58,6 +65,8 @@ func (p *Poll) unfairAnswer(cast history.Cast) string {
 		return fmt.Sprintf("ballots that were acknowledged and also refused as %s", cast.Refusal)
 	case cast.Refusal == alreadyVoted && voted:
 		return ""
+	case cast.Refusal == tooLate && cast.WasInLine():
+		return "ballots that were in line, and were refused as " + tooLate
 	case cast.Refusal == tooLate && cast.Answered >= p.Closes-clockSpread:
 		return ""
 	case cast.Refusal == notCounted && cast.Answered >= p.Closes-clockSpread && cast.Kind != plan.Late:
@@ -69,32 +78,18 @@ func (p *Poll) unfairAnswer(cast history.Cast) string {
 // clockSpread is how far a voter's clock may lag the ledger's.
 const clockSpread = 0.25
 
-// owedReceipts checks that ballots sent in good time were acknowledged, and
-// notes how long each voter waited.
-func (j *judge) owedReceipts(p *Poll) {
-	able := intersection(j.quorum, j.anyOf(p.Group.Threshold, p.Record.Committee))
-	var lost offenders
-	for _, cast := range p.Casts {
-		if cast.Kind != plan.Valid {
-			continue
-		}
-		if counted, ok := p.Acknowledged[cast.Serial]; ok {
-			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, max(0, counted.Answered-cast.Scheduled)})
-			continue
-		}
-		if cast.Scheduled < p.Closes-lostAfter {
-			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, LostWait})
-		}
-		if cast.Sent < p.Closes {
-			p.Lost++
-		}
-		chance := Span{cast.Sent, p.Closes}
-		if unable := chance.length() - able.within(chance); chance.length() >= owedAfter && unable < owedAfter-tolerance {
-			p.LostOwed++
-			lost.add("valid ballots that were sent in good time and never acknowledged", cast.Serial)
-		}
+// unfairWord describes what is wrong with the refusal that one of the network's own
+// gateways gave, which the voter may have got past by asking another.
+func (p *Poll) unfairWord(cast history.Cast, try history.Try) string {
+	switch {
+	case try.Refusal != tooLate && try.Refusal != notCounted:
+		return ""
+	case p.Acknowledged[cast.Serial].Ballot == cast.Ballot:
+		return fmt.Sprintf("ballots that were acknowledged and also refused as %s by %s", try.Refusal, try.Gateway)
+	case try.Refusal == tooLate && try.InLine != nil:
+		return fmt.Sprintf("ballots that were in line at %s, and that it refused as %s", try.Gateway, tooLate)
 	}
-	j.violateAll(p, Receipts, &lost)
+	return ""
 }
 
 // result checks promise 2.

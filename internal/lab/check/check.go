@@ -16,8 +16,7 @@ import (
 // The limits, in seconds. They are the specification: do not loosen them to
 // make a run pass.
 const (
-	// owedAfter is how long a member must be live in a window, or a ballot be on
-	// its way, before an answer is owed.
+	// owedAfter is how long a member must be live in a window before an answer is owed.
 	owedAfter = 5.0
 	// failWithin is how soon after its deadline a failing poll must be final.
 	failWithin = 2.0
@@ -106,6 +105,8 @@ type judge struct {
 	plan    *plan.Plan
 	// lastSighting is when the replicas had been asked for the last time.
 	lastSighting float64
+	// sendings holds when each submission was first sent, in order, once it is needed.
+	sendings []float64
 }
 
 // History judges a whole run.
@@ -125,6 +126,7 @@ func History(h *history.History) *Judgement {
 		if p.Record.Final() {
 			j.result(p)
 			j.secrecy(p)
+			j.seal(p)
 			j.outcome(p)
 			j.payment(p)
 			j.audit(p)

@@ -193,12 +193,14 @@ var wrongHistories = []planted{
 
 func TestCatchesPlantedHistories(t *testing.T) {
 	for _, test := range wrongHistories {
-		t.Run(test.name, func(t *testing.T) {
-			violations := test.judge(t).Violations
-			if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == test.rule && strings.Contains(v.What, test.words) }) {
-				t.Errorf("want %s: ...%s..., got %q", test.rule, test.words, violations)
-			}
-		})
+		t.Run(test.name, test.mustBeCaught)
+	}
+}
+
+func (p planted) mustBeCaught(t *testing.T) {
+	violations := p.judge(t).Violations
+	if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Rule == p.rule && strings.Contains(v.What, p.words) }) {
+		t.Errorf("want %s: ...%s..., got %q", p.rule, p.words, violations)
 	}
 }
 

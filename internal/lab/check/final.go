@@ -92,6 +92,9 @@ func (j *judge) secrecy(p *Poll) {
 	if slices.ContainsFunc(r.Shares, func(s history.Contribution) bool { return s.At < p.Closes-tolerance }) {
 		j.violateIn(p, Secrecy, "has a decryption share from before its close")
 	}
+	if r.Sealed != nil && slices.ContainsFunc(r.Shares, func(s history.Contribution) bool { return s.At < *r.Sealed }) {
+		j.violateIn(p, Secrecy, "has a decryption share from before its seal")
+	}
 	if len(p.Acknowledged) < group.MinBallots && (r.Closed != nil || len(r.Shares) > 0 || p.Complete()) {
 		j.violateIn(p, Secrecy, "went to decryption with %d ballots; its minimum is %d", len(p.Acknowledged), group.MinBallots)
 	}

@@ -137,14 +137,17 @@ func responsive(set spans, window Span) bool {
 	return set.within(window) >= min(owedAfter, window.length())-tolerance
 }
 
-// members counts those that owed an answer in the window, and those that could
-// possibly have given one.
-func (l *liveness) members(committee []string, window Span) (owed, possible int) {
+// members counts those that owed an answer to a task, and those that could possibly
+// have given one. One is owed after long enough from when the task could begin, or
+// after the whole of its window.
+func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
-		if responsive(intersection(l.live[member], l.quorum), window) {
+		inReach := intersection(l.live[member], l.quorum)
+		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
+		if longEnough || inReach.within(t.window) >= t.window.length()-tolerance {
 			owed++
 		}
-		if l.live[member].within(window) > 0 {
+		if l.live[member].within(t.window) > 0 {
 			possible++
 		}
 	}

@@ -21,19 +21,25 @@ func (j *judge) neverBegan(p *Poll) {
 
 // A task is a stage that needs a threshold of members.
 type task struct {
-	name    string
-	window  Span
+	name   string
+	window Span
+	// begins is when members could set to work.
+	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
 }
 
 func (p *Poll) keyGen() task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, keyGenTimeout, p.Record.Dealings}
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings}
 }
 
-func (p *Poll) decryption() task {
-	return task{"decryption", Span{p.Closes, p.Deadline()}, decryptionTimeout, p.Record.Shares}
+func (j *judge) decryption(p *Poll) task {
+	begins := j.sealDue(p)
+	if p.Record.Sealed != nil {
+		begins = min(begins, *p.Record.Sealed)
+	}
+	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares}
 }
 
 // outcome checks promise 4: the poll went as far as its live members could take
@@ -53,11 +59,11 @@ func (j *judge) outcome(p *Poll) {
 		if r.Failure != tooFewBallots {
 			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
 		}
-		j.failedOnTime(p, p.Closes)
+		j.failedBetween(p, p.Closes, j.sealDue(p))
 	case !p.Complete():
-		j.failedIn(p, p.decryption())
+		j.failedIn(p, j.decryption(p))
 	default:
-		j.finished(p, p.decryption())
+		j.finished(p, j.decryption(p))
 		j.endedBy(p, p.Deadline())
 		p.WaitedForThreshold = j.waitedForThreshold(p)
 	}
@@ -69,7 +75,7 @@ func (j *judge) outcome(p *Poll) {
 
 // finished checks a task that the ledger says was done.
 func (j *judge) finished(p *Poll, t task) {
-	if _, possible := j.members(p.Record.Committee, t.window); possible < p.Group.Threshold {
+	if _, possible := j.members(p.Record.Committee, t); possible < p.Group.Threshold {
 		j.violateIn(p, Timeliness, "passed its %s window, in which only %d members were ever live", t.name, possible)
 	}
 	inTime := count(t.answers, func(answer history.Contribution) bool { return answer.At <= t.window.To+tolerance })
@@ -80,7 +86,7 @@ func (j *judge) finished(p *Poll, t task) {
 
 func (j *judge) failedIn(p *Poll, t task) {
 	r := p.Record
-	if owed, _ := j.members(r.Committee, t.window); owed >= p.Group.Threshold {
+	if owed, _ := j.members(r.Committee, t); owed >= p.Group.Threshold {
 		j.violateIn(p, Timeliness, "failed as %s, though %d members were live in its %s window", r.Failure, owed, t.name)
 	}
 	switch {
@@ -130,9 +136,12 @@ func (j *judge) failedToDraw(p *Poll) {
 	}
 }
 
-func (j *judge) failedOnTime(p *Poll, deadline float64) {
-	if ended := *p.Record.Ended; ended < deadline-tolerance {
-		j.violateIn(p, Timeliness, "failed at %.3f s, before its deadline of %.3f s", ended, deadline)
+func (j *judge) failedOnTime(p *Poll, deadline float64) { j.failedBetween(p, deadline, deadline) }
+
+// failedBetween checks that a poll failed no sooner than it might, and was seen to soon after it had to.
+func (j *judge) failedBetween(p *Poll, earliest, deadline float64) {
+	if ended := *p.Record.Ended; ended < earliest-tolerance {
+		j.violateIn(p, Timeliness, "failed at %.3f s, before its deadline of %.3f s", ended, earliest)
 	}
 	j.endedBy(p, deadline)
 	// The ledger's own stamp could say anything, so see when it showed from outside.

@@ -77,6 +77,15 @@ func (s spans) contains(t float64) bool {
 	return slices.ContainsFunc(s, func(span Span) bool { return span.From <= t && t < span.To })
 }
 
+// delayed returns the set with each span beginning so much later.
+func (s spans) delayed(seconds float64) spans {
+	var result spans
+	for _, span := range s {
+		result = append(result, Span{span.From + seconds, span.To})
+	}
+	return union(result)
+}
+
 // next returns the set's first moment from t on.
 func (s spans) next(t float64) float64 {
 	for _, span := range s {

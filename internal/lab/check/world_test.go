@@ -12,7 +12,7 @@ import (
 
 const oneElection = `{
 	"name": "planted", "seed": 1, "profile": "toy",
-	"network": {"ledgers": 3, "gateways": 1, "operators": 12, "stake_zipf": 0},
+	"network": {"ledgers": 3, "gateways": 3, "operators": 12, "stake_zipf": 0},
 	"polls": [{
 		"count": 1, "committee": 10, "threshold": 6, "min_ballots": 5,
 		"question": {"kind": "single", "options": 3},
@@ -39,6 +39,7 @@ type world struct {
 	record   history.Record
 	casts    []history.Cast
 	faults   []history.Fault
+	samples  []history.Sample
 	audit    history.Verdict
 }
 
@@ -60,6 +61,8 @@ func answers(members []string, at float64) (all []history.Contribution) {
 
 var replicas = []string{"replica-1", "replica-2", "replica-3"}
 
+var gateways = []string{"gateway-1", "gateway-2", "gateway-3"}
+
 func newWorld(t *testing.T) *world {
 	t.Helper()
 	parsed, err := workload.Parse([]byte(oneElection))
@@ -69,7 +72,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{workload: parsed, audit: history.AuditOK}
 	w.record = history.Record{
 		Job: 1, Stage: history.Complete, Fingerprint: "final",
-		Requested: 1, Drawn: new(1.1), Keyed: new(2.0), Closed: new(closes), Ended: new(closes + 1),
+		Requested: 1, Drawn: new(1.1), Keyed: new(2.0), Sealed: new(closes), Closed: new(closes), Ended: new(closes + 1),
 		Committee: operators(1, 10), Dealings: answers(operators(1, 6), 2), Shares: answers(operators(1, 6), closes+0.5),
 		Payouts: []history.Payout{{Account: operator(1), Amount: 600}, {Account: operator(2), Amount: 400}},
 	}
@@ -77,7 +80,7 @@ func newWorld(t *testing.T) *world {
 	for number, s := range plan.New(parsed).Polls[0].Submissions() {
 		at := s.Time(2, closes)
 		cast := history.Cast{Number: number, Kind: s.Kind, Serial: s.Serial, Answer: s.Answer, Scheduled: at, Sent: at, Answered: at + 0.001}
-		cast.Ballot = fmt.Sprint("other ", number)
+		cast.Ballot, cast.Tries = fmt.Sprint("other ", number), []history.Try{{Gateway: gateways[0], Sent: at}}
 		switch s.Kind {
 		case plan.Valid, plan.Resent:
 			cast.Ballot, cast.Receipt = fmt.Sprint("ballot ", s.Serial), fmt.Sprint("receipt ", s.Serial)
@@ -116,6 +119,36 @@ func (w *world) turnAway(chosen func(first history.Cast) bool) {
 	}
 }
 
+// lose has the first voter send at a time, be put in line by some gateways, and never be counted.
+func (w *world) lose(sent float64, inLineAt ...string) *history.Cast {
+	w.turnAway(func(first history.Cast) bool { return first.Serial == 0 })
+	cast := &w.casts[0]
+	cast.Scheduled, cast.Sent, cast.Answered, cast.Tries[0].Sent = sent, sent, closes+5, sent
+	for _, gateway := range inLineAt {
+		cast.Try(gateway, sent).InLine, cast.Refusal = new(sent+0.01), notCounted
+	}
+	return cast
+}
+
+// flood sends so much garbage at a time. Only its number matters, so it is not in the plan.
+func (w *world) flood(ballots int, at float64) {
+	for i := range ballots {
+		w.casts = append(w.casts, history.Cast{Number: 1000 + i, Kind: plan.Garbage, Serial: 99, Sent: at, Refusal: "Malformed"})
+	}
+}
+
+// sealAt moves the seal, and all that follows it.
+func (w *world) sealAt(t float64) {
+	r := &w.record
+	r.Sealed, r.Closed, r.Ended, r.Shares = &t, &t, new(t+1), answers(operators(1, 6), t+0.5)
+}
+
+// tooFewAt fails the poll for want of ballots.
+func (w *world) tooFewAt(t float64) {
+	w.workload.Polls[0].MinBallots, w.record.Sealed, w.record.Closed = 21, &t, nil
+	w.fail(tooFewBallots, t, nil)
+}
+
 func (w *world) history() *history.History {
 	h := &history.History{
 		Run:      history.Run{Workload: w.workload, DrawCharge: drawCharge, DrawWindow: 30, AwayAfter: 30, Retention: 3600},
@@ -123,9 +156,10 @@ func (w *world) history() *history.History {
 		Opened:   []history.Opened{{At: 2}},
 		Casts:    w.casts,
 		Faults:   w.faults,
+		Samples:  w.samples,
 		Audits:   []history.Audit{{From: 101, To: 102, Verdict: w.audit}},
 	}
-	for kind, names := range map[string][]string{history.Ledger: replicas, history.Gateway: {"gateway-1"}, history.Operator: operators(1, 12)} {
+	for kind, names := range map[string][]string{history.Ledger: replicas, history.Gateway: gateways, history.Operator: operators(1, 12)} {
 		for _, name := range names {
 			h.Run.Nodes = append(h.Run.Nodes, history.Node{Name: name, Kind: kind})
 		}

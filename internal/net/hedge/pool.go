@@ -86,6 +86,13 @@ func (p *Pool) SetHome(i int) {
 	p.home = i
 }
 
+// URL returns where server i is thought to be.
+func (p *Pool) URL(i int) string {
+	p.routing.Lock()
+	defer p.routing.Unlock()
+	return p.servers[i].URL
+}
+
 // SetURL records that server i has moved.
 func (p *Pool) SetURL(i int, url string) {
 	p.routing.Lock()

@@ -14,7 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// serveMembers takes operators' streams until the gateway stops. changed may be nil.
+// serveMembers takes operators' streams until the gateway stops.
 func (g *gateway) serveMembers(config Config, changed func(operator ed25519.PublicKey, connected bool)) {
 	network, address := records.Gateways(g.genesis.Gateways, nil), config.Advertise
 	if i := records.GatewayIndex(network, keyfile.Public(config.Identity)); i >= 0 {

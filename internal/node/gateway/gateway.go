@@ -1,9 +1,10 @@
-// Package gateway is the node that faces the public. It gathers ballots into
-// batches, has a threshold of a job's members certify each, hands them to the
-// ledger, and returns receipts. It passes the rest of the API on to the ledger.
+// Package gateway is the node that faces the public. It puts ballots in line, has
+// a threshold of a poll's members certify them in batches, hands those to the
+// ledger, and returns receipts. Package line decides all that; this one does the
+// I/O and the cryptography. It passes the rest of the API on to the ledger.
 //
-// A gateway holds no key and keeps nothing that it cannot fetch again. Killing
-// one loses only requests under way, which their senders repeat elsewhere.
+// A gateway keeps nothing but its key. Killing one loses only its line, and a voter
+// who has to wait is in line at another too.
 package gateway
 
 import (
@@ -14,6 +15,7 @@ import (
 	"net"
 	"net/url"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,14 +23,21 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/lag"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // DefaultRate suits a client address that a whole office or carrier shares.
 const DefaultRate = 200
+
+// DefaultLine is about a gigabyte of ballots.
+const DefaultLine = 32768
 
 // Config is a gateway's settings.
 type Config struct {
@@ -44,6 +53,8 @@ type Config struct {
 
 	// CertFile and KeyFile, if set, make the gateway serve HTTPS.
 	CertFile, KeyFile string
+	// Line is the most ballots that may wait at once.
+	Line int
 	// Rate is the requests a second allowed to one client; zero means no limit.
 	Rate float64
 	// ClientHeader names the header in which a reverse proxy gives the client's address.
@@ -57,39 +68,46 @@ type Config struct {
 
 type gateway struct {
 	// ctx outlives any one request, as a batch must: it holds many voters' ballots.
-	ctx     context.Context
-	genesis *genesis.Genesis
-	network records.Network
-	log     *slog.Logger
-	metrics *metrics
+	ctx      context.Context
+	genesis  *genesis.Genesis
+	network  *evidence.Network
+	seals    seal.Network
+	identity ed25519.PrivateKey
+	key      ed25519.PublicKey
+	log      *slog.Logger
+	metrics  *metrics
 
 	// Each has its own connections, so that what the public asks of the ledger
 	// cannot hold up a batch.
 	ledger, relayed, watched *ledgerclient.Client
 	relayTurn                atomic.Uint64
 	ledgerSeen               atomic.Pointer[time.Time]
+	// clockSet is closed once the ledger has told the time.
+	clockSet chan struct{}
+	holders  []*holder
 
-	lanes      *lanes
-	congestion congestion
-	priority   priority
-	backlog    backlog
-	members    *members.Hub
-	reader     *members.Reader
+	members *members.Hub
+	reader  *members.Reader
 
-	verifying, held, standing, queued, lookingUp slots
+	early, fetching slots
+
+	mu    sync.Mutex
+	lines *line.Lines
+	timer *time.Timer
+	wake  time.Time
+	polls map[uint64]*poll
+	// sought counts the polls that are being fetched.
+	sought int
+	// These are by operator.
+	seats     map[string][]seat
+	connected map[string]bool
 }
 
-// Limits on work under way. Beyond them, requests are refused as Overloaded.
+// Limits on one client address's calls. All together may have twice as many.
 const (
-	maxHeld = 8192 // ballots, 450 MB at most
-	// These are for one client address; all together may have twice as many.
 	maxRelaying = 1500
 	maxWatching = 750
 )
-
-// maxLookingUp is how many voters' receipts are asked of the ledger at a time. A backlog
-// that misses a close is thousands of such questions, just when the shares must get through.
-const maxLookingUp = 32
 
 // ballastSize is memory that the collector counts and nothing touches. A
 // gateway keeps a few megabytes and throws away 100 KB a ballot, so without it
@@ -97,96 +115,128 @@ const maxLookingUp = 32
 const ballastSize = 64 << 20
 
 const (
-	statusEvery  = 500 * time.Millisecond
+	// heartbeat is how often a gateway speaks to each replica.
+	heartbeat    = 500 * time.Millisecond
 	checkEvery   = 130 * time.Millisecond
 	unreadyAfter = 5 * time.Second
+	// callTimeout only ends what has hung. Nothing waits for it before it tries another way.
+	callTimeout = 30 * time.Second
 )
 
 // Run serves until ctx ends, and then finishes the requests under way.
 func Run(ctx context.Context, config Config) error {
-	network, err := records.NewNetwork(config.Genesis)
-	if err != nil {
-		return err
-	}
 	defer runtime.KeepAlive(make([]byte, ballastSize))
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	dialer := transport.Dialer{Proxy: config.Proxy}
-	ledger := func(followLeader bool) *ledgerclient.Client {
-		return ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: config.Ledgers, FollowLeader: followLeader})
+	g, err := newGateway(work, config)
+	if err != nil {
+		return err
 	}
-	g := &gateway{
-		ctx:       work,
-		genesis:   config.Genesis,
-		network:   network,
-		log:       config.Log,
-		metrics:   newMetrics(config.Metrics),
-		ledger:    ledger(true),
-		relayed:   ledger(false),
-		watched:   ledger(true),
-		verifying: make(slots, runtime.GOMAXPROCS(0)),
-		held:      make(slots, maxHeld),
-		standing:  make(slots, maxHeld/2),
-		queued:    make(slots, maxHeld),
-		lookingUp: make(slots, maxLookingUp),
-	}
-	g.lanes = newLanes(g)
-	g.serveMembers(config, nil)
-
 	server := transport.NewServer(g.handler(ctx, config), nil)
 	if config.CertFile != "" || config.KeyFile != "" {
-		if server.TLSConfig, err = publicTLS(config.CertFile, config.KeyFile, config.Log); err != nil {
+		server.TLSConfig, err = publicTLS(config.CertFile, config.KeyFile, config.Log)
+		if err != nil {
 			return err
 		}
 	}
-	for _, client := range []*ledgerclient.Client{g.ledger, g.relayed, g.watched} {
-		defer client.Close()
-		go g.trackLedger(client)
+	g.serveMembers(config, g.memberChanged)
+	setClock := sync.OnceFunc(func() { close(g.clockSet) })
+	go g.trackLedger(g.ledger, setClock)
+	go g.trackLedger(g.relayed, func() {})
+	go g.trackLedger(g.watched, func() {})
+	for _, h := range g.holders {
+		go h.run()
 	}
-	go g.checkReplicas()
-	go g.lanes.sweep()
+	go g.tend()
+	go g.follow()
 	config.Ready(g.ready)
 	g.log.Info("gateway serving", "address", config.Listener.Addr().String(), "https", server.TLSConfig != nil)
 	return transport.Serve(ctx, server, config.Listener)
 }
 
+func newGateway(ctx context.Context, config Config) (*gateway, error) {
+	network, err := evidence.NewNetwork(config.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	// What is passed on for the public must not go in this gateway's name.
+	own, anonymous := transport.Dialer{Identity: config.Identity, Proxy: config.Proxy}, transport.Dialer{Proxy: config.Proxy}
+	ledger := func(dialer transport.Dialer, followLeader bool) *ledgerclient.Client {
+		return ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: config.Ledgers, FollowLeader: followLeader})
+	}
+	g := &gateway{
+		ctx:      ctx,
+		genesis:  config.Genesis,
+		network:  network,
+		seals:    seal.NewNetwork(config.Genesis),
+		identity: config.Identity,
+		key:      keyfile.Public(config.Identity),
+		log:      config.Log,
+		ledger:   ledger(own, true),
+		relayed:  ledger(anonymous, false),
+		watched:  ledger(anonymous, true),
+		clockSet: make(chan struct{}),
+		early:    make(slots, maxEarly),
+		fetching: make(slots, maxFetching),
+		// One processor is left for reading ballots.
+		lines:     line.New(line.Config{Capacity: config.Line, Workers: max(1, runtime.GOMAXPROCS(0)-1)}),
+		polls:     map[uint64]*poll{},
+		seats:     map[string][]seat{},
+		connected: map[string]bool{},
+	}
+	g.metrics = newMetrics(config.Metrics, g.places)
+	g.timer = time.AfterFunc(callTimeout, g.tick)
+	for replica := range config.Genesis.Replicas {
+		g.holders = append(g.holders, newHolder(g, replica, own))
+	}
+	return g, nil
+}
+
+func (g *gateway) places() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return float64(g.lines.Places())
+}
+
 // trackLedger keeps a client's idea of the leader, the time and the replicas'
 // addresses fresh.
-func (g *gateway) trackLedger(client *ledgerclient.Client) {
-	for {
-		if status, err := client.Status(g.ctx); err == nil && ledgerclient.Serving(status) {
+func (g *gateway) trackLedger(client *ledgerclient.Client, heard func()) {
+	defer client.Close()
+	for g.ctx.Err() == nil {
+		status, err := client.Status(g.ctx)
+		wait := checkEvery
+		switch {
+		case err == nil && ledgerclient.Serving(status):
 			g.ledgerSeen.Store(new(time.Now()))
-		} else if err != nil && g.ctx.Err() == nil {
+			heard()
+			wait = heartbeat
+		case err != nil && g.ctx.Err() == nil:
 			g.log.Warn("cannot reach the ledger", "err", err)
+			wait = heartbeat
 		}
-		if sleep.For(g.ctx, statusEvery) != nil {
-			return
-		}
+		sleep.For(g.ctx, wait)
 	}
 }
 
-// checkReplicas finds a paused replica before a request has to. Relayed calls go
-// to every replica in turn, so there all are checked. In an outage it watches for
-// the first to return, for which a backlog of batches is waiting.
-func (g *gateway) checkReplicas() {
+// tend finds a paused replica before a request has to, and in an outage the first
+// to return. It also tells the lines how the gateway fares, and what time it is:
+// ledger time may have been corrected since the timer was set.
+func (g *gateway) tend() {
+	var meter lag.Meter
+	go meter.Run(g.ctx)
 	for sleep.For(g.ctx, checkEvery) == nil {
 		for i := range g.relayed.Pool.Len() {
 			g.relayed.Pool.Check(i)
 		}
-		out := g.ledger.Pool.Out()
-		if g.backlog.noteLedger(out); out {
-			g.congestion.foresee() // even a gateway with no batches of its own knows that others' are stuck
-		}
+		g.ledger.Pool.Out()
 		g.ledger.Check()
 		g.watched.Check()
+		g.step(func(now time.Time) {
+			g.lines.Starved(now, meter.Starved())
+			g.lines.Tick(now)
+			g.sweep(now)
+		})
 	}
-}
-
-// ledgerSilent reports whether the ledger has missed a turn to show that it serves.
-// That is known sooner than that every replica is out, and at once after a pause.
-func (g *gateway) ledgerSilent() bool {
-	seen := g.ledgerSeen.Load()
-	return seen != nil && time.Since(*seen) > 2*statusEvery
 }
 
 func (g *gateway) ready() error {
@@ -207,8 +257,6 @@ func (s slots) try() bool {
 		return false
 	}
 }
-
-func (s slots) wait() { s <- struct{}{} }
 
 func (s slots) take(ctx context.Context) error {
 	select {

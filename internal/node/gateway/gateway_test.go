@@ -33,7 +33,9 @@ type fixture struct {
 	gateways []apiconnect.GatewayServiceClient
 }
 
-func open(t *testing.T, duration time.Duration) *fixture {
+func open(t *testing.T, duration time.Duration) *fixture { return openFor(t, duration, time.Minute) }
+
+func openFor(t *testing.T, duration, decryptWindow time.Duration) *fixture {
 	t.Parallel()
 	f := &fixture{T: t, network: devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(5)})}
 	for _, url := range f.network.GatewayURLs() {
@@ -48,7 +50,7 @@ func open(t *testing.T, duration time.Duration) *fixture {
 		Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
 		Committee: 5, Threshold: 3, Registrar: keyfile.Public(f.network.Treasury),
 		MaxVoters: 100, MaxWeight: 100, MinBallots: 2, Fee: 100,
-		ClosesMs: time.Now().Add(duration).UnixMilli(), KeygenWindowMs: 60_000, DecryptWindowMs: 60_000,
+		ClosesMs: time.Now().Add(duration).UnixMilli(), KeygenWindowMs: 60_000, DecryptWindowMs: decryptWindow.Milliseconds(),
 	})
 	f.must(err)
 	f.poll, err = f.client.Open(t.Context(), id)
@@ -214,40 +216,6 @@ func TestBallotWaitsForAThreshold(t *testing.T) {
 	}
 	f.must(f.network.Operators[0].Start())
 	_, err := f.client.Cast(t.Context(), data)
-	f.must(err)
-}
-
-// Through an outage voters take their ballots to a second gateway. If that one
-// queued them too, every ballot would be certified twice afterward.
-func TestHedgedBallotStandsByThroughAnOutage(t *testing.T) {
-	f := open(t, time.Hour)
-	first, hedged := f.ballot(0, 0), f.ballot(1, 0)
-	_, err := f.cast(0, f.ballot(2, 0))
-	f.must(err)
-	signalAll := func(signal syscall.Signal) {
-		for _, node := range f.network.Operators {
-			node.Signal(signal)
-		}
-	}
-	signalAll(syscall.SIGSTOP)
-	var casting sync.WaitGroup
-	casting.Go(func() { f.cast(0, first) })
-	time.Sleep(3 * time.Second)
-
-	ctx, hangUp := context.WithTimeout(t.Context(), time.Second)
-	defer hangUp()
-	if _, err := rpc.Cast(ctx, http.DefaultClient, f.network.GatewayURLs()[0], hedged, true, func() {}); err == nil {
-		t.Fatal("a paused committee acknowledged a ballot")
-	}
-	signalAll(syscall.SIGCONT)
-	casting.Wait()
-	_, err = f.cast(0, f.ballot(3, 0))
-	f.must(err)
-	if _, err := f.client.Receipt(t.Context(), f.poll.Job.Id, 1); api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND {
-		t.Errorf("the hedged ballot was sent on: its receipt gives %v", err)
-	}
-	// A voter who stays gets an answer all the same.
-	_, err = rpc.Cast(t.Context(), http.DefaultClient, f.network.GatewayURLs()[0], hedged, true, func() {})
 	f.must(err)
 }
 

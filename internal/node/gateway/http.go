@@ -37,6 +37,8 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux.Handle(path, crossOrigin(service))
 	mux.Handle(rpc.CastPath, crossOrigin(receiveBallots(g.cast, g.metrics)))
 	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
+	getJob := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure, g.getJob, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
+	mux.Handle(apiconnect.LedgerServiceGetJobProcedure, atOnce(maxRelaying, "calls", getJob))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
 	mux.Handle("/", web.Handler())

@@ -12,11 +12,11 @@ type metrics struct {
 	receiptWait prometheus.Histogram
 	batchSize   prometheus.Histogram
 	refused     prometheus.Counter
-	hedges      prometheus.Counter
+	unsigned    prometheus.Counter
 	limited     prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) *metrics {
+func newMetrics(registerer prometheus.Registerer, places func() float64) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("quorumglass_gateway_", registerer))
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -33,10 +33,11 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "batch_ballots", Help: "Ballots in each batch that the ledger took.",
 			Buckets: prometheus.ExponentialBuckets(1, 2, 7),
 		}),
-		refused: counter("batches_refused_total", "Certified batches that the ledger refused."),
-		hedges:  counter("slow_members_total", "Times that a member was passed over for being slow."),
-		limited: counter("rate_limited_total", "Requests refused by the per-client limit."),
+		refused:  counter("batches_refused_total", "Certified batches that the ledger refused."),
+		unsigned: counter("unsigned_total", "Times that a member was asked to sign a batch, and failed."),
+		limited:  counter("rate_limited_total", "Requests refused by the per-client limit."),
 	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "line_ballots", Help: "Ballots that wait for an answer."}, places)
 	// An alert on a counter's rate misses its first burst unless it has seen a zero.
 	for _, reason := range []api.Reason{api.Reason_REASON_UNAVAILABLE, api.Reason_REASON_OVERLOADED} {
 		m.casts.WithLabelValues(reason.Name())

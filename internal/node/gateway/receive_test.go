@@ -21,7 +21,7 @@ func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 		handler := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func()) (*api.Receipt, error) {
 			got = data
 			return new(api.Receipt), nil
-		}, newMetrics(prometheus.NewRegistry()))
+		}, newMetrics(prometheus.NewRegistry(), nil))
 		post := func(body io.Reader, announced int) (status int) {
 			r, w := httptest.NewRequest(http.MethodPost, rpc.CastPath, body), httptest.NewRecorder()
 			r.ContentLength = int64(announced)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"maps"
 	"sync"
 	"time"
 )
@@ -37,14 +36,6 @@ func (r *recent[K, V]) ensure(key K, create func() V) V {
 		r.young[key] = value
 	}
 	return value
-}
-
-// deleteFunc forgets the entries that del picks, used or not.
-func (r *recent[K, V]) deleteFunc(del func(K, V) bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	maps.DeleteFunc(r.young, del)
-	maps.DeleteFunc(r.old, del)
 }
 
 func (r *recent[K, V]) touch(key K) (V, bool) {

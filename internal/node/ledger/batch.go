@@ -3,10 +3,15 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -23,7 +28,7 @@ func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest)
 	if digest := bfv.CiphertextDigest(request.Sum); !bytes.Equal(digest[:], request.Certificate.SumDigest) {
 		return nil, api.Refuse(api.Reason_REASON_BAD_CERTIFICATE, "the sum is not the one that the certificate names")
 	}
-	batch := &rulespb.Batch{Job: request.Job, Certificate: request.Certificate, Sum: request.Sum}
+	batch := &rulespb.Batch{Job: request.Job, Certificate: request.Certificate, Sum: request.Sum, Clashing: request.Clashing}
 	leaf, err := n.acknowledge(ctx, batch)
 	if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED && !reason.Retryable() {
 		leaf, err = n.acknowledgedBefore(batch, err)
@@ -64,13 +69,60 @@ func (n *node) acknowledge(ctx context.Context, batch *rulespb.Batch) (leaf uint
 // acknowledgedBefore overturns the refusal of a batch that has been counted: to
 // the rules, which keep no batches, a retry looks like a second vote or a late one.
 func (n *node) acknowledgedBefore(batch *rulespb.Batch, refusal error) (leaf uint64, err error) {
-	counted, err := n.state.BatchOf(batch.Job, batch.Certificate.Entries[0].GetSerial())
-	switch {
-	case err != nil:
-		return 0, err
-	case counted == nil || !rules.SameBatch(counted.Certificate, batch.Certificate):
-		return 0, refusal
-	default:
-		return counted.Leaf, nil
+	for _, entry := range batch.Certificate.Entries[:min(len(batch.Certificate.Entries), ballot.MaxBatch)] {
+		counted, err := n.state.BatchOf(batch.Job, entry.GetSerial())
+		if err != nil {
+			return 0, err
+		}
+		if counted != nil && rules.SameBatch(counted.Certificate, batch.Certificate) {
+			return counted.Leaf, nil
+		}
 	}
+	return 0, refusal
+}
+
+const (
+	maxFateSerials = 4096
+	maxFateLeaves  = 200
+)
+
+func (n *node) GetFates(ctx context.Context, request *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	if len(request.Serials) > maxFateSerials {
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "ask about at most %d serials", maxFateSerials)
+	}
+	record, err := n.jobAtLeast(ctx, request.Job, api.Stage_STAGE_DECRYPTING)
+	if err != nil {
+		return nil, err
+	}
+	if n.state.Expired(record) {
+		return nil, api.Refuse(api.Reason_REASON_GONE, "job %d ended too long ago; ask for the receipt instead", request.Job)
+	}
+	leaves, err := n.state.FateLeaves(record, request.Serials, maxFateLeaves)
+	if err != nil {
+		return nil, err
+	}
+	response := new(api.GetFatesResponse)
+	if record.Sealed != nil {
+		response.Serials, err = n.state.Serials(record)
+		if err != nil {
+			return nil, err
+		}
+	}
+	response.Proof, err = n.prove(ctx, leaves...)
+	if err != nil {
+		return nil, err
+	}
+	return response, admission.Reserve(ctx, proto.Size(response))
+}
+
+// notesOf proves what a job's gateways have logged of the ballots that they left in line.
+func (n *node) notesOf(ctx context.Context, record *api.Job) (*api.LogProof, error) {
+	if !slices.ContainsFunc(record.Sealed.GetHolds(), func(hold *api.Hold) bool { return hold.Release == nil }) {
+		return nil, nil
+	}
+	leaves, err := n.state.NoteLeaves(record.Id)
+	if err != nil {
+		return nil, err
+	}
+	return n.prove(ctx, leaves...)
 }

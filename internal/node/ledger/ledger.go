@@ -35,7 +35,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/lag"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
@@ -46,6 +45,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
+	"github.com/quorumglass/quorumglass/internal/sys/lag"
 )
 
 // What one address's requests may hold. Either budget fits one replica's part of
@@ -118,6 +118,8 @@ type node struct {
 	checker  *authority.Checker
 	presence *presence.Tracker
 
+	sealer *sealer
+
 	smallBlobs *cache.Cache[replica.Hash, []byte]
 	inFlight   singleflight.Group
 	turnstile  turnstile
@@ -159,7 +161,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return n.cosign(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
-	for _, duty := range []func(context.Context){n.lag.Run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
+	for _, duty := range []func(context.Context){n.lag.Run, n.sealer.run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
 		group.Go(func() error {
 			duty(ctx)
 			return nil
@@ -242,6 +244,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
 	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
+	n.sealer = newSealer(n)
 	return n, nil
 }
 
@@ -275,6 +278,8 @@ func (n *node) handler() http.Handler {
 			inTurn.ServeHTTP(w, r)
 		}
 	})
+	// A gateway's silence ends its holds, so its word waits behind nothing.
+	mux.Handle(apiconnect.LedgerServiceKeepHoldsProcedure, withCaller(light))
 	mux.Handle(replica.PeerPath, n.replica.Handler())
 	return mux
 }

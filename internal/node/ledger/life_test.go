@@ -82,6 +82,7 @@ func checkFinal(t *testing.T, c *cluster, final *api.GetJobResponse) {
 		{Kind: &api.Event_Requested{Requested: record.Requested}},
 		{Kind: &api.Event_Drawn{Drawn: record.Drawn}},
 		{Kind: &api.Event_Keyed{Keyed: record.Keyed}},
+		{Kind: &api.Event_Sealed{Sealed: record.Sealed}},
 		{Kind: &api.Event_Closed{Closed: record.Closed}},
 		{Kind: &api.Event_Final{Final: record.Final}},
 		{Kind: &api.Event_Payment{Payment: record.Payment}},

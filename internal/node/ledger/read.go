@@ -113,6 +113,9 @@ func (n *node) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.Get
 	if err == nil && request.WithProof {
 		response.Proof, err = n.proveJob(ctx, record)
 	}
+	if err == nil && request.WithProof {
+		response.Notes, err = n.notesOf(ctx, record)
+	}
 	if err == nil && request.WithKey {
 		response.Key, err = n.state.Key(record)
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A Checker is safe for concurrent use.
@@ -29,6 +30,7 @@ type Checker struct {
 	genesis *genesis.Genesis
 	network [32]byte
 	beacons *beacon.Source
+	seals   seal.Network
 }
 
 // New returns the checker of a network's commands.
@@ -37,7 +39,7 @@ func New(g *genesis.Genesis) (*Checker, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Checker{genesis: g, network: g.ID(), beacons: beacons}, nil
+	return &Checker{genesis: g, network: g.ID(), beacons: beacons, seals: seal.NewNetwork(g)}, nil
 }
 
 // Beacons returns what verifies draws. A beacon that it has combined is not verified again.

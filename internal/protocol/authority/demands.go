@@ -3,6 +3,7 @@ package authority
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -38,6 +39,8 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return demandsOfBatch(kind.Batch, jobs)
 	case *rulespb.Command_Draw:
 		return nil, c.checkDraw(kind.Draw, jobs)
+	case *rulespb.Command_Seal:
+		return c.demandsOfSeal(kind.Seal, jobs)
 	case *rulespb.Command_Away:
 		return c.demandsOfAway(kind.Away)
 	}
@@ -105,6 +108,32 @@ func (c *Checker) demandsOfReplicas(attestations []*rulespb.Attestation, stateme
 		}
 		seen[number-1] = true
 		demands = append(demands, demand{claim: c.claimOf(statement(i), attestation), reason: reason, signer: "replica", number: number})
+	}
+	return demands, nil
+}
+
+func (c *Checker) demandsOfSeal(command *rulespb.Seal, jobs Jobs) ([]demand, error) {
+	var demands []demand
+	seen := map[string]bool{} // one lapse serves many jobs
+	for _, named := range command.GetJobs() {
+		job, err := findOpen(jobs, named.GetJob())
+		switch {
+		case err != nil:
+			return nil, err
+		case job == nil:
+			continue
+		}
+		claims, err := c.seals.Claims(job, named.Holds)
+		if err != nil {
+			return nil, err
+		}
+		for _, claim := range claims {
+			whole := fmt.Sprintf("%x %x %x", claim.Key, claim.Message, claim.Signature)
+			if !seen[whole] {
+				seen[whole] = true
+				demands = append(demands, demand{claim: claim, reason: api.Reason_REASON_BAD_SIGNATURE, signer: "a gateway or replica that the seal names"})
+			}
+		}
 	}
 	return demands, nil
 }

@@ -97,7 +97,14 @@ func advance(job *api.Job, event *api.Event) bool {
 	case *api.Event_Keyed:
 		job.Keyed, job.Stage = kind.Keyed, api.Stage_STAGE_VOTING
 		job.Dealings = kind.Keyed.GetDealings()
+	case *api.Event_Sealed:
+		first := job.Sealed == nil
+		job.Sealed = kind.Sealed
+		return before == api.Stage_STAGE_VOTING && first
 	case *api.Event_Closed:
+		if job.Sealed == nil {
+			return false
+		}
 		job.Closed, job.Stage = kind.Closed, api.Stage_STAGE_DECRYPTING
 		job.Turnout = kind.Closed.GetTurnout()
 	case *api.Event_Final:
@@ -105,6 +112,9 @@ func advance(job *api.Job, event *api.Event) bool {
 		job.Turnout, job.Shares = kind.Final.GetTurnout(), kind.Final.GetShares()
 		if kind.Final.GetFailure() == api.Failure_FAILURE_UNSPECIFIED {
 			job.Stage = api.Stage_STAGE_COMPLETE
+		}
+		if kind.Final.GetFailure() == api.Failure_FAILURE_TOO_FEW_BALLOTS && job.Sealed == nil {
+			return false
 		}
 		only, restricted := endsIn[kind.Final.GetFailure()]
 		return !before.Final() && (!restricted || before == only)

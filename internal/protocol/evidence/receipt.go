@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Receipt checks that the log counts the receipt's ballot in the receipt's job,
@@ -19,10 +20,10 @@ func (n *Network) Receipt(receipt *api.Receipt) (*api.Batch, error) {
 		return nil, fmt.Errorf("%w: it does not show a batch of poll %d", ErrWrongReceipt, receipt.GetJob())
 	}
 	batch := events[0].GetBatch()
-	for _, entry := range batch.GetCertificate().GetEntries() {
+	for _, entry := range records.Counted(batch) {
 		if entry.GetSerial() == receipt.GetSerial() && bytes.Equal(entry.GetBallotDigest(), receipt.GetBallotDigest()) {
 			return batch, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: batch %d does not hold this ballot", ErrWrongReceipt, batch.GetNumber())
+	return nil, fmt.Errorf("%w: batch %d did not count this ballot", ErrWrongReceipt, batch.GetNumber())
 }

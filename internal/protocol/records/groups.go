@@ -51,17 +51,3 @@ func Withheld(spec *api.JobSpec, turnout *api.Turnout) (withheld []uint32) {
 	slices.Sort(withheld)
 	return withheld
 }
-
-// CountInGroup adds a counted ballot to its group's part of a turnout. It changes
-// the turnout's lists in place. In a job without groups it does nothing.
-func CountInGroup(spec *api.JobSpec, turnout *api.Turnout, group uint32, weight uint64) {
-	groups := len(spec.GetGroups())
-	if uint64(group) >= uint64(groups) {
-		return
-	}
-	if len(turnout.Groups) == 0 {
-		turnout.Groups, turnout.GroupWeights = make([]uint32, groups), make([]uint64, groups)
-	}
-	turnout.Groups[group]++
-	turnout.GroupWeights[group] += weight
-}

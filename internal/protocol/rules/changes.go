@@ -18,6 +18,8 @@ type Changes struct {
 	Jobs      []Record
 	// Answers are to be stored, and after that Forgotten ones deleted.
 	Answers, Forgotten []*rulespb.Answer
+	// Unreleased are to be stored in this order, by job. One with no keys is to be deleted.
+	Unreleased []*rulespb.Unreleased
 	// Registries are those that new requests name. One may be stored already.
 	Registries []Registry
 	// Keep has the hash of an epoch key, dealing, anchor or share proof for each new
@@ -40,8 +42,8 @@ type Record struct {
 	Key []byte
 	// Sum is the sum of the batches so far: the total once Job.Closed is set.
 	Sum []byte
-	// Serials marks who has voted, and is needed only while the job is voting.
-	Serials []byte
+	// Serials marks who has voted, and Revoked who may not.
+	Serials, Revoked []byte
 }
 
 // A Registry is an encoded api.Registry and its SHA-256.
@@ -76,18 +78,19 @@ type changeSet struct {
 	jobs                map[*openJob]parts
 	answers, forgotten  []*rulespb.Answer
 	registries          []Registry
+	unreleased          []*rulespb.Unreleased
 	keep, release       []hash
 }
 
 // parts picks among a job's bulky parts.
-type parts struct{ key, ballots bool }
+type parts struct{ key, ballots, revoked bool }
 
 func (c *changeSet) markJob(j *openJob, more parts) {
 	if c.jobs == nil {
 		c.jobs = make(map[*openJob]parts)
 	}
 	marked := c.jobs[j]
-	c.jobs[j] = parts{key: marked.key || more.key, ballots: marked.ballots || more.ballots}
+	c.jobs[j] = parts{key: marked.key || more.key, ballots: marked.ballots || more.ballots, revoked: marked.revoked || more.revoked}
 }
 
 func (c *changeSet) markRegistry(registry Registry) {
@@ -105,6 +108,7 @@ func (s *State) TakeChanges() Changes {
 		Answers:    set.answers,
 		Forgotten:  set.forgotten,
 		Registries: set.registries,
+		Unreleased: set.unreleased,
 		Keep:       set.keep,
 		Release:    set.release,
 	}

@@ -64,7 +64,16 @@ func describeEvent(event *api.Event) string {
 		for _, entry := range kind.Batch.Certificate.Entries {
 			serials = append(serials, entry.Serial)
 		}
+		if kind.Batch.Skipped != nil {
+			return fmt.Sprintf("batch %d: serials %v, less %v", kind.Batch.Number, serials, kind.Batch.Skipped)
+		}
 		return fmt.Sprintf("batch %d: serials %v", kind.Batch.Number, serials)
+	case *api.Event_Revoked:
+		return fmt.Sprint("revokes ", kind.Revoked.Serials)
+	case *api.Event_LeftInLine:
+		return fmt.Sprintf("note: gw%d left %d in line", kind.LeftInLine.Gateway+1, kind.LeftInLine.Ballots)
+	case *api.Event_Sealed:
+		return describeSeal(kind.Sealed)
 	case *api.Event_Enlarged:
 		return fmt.Sprint("has a roll of ", kind.Enlarged.RollSize)
 	case *api.Event_Closed:
@@ -80,6 +89,24 @@ func describeEvent(event *api.Event) string {
 		return fmt.Sprint("refunds ", event.GetPayment().Refund)
 	}
 	return "pays " + strings.Join(payouts, ", ")
+}
+
+func describeSeal(sealed *api.Sealed) string {
+	text := "sealed"
+	for i, hold := range sealed.Holds {
+		word := "held"
+		if hold.Release != nil {
+			word = "released"
+		}
+		if hold.Lapses != nil {
+			word = "lapsed"
+		}
+		text += fmt.Sprintf(", gw%d %s", i+1, word)
+	}
+	if sealed.CutShort {
+		text += "; cut short"
+	}
+	return text
 }
 
 func describeFinal(final *api.Final) string {

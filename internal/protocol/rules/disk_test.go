@@ -61,6 +61,12 @@ func (d *disk) store(c rules.Changes) {
 	for _, answer := range c.Forgotten {
 		delete(d.rows, row{"answer", string(answer.Id)})
 	}
+	for _, u := range c.Unreleased {
+		d.rows[row{"unreleased", fmt.Sprint(u.Job)}] = marshal(u)
+		if u.Keys == nil {
+			delete(d.rows, row{"unreleased", fmt.Sprint(u.Job)})
+		}
+	}
 	for _, registry := range c.Registries {
 		d.rows[row{"registry", string(registry.Hash[:])}] = string(registry.Data)
 	}
@@ -77,13 +83,10 @@ func (d *disk) store(c rules.Changes) {
 func (d *disk) storeJob(record rules.Record) {
 	id := fmt.Sprint(record.Job.Id)
 	d.rows[row{"job", id}] = marshal(record.Job)
-	for table, part := range map[string][]byte{"key": record.Key, "sum": record.Sum, "serials": record.Serials} {
+	for table, part := range map[string][]byte{"key": record.Key, "sum": record.Sum, "serials": record.Serials, "revoked": record.Revoked} {
 		if part != nil {
 			d.rows[row{table, id}] = string(part)
 		}
-	}
-	if record.Job.Stage != api.Stage_STAGE_VOTING {
-		delete(d.rows, row{"serials", id})
 	}
 }
 
@@ -115,11 +118,13 @@ func (d *disk) saved() rules.Saved {
 			saved.Operators = append(saved.Operators, unmarshal(data, new(api.Operator)))
 		case "answer":
 			saved.Answers = append(saved.Answers, unmarshal(data, new(rulespb.Answer)))
+		case "unreleased":
+			saved.Unreleased = append(saved.Unreleased, unmarshal(data, new(rulespb.Unreleased)))
 		case "registry":
 			saved.Registries = append(saved.Registries, rules.Registry{Hash: [32]byte([]byte(at.key)), Data: []byte(data)})
 		case "job":
 			if j := unmarshal(data, new(api.Job)); !j.Stage.Final() {
-				record := rules.Record{Job: j, Key: d.part("key", j.Id), Sum: d.part("sum", j.Id), Serials: d.part("serials", j.Id)}
+				record := rules.Record{Job: j, Key: d.part("key", j.Id), Sum: d.part("sum", j.Id), Serials: d.part("serials", j.Id), Revoked: d.part("revoked", j.Id)}
 				saved.Jobs = append(saved.Jobs, record)
 			}
 		}

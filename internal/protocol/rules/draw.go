@@ -12,8 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// maxOpenJobs bounds the memory that jobs take.
-const maxOpenJobs = 10_000
+// MaxOpenJobs bounds the memory that jobs take.
+const MaxOpenJobs = 10_000
 
 func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (plan, error) {
 	params, err := records.Params(s.network.Profile, spec)
@@ -26,8 +26,8 @@ func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (pla
 	case min(spec.KeygenWindowMs, spec.DecryptWindowMs) < s.genesis.MinWindowMs:
 		return refuse(api.Reason_REASON_INVALID_JOB, "on this network the key and decryption windows must each last at least %v",
 			time.Duration(s.genesis.MinWindowMs)*time.Millisecond)
-	case len(s.open) >= maxOpenJobs:
-		return refuse(api.Reason_REASON_OVERLOADED, "%d jobs are open, which is the limit", maxOpenJobs)
+	case len(s.open) >= MaxOpenJobs:
+		return refuse(api.Reason_REASON_OVERLOADED, "%d jobs are open, which is the limit", MaxOpenJobs)
 	}
 	cost := spec.Fee + s.genesis.DrawCharge
 	if cost < spec.Fee {

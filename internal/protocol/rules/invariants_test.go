@@ -72,18 +72,19 @@ func (w *world) checkJob(j, before *api.Job) {
 	var leaves []uint64
 	logged := new(api.Job)
 	for at, event := range w.log {
-		if event.Job == j.Id && event.GetBatch() == nil && event.GetEnlarged() == nil && event.GetLost() == nil {
+		note := event.GetEnlarged() != nil || event.GetLost() != nil || event.GetRevoked() != nil || event.GetLeftInLine() != nil
+		if event.Job == j.Id && event.GetBatch() == nil && !note {
 			leaves = append(leaves, uint64(at))
 			milestone := &api.Job{
 				Requested: event.GetRequested(), Drawn: event.GetDrawn(), Keyed: event.GetKeyed(),
-				Closed: event.GetClosed(), Final: event.GetFinal(), Payment: event.GetPayment(),
+				Sealed: event.GetSealed(), Closed: event.GetClosed(), Final: event.GetFinal(), Payment: event.GetPayment(),
 			}
 			size := proto.Size(logged)
 			proto.Merge(logged, milestone)
 			w.require(proto.Size(logged) == size+proto.Size(milestone), "job %d logged a milestone twice", j.Id)
 		}
 	}
-	milestones := &api.Job{Requested: j.Requested, Drawn: j.Drawn, Keyed: j.Keyed, Closed: j.Closed, Final: j.Final, Payment: j.Payment}
+	milestones := &api.Job{Requested: j.Requested, Drawn: j.Drawn, Keyed: j.Keyed, Sealed: j.Sealed, Closed: j.Closed, Final: j.Final, Payment: j.Payment}
 	w.require(slices.Equal(leaves, j.Leaves) && proto.Equal(logged, milestones), "job %d is not as the log has it", j.Id)
 
 	w.checkBallots(j)
@@ -101,17 +102,39 @@ func (w *world) checkJob(j, before *api.Job) {
 // checkBallots holds a job to the first three rules of docs/cryptography.md.
 func (w *world) checkBallots(j *api.Job) {
 	spec, turnout, serials := j.Spec(), new(api.Turnout), make(map[uint32]bool)
+	sealed := false
 	for _, event := range w.log {
-		if batch := event.GetBatch(); batch != nil && event.Job == j.Id {
-			w.require(batch.TimeMs < spec.ClosesMs && batch.Number == turnout.Batches, "job %d took a batch late or out of turn", j.Id)
+		if event.Job != j.Id {
+			continue
+		}
+		sealed = sealed || event.GetSealed() != nil
+		for _, serial := range event.GetRevoked().GetSerials() {
+			w.require(!serials[serial] && event.GetRevoked().TimeMs < spec.ClosesMs, "job %d must not revoke serial %d", j.Id, serial)
+			serials[serial] = true
+		}
+		if batch := event.GetBatch(); batch != nil {
+			w.require(!sealed && batch.TimeMs < records.SealsBy(spec) && batch.Number == turnout.Batches, "job %d took a batch late or out of turn", j.Id)
+			w.require(len(batch.Certificate.Entries) >= max(1, 2*len(batch.Skipped)), "job %d took a batch with too little that is new", j.Id)
 			turnout.Batches++
 			for _, entry := range batch.Certificate.Entries {
-				w.require(!serials[entry.Serial] && entry.Serial < spec.MaxVoters, "job %d must not count serial %d", j.Id, entry.Serial)
+				skipped := slices.Contains(batch.Skipped, entry.Serial)
+				w.require(serials[entry.Serial] == skipped && entry.Serial < spec.MaxVoters, "job %d is wrong to count or skip serial %d", j.Id, entry.Serial)
+				if skipped {
+					continue
+				}
 				serials[entry.Serial] = true
 				turnout.Ballots++
 				turnout.Weight += entry.Weight
+				if batch.TimeMs >= spec.ClosesMs {
+					turnout.AfterClose++
+				}
 			}
 		}
+	}
+	if j.Sealed != nil {
+		held := slices.ContainsFunc(j.Sealed.Holds, func(h *api.Hold) bool { return h.Release == nil && h.Lapses == nil })
+		w.require(j.Sealed.TimeMs >= spec.ClosesMs, "job %d was sealed before its close", j.Id)
+		w.require(!held || (j.Sealed.TimeMs >= records.SealsBy(spec) && j.Sealed.CutShort), "job %d was sealed while it was held", j.Id)
 	}
 	w.require(proto.Equal(turnout, j.Turnout) && turnout.Weight <= spec.MaxWeight, "job %d has the wrong turnout", j.Id)
 	w.require(j.Closed != nil || len(j.Shares) == 0, "job %d took a share with no total", j.Id)

@@ -19,7 +19,8 @@ type openJob struct {
 	registry *records.Registry // while drawing
 	key      []byte            // from the first dealing
 	sum      *bfv.Ciphertext   // from the first batch
-	serials  serialSet         // while voting
+	serials  serialSet         // from the key on
+	revoked  serialSet         // from the first revocation
 	counts   []uint64          // while publishing
 
 	// lostMs is how much of the job's present window went to outages.
@@ -30,6 +31,9 @@ func (j *openJob) export(wanted parts) Record {
 	record := Record{Job: j.record}
 	if wanted.key {
 		record.Key = j.key
+	}
+	if wanted.revoked {
+		record.Revoked = slices.Clone(j.revoked)
 	}
 	if wanted.ballots {
 		record.Serials = slices.Clone(j.serials)
@@ -65,6 +69,7 @@ func (s *State) edit(j *openJob) *api.Job {
 		Keyed:         old.Keyed,
 		Sealed:        old.Sealed,
 		Closed:        old.Closed,
+		Holds:         old.Holds,
 		Roll:          old.Roll,
 		Leaves:        slices.Clip(old.Leaves),
 		Dealings:      slices.Clip(old.Dealings),

@@ -101,6 +101,7 @@ func (p *player) move() {
 		p.send(p.messageFor(p.below(int(p.state.Stats().Jobs)+2), api.Stage(p.below(6)+1)))
 	case kind == "account":
 		p.send(p.accountWrite())
+		p.submit(p.countLine(fmt.Sprint("gw", 1+p.below(2)), p.below(4), 1), 0)
 	case kind == "time":
 		passed := time.Duration(p.below(40)) * time.Second
 		p.now = p.now.Add(passed)
@@ -137,12 +138,20 @@ func (p *player) messageFor(id uint64, stage api.Stage) *rulespb.Command {
 		if p.below(4) == 3 {
 			return p.anchorOrLoss(member, id)
 		}
+		if p.below(8) == 7 {
+			return p.revoke("registrar", id, []uint64{p.below(21)})
+		}
+		if j := p.state.Job(id); j.GetDeadlineMs() > spec.ClosesMs && p.below(3) > 0 {
+			word := rapid.SampledFrom([]string{"released", "released", "lapsed", "absent", "held"})
+			return p.seal(id, rapid.SliceOfN(word, len(spec.Gateways), len(spec.Gateways)).Draw(p.rapid, "holds"))
+		}
 		if j := p.state.Job(id); j.GetStage() == stage && j.Turnout.Ballots > 0 && p.below(2) == 0 {
 			p.now = time.UnixMilli(j.DeadlineMs)
 		}
 		serials := rapid.SliceOfN(rapid.Uint64Range(0, 20), 1, 4).Draw(p.rapid, "serials")
 		signers := rapid.Permutation([]uint64{1, 2, 3, 4}[:spec.Committee]).Draw(p.rapid, "signers")
-		return p.batch(id, spec, serials, []uint64{1 + p.below(8)}, signers[:spec.Threshold])
+		batch := p.batch(id, spec, serials, []uint64{1 + p.below(8)}, signers[:spec.Threshold])
+		return p.attaching(batch, spec, serials[len(serials)-int(p.below(len(serials))):])
 	case api.Stage_STAGE_DECRYPTING:
 		j := p.disk.job(id)
 		anchors := [][]byte{j.AnchorOf(j.MemberNumber(member)), nil, j.AnchorOf(1), anchorHash(member, id, 0)}
@@ -161,7 +170,7 @@ func (p *player) newRequest() *rulespb.Command {
 	spec.Threshold = spec.Committee/2 + 1
 	spec.MinBallots, spec.Fee = uint32(p.below(4)), p.below(200)
 	spec.ClosesMs -= int64(p.below(60)) * 1000
-	return p.request(p.someone(), spec)
+	return p.request(p.someone(), withGateways(spec, p.below(3)))
 }
 
 func (p *player) accountWrite() *rulespb.Command {

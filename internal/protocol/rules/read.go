@@ -39,7 +39,7 @@ func (s *State) Record(id uint64) (Record, bool) {
 	if !ok {
 		return Record{}, false
 	}
-	return j.export(parts{key: true, ballots: true}), true
+	return j.export(parts{key: true, ballots: true, revoked: true}), true
 }
 
 // OpenJobs returns the open jobs, oldest first.

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -13,11 +14,12 @@ import (
 
 // Saved is the latest of each record that [Changes] has listed. Order does not matter.
 type Saved struct {
-	Counters  *rulespb.Counters // nil in a new network
-	Accounts  []Account         // empty ones may be left out
-	Operators []*api.Operator   // those that have left may be left out
-	Jobs      []Record          // the open ones
-	Answers   []*rulespb.Answer
+	Counters   *rulespb.Counters // nil in a new network
+	Accounts   []Account         // empty ones may be left out
+	Operators  []*api.Operator   // those that have left may be left out
+	Jobs       []Record          // the open ones
+	Answers    []*rulespb.Answer
+	Unreleased []*rulespb.Unreleased
 	// Registries must include those of the jobs that are drawing.
 	Registries []Registry
 }
@@ -61,6 +63,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	for _, answer := range saved.Answers {
 		s.answers.add(answer)
 	}
+	s.unreleased = slices.SortedFunc(slices.Values(saved.Unreleased), func(a, b *rulespb.Unreleased) int { return cmp.Compare(a.ExpiresMs, b.ExpiresMs) })
 	if err := s.restoreJobs(saved); err != nil {
 		return nil, err
 	}
@@ -109,6 +112,13 @@ func (s *State) restoreJob(record Record) (*openJob, error) {
 	if j.record.Turnout.GetBatches() > 0 {
 		if j.sum, err = bfv.ParseCiphertext(params.Profile, params.Slots, record.Sum); err != nil {
 			return nil, err
+		}
+	}
+	if revoked := j.record.Roll.GetRevoked(); revoked > 0 {
+		j.revoked = newSerialSet(j.record.Spec().MaxVoters)
+		copy(j.revoked, record.Revoked)
+		if marked := j.revoked.count(); marked != revoked {
+			return nil, fmt.Errorf("it has %d serials for %d revocations", marked, revoked)
 		}
 	}
 	switch stage {

@@ -101,7 +101,13 @@ func (s *scenario) command() *rulespb.Command {
 	case "batch":
 		command := s.batch(id, s.specOf(id), s.numbers("serials"), s.numbers("weights"), s.numbers("signers", 1, 2))
 		command.GetBatch().Sum = s.spoil(command.GetBatch().Sum)
-		return command
+		return s.attaching(command, s.specOf(id), s.numbers("attach"))
+	case "revoke":
+		return s.revoke(s.text("by", "registrar"), id, s.numbers("serials"))
+	case "seal":
+		return s.seal(id, s.texts("holds"))
+	case "count":
+		return s.countLine(by, id, s.number("ballots", 0))
 	case "anchor":
 		command := s.anchor(member, id, version)
 		set := command.GetWrite().Write.GetSetAnchor()
@@ -158,7 +164,11 @@ func (s *scenario) askedFor() *api.JobSpec {
 	spec := s.spec()
 	spec.Committee, spec.Threshold = uint32(s.number("n", 3)), uint32(s.number("t", 2))
 	spec.Fee, spec.MaxWeight = s.number("fee", spec.Fee), s.number("max-weight", spec.MaxWeight)
-	spec.MinBallots = uint32(s.number("min-ballots", 2))
+	spec.MinBallots, spec.MinWeight = uint32(s.number("min-ballots", 2)), s.number("min-weight", 0)
+	if s.directive.HasArg("opens") {
+		spec.OpensMs = epoch.Add(s.duration("opens", 0)).UnixMilli()
+	}
+	withGateways(spec, s.number("gateways", 0))
 	spec.ClosesMs = epoch.Add(s.duration("closes", s.now.Sub(epoch)+time.Minute)).UnixMilli()
 	return spec
 }

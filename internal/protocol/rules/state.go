@@ -26,6 +26,8 @@ type State struct {
 	operators map[key]*api.Operator // one that leaves stays until its record has been taken
 	answers   answers
 	open      map[uint64]*openJob
+	// unreleased is in the order of expiry.
+	unreleased []*rulespb.Unreleased
 
 	// These follow from the above, and are kept for speed.
 	agenda  []*openJob          // the open jobs by deadline, then id
@@ -81,6 +83,7 @@ func (s *State) Apply(entry Entry) Result {
 	s.fireDeadlines()
 	s.releaseLeavers()
 	s.forgetExpired()
+	s.forgetUnreleased()
 	if entry.Command != nil {
 		result.Outcome, result.Err = s.run(entry.Command, entry.Former)
 		s.releaseLeavers()
@@ -142,7 +145,9 @@ func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) 
 	case *rulespb.Command_Write:
 		return s.planWrite(kind.Write, former, now)
 	case *rulespb.Command_Batch:
-		return s.planBatch(kind.Batch)
+		return s.planBatch(kind.Batch, now)
+	case *rulespb.Command_Seal:
+		return s.planSeal(kind.Seal, now)
 	case *rulespb.Command_Draw:
 		return will(0, func() { s.drawAll(kind.Draw) }), nil
 	case *rulespb.Command_Away:

@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
@@ -17,7 +19,8 @@ type serialSet []byte
 
 func newSerialSet(voters uint32) serialSet { return make(serialSet, (voters+7)/8) }
 
-func (s serialSet) has(serial uint32) bool { return s[serial/8]>>(serial%8)&1 == 1 }
+// has takes a nil set to be empty.
+func (s serialSet) has(serial uint32) bool { return s != nil && s[serial/8]>>(serial%8)&1 == 1 }
 func (s serialSet) add(serial uint32)      { s[serial/8] |= 1 << (serial % 8) }
 
 func (s serialSet) count() (n uint32) {
@@ -27,13 +30,23 @@ func (s serialSet) count() (n uint32) {
 	return n
 }
 
-func (s *State) planBatch(command *rulespb.Batch) (plan, error) {
+// A sorting divides a batch's entries into those that will be counted and those
+// whose serials have voted or are revoked.
+type sorting struct{ fresh, skipped []ballot.Entry }
+
+// planBatch lets a clash cost only the clashing ballot: the batch is taken, less
+// that ballot's ciphertext. The rules work out the clashes themselves, and believe
+// nothing of an attachment but its digest.
+func (s *State) planBatch(command *rulespb.Batch, now int64) (plan, error) {
 	j, err := s.find(command.GetJob())
 	if err != nil {
 		return plan{}, err
 	}
 	if err := checkStage(j.record, api.Stage_STAGE_VOTING, "ballots"); err != nil {
 		return plan{}, err
+	}
+	if opens := j.record.Spec().OpensMs; now < opens {
+		return refuse(api.Reason_REASON_TOO_EARLY, "job %d opens at %s", command.Job, clock(opens))
 	}
 	batch, err := records.Batch(j.record, command.Certificate)
 	if err != nil {
@@ -42,11 +55,22 @@ func (s *State) planBatch(command *rulespb.Batch) (plan, error) {
 	if err := checkSigners(j.params, command.Certificate); err != nil {
 		return plan{}, err
 	}
-	if err := j.checkBallots(batch.Entries); err != nil {
+	sorted, err := j.sort(batch.Entries)
+	if err != nil {
+		return plan{}, err
+	}
+	clashing, err := sorted.match(command)
+	if err != nil {
 		return plan{}, err
 	}
 	p := done(command.Job)
-	p.commit = func() error { return s.addBatch(j, batch, command) }
+	p.commit = func() error {
+		if err := j.addSum(command.Sum, clashing); err != nil {
+			return records.Refusal(err)
+		}
+		s.acknowledge(j, command.Certificate, sorted.skipped)
+		return nil
+	}
 	return p, nil
 }
 
@@ -66,77 +90,112 @@ func checkSigners(params *bfv.Params, certificate *api.Certificate) error {
 	return nil
 }
 
-// checkBallots names the ballots that stand in a batch's way. Since a refusal
-// has one reason, it names only those that offend in the first of three ways.
-func (j *openJob) checkBallots(entries []ballot.Entry) error {
+// sort refuses a batch with ballots that the job has no place or no room for, and names them.
+func (j *openJob) sort(entries []ballot.Entry) (sorting, error) {
 	spec := j.record.Spec()
-	var unknown, repeated, heavy []uint32
+	var sorted sorting
+	var unknown, heavy []ballot.Entry
 	room := spec.MaxWeight - j.record.Turnout.GetWeight()
 	for _, entry := range entries {
 		switch {
-		case entry.Serial >= spec.MaxVoters:
-			unknown = append(unknown, entry.Serial)
-		case j.serials.has(entry.Serial):
-			repeated = append(repeated, entry.Serial)
+		case entry.Serial >= spec.MaxVoters || entry.Group >= uint32(max(1, len(spec.Groups))):
+			unknown = append(unknown, entry)
+		case j.serials.has(entry.Serial) || j.revoked.has(entry.Serial):
+			sorted.skipped = append(sorted.skipped, entry)
 		case entry.Weight > room:
-			heavy = append(heavy, entry.Serial)
+			heavy = append(heavy, entry)
 		default:
 			room -= entry.Weight
+			sorted.fresh = append(sorted.fresh, entry)
 		}
 	}
-	var refusal *api.Refusal
 	switch id := j.record.Id; {
 	case unknown != nil:
-		refusal = api.Refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", id, spec.MaxVoters-1)
-		refusal.Serials = unknown
-	case repeated != nil:
-		refusal = api.Refuse(api.Reason_REASON_ALREADY_VOTED, "job %d has already counted a ballot with this serial", id)
-		refusal.Serials = repeated
+		return sorting{}, refuseEntries(unknown, api.Reason_REASON_INELIGIBLE, "job %d has no such serial or group", id)
 	case heavy != nil:
-		refusal = api.Refuse(api.Reason_REASON_OVER_WEIGHT, "job %d would pass its total weight of %d", id, spec.MaxWeight)
-		refusal.Serials = heavy
-	default:
-		return nil
+		return sorting{}, refuseEntries(heavy, api.Reason_REASON_OVER_WEIGHT, "job %d would pass its total weight of %d", id, spec.MaxWeight)
 	}
+	return sorted, nil
+}
+
+// match returns the attached ciphertext of each skipped entry.
+func (sorted sorting) match(command *rulespb.Batch) ([][]byte, error) {
+	// A batch must add a ballot, or a certificate could be logged again and again. And
+	// it must add as many as it attaches, which bounds what clashes cost the ledger.
+	if len(sorted.fresh) < max(1, len(command.Clashing)) {
+		return nil, refuseEntries(sorted.skipped, api.Reason_REASON_ALREADY_VOTED, "too few of these ballots are new to job %d", command.Job)
+	}
+	attached := make(map[bfv.Digest][]byte)
+	for _, data := range command.Clashing {
+		if len(data) != len(command.Sum) {
+			return nil, api.Refuse(api.Reason_REASON_MALFORMED, "an attachment is not a ciphertext of job %d", command.Job)
+		}
+		attached[bfv.CiphertextDigest(data)] = data
+	}
+	var clashing [][]byte
+	for _, entry := range sorted.skipped {
+		data, ok := attached[entry.CiphertextDigest]
+		if !ok {
+			return nil, refuseEntries(sorted.skipped, api.Reason_REASON_ALREADY_VOTED,
+				"these serials of job %d have voted or are revoked, so their ciphertexts must be attached", command.Job)
+		}
+		clashing = append(clashing, data)
+	}
+	return clashing, nil
+}
+
+func refuseEntries(entries []ballot.Entry, reason api.Reason, format string, args ...any) error {
+	refusal := api.Refuse(reason, format, args...)
+	refusal.Serials = serialsOf(entries)
 	return refusal
 }
 
-// addBatch is the acknowledgement: it marks the serials and adds the sum in one step.
-func (s *State) addBatch(j *openJob, batch ballot.Batch, command *rulespb.Batch) error {
-	sum, err := bfv.ParseCiphertext(j.params.Profile, j.params.Slots, command.Sum)
+func serialsOf(entries []ballot.Entry) (serials []uint32) {
+	for _, entry := range entries {
+		serials = append(serials, entry.Serial)
+	}
+	return serials
+}
+
+// addSum adds a batch's sum, less the clashing ciphertexts, to the job's. If it fails, it has changed nothing.
+func (j *openJob) addSum(encoded []byte, clashing [][]byte) error {
+	sum, err := bfv.ParseCiphertext(j.params.Profile, j.params.Slots, encoded)
 	if err != nil {
-		return records.Refusal(err)
+		return err
+	}
+	for _, data := range clashing {
+		ciphertext, err := bfv.ParseCiphertext(j.params.Profile, j.params.Slots, data)
+		if err != nil {
+			return err
+		}
+		sum.Sub(ciphertext)
 	}
 	if j.sum == nil {
 		j.sum = sum
 	} else {
 		j.sum.Add(sum)
 	}
-	for _, entry := range batch.Entries {
-		j.serials.add(entry.Serial)
-	}
-	s.changed.markJob(j, parts{ballots: true})
+	return nil
+}
 
+// acknowledge counts the fresh entries of a batch whose sum has been added.
+func (s *State) acknowledge(j *openJob, certificate *api.Certificate, skipped []ballot.Entry) {
 	record := s.edit(j)
-	before := record.Turnout
-	record.Turnout = &api.Turnout{
-		Ballots: before.GetBallots() + uint32(len(batch.Entries)),
-		Weight:  before.GetWeight() + batch.Weight(),
-		Batches: before.GetBatches() + 1,
-
-		Groups:       slices.Clone(before.GetGroups()),
-		GroupWeights: slices.Clone(before.GetGroupWeights()),
+	s.changed.markJob(j, parts{ballots: true})
+	turnout := proto.CloneOf(record.Turnout)
+	logged := &api.Batch{TimeMs: s.step.now, Number: turnout.Batches, Certificate: certificate, Skipped: serialsOf(skipped)}
+	for _, entry := range records.Counted(logged) {
+		j.serials.add(entry.Serial)
+		records.Count(turnout, record.Spec(), entry, s.step.now)
 	}
-	for _, entry := range batch.Entries {
-		records.CountInGroup(record.Spec(), record.Turnout, entry.Group, entry.Weight)
-	}
+	turnout.Batches++
+	logged.TotalWeight = turnout.Weight
+	record.Turnout = turnout
 	record.BatchesSigned = slices.Clone(record.BatchesSigned)
-	for _, signature := range command.Certificate.Signatures {
+	for _, signature := range certificate.Signatures {
 		record.BatchesSigned[signature.Member-1]++
 	}
-	logged := &api.Batch{TimeMs: s.step.now, Number: before.GetBatches(), Certificate: command.Certificate}
 	s.log(&api.Event{Job: record.Id, Kind: &api.Event_Batch{Batch: logged}})
-	return nil
 }
 
 // SameBatch reports whether two certificates are for one batch, whoever signed them.
@@ -145,26 +204,4 @@ func SameBatch(a, b *api.Certificate) bool {
 		return x.GetSerial() == y.GetSerial() && x.GetWeight() == y.GetWeight() && bytes.Equal(x.GetBallotDigest(), y.GetBallotDigest())
 	}
 	return bytes.Equal(a.GetSumDigest(), b.GetSumDigest()) && slices.EqualFunc(a.GetEntries(), b.GetEntries(), sameEntry)
-}
-
-// close commits the total, once and for good, unless it must not be decrypted.
-func (s *State) close(j *openJob) {
-	spec := j.record.Spec()
-	deadline := spec.ClosesMs + spec.DecryptWindowMs
-	j.serials = nil
-	switch {
-	case j.record.Turnout.GetBallots() < max(spec.MinBallots, 1):
-		s.fail(j, api.Failure_FAILURE_TOO_FEW_BALLOTS, nil)
-		return
-	case deadline <= s.step.now:
-		// With no total committed, it is plain that nothing was disclosed.
-		s.fail(j, api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil)
-		return
-	}
-	digest := j.sum.Digest()
-	record := s.edit(j)
-	record.Closed = &api.Closed{TimeMs: s.step.now, Turnout: record.Turnout, TotalDigest: digest[:], TotalC0: j.sum.C0()}
-	record.Closed.Withheld = records.Withheld(spec, record.Turnout)
-	s.logMilestone(j, &api.Event{Kind: &api.Event_Closed{Closed: record.Closed}})
-	s.advance(j, api.Stage_STAGE_DECRYPTING, deadline)
 }

@@ -176,10 +176,11 @@ func (c *commands) batch(id uint64, spec *api.JobSpec, serials, weights, signers
 	sum := make([]field.Element, c.profile.Degree()+options)
 	for i, serial := range serials {
 		entry := &api.Certificate_Entry{Serial: uint32(serial), Weight: 1, BallotDigest: hashOf("ballot", id, serial)}
-		entry.CiphertextDigest = hashOf("ciphertext", id, serial)
 		if i < len(weights) {
 			entry.Weight = weights[i]
 		}
+		own := bfv.CiphertextDigest(c.ciphertext(params, serial, entry.Weight))
+		entry.CiphertextDigest = own[:]
 		certificate.Entries = append(certificate.Entries, entry)
 		counter := &sum[c.profile.Degree()+int(serial%options)]
 		*counter = (*counter + entry.Weight*(field.Q/(params.MaxWeight+1))) % field.Q
@@ -191,6 +192,60 @@ func (c *commands) batch(id uint64, spec *api.JobSpec, serials, weights, signers
 	digest := bfv.CiphertextDigest(encoded)
 	certificate.SumDigest = digest[:]
 	return &rulespb.Command{Kind: &rulespb.Command_Batch{Batch: &rulespb.Batch{Job: id, Certificate: certificate, Sum: encoded}}}
+}
+
+// ciphertext is that of one ballot in a batch.
+func (c *commands) ciphertext(params *bfv.Params, serial, weight uint64) []byte {
+	elements := make([]field.Element, c.profile.Degree()+options)
+	elements[c.profile.Degree()+int(serial%options)] = weight * (field.Q / (params.MaxWeight + 1)) % field.Q
+	return field.AppendPacked(nil, elements)
+}
+
+// attaching adds to a batch the ciphertexts of some serials, each of weight 1.
+func (c *commands) attaching(command *rulespb.Command, spec *api.JobSpec, serials []uint64) *rulespb.Command {
+	params, _ := records.Params(c.profile, spec)
+	for _, serial := range serials {
+		command.GetBatch().Clashing = append(command.GetBatch().Clashing, c.ciphertext(params, serial, 1))
+	}
+	return command
+}
+
+func (c *commands) revoke(signer string, id uint64, serials []uint64) *rulespb.Command {
+	revoke := &api.Revoke{Job: id}
+	for _, serial := range serials {
+		revoke.Serials = append(revoke.Serials, uint32(serial))
+	}
+	return c.write(keyOf(signer), &api.Write{Action: &api.Write_Revoke{Revoke: revoke}})
+}
+
+func (c *commands) countLine(gateway string, id, ballots uint64) *rulespb.Command {
+	return c.write(keyOf(gateway), &api.Write{Action: &api.Write_CountLine{CountLine: &api.CountLine{Job: id, Ballots: uint32(ballots)}}})
+}
+
+// withGateways gives a request gateways named gw1, gw2 and so on.
+func withGateways(spec *api.JobSpec, count uint64) *api.JobSpec {
+	for i := range count {
+		name := fmt.Sprint("gw", i+1)
+		spec.Gateways = append(spec.Gateways, &api.Gateway{Key: keyOf(name), Url: "https://" + name, Address: name + ":1"})
+	}
+	return spec
+}
+
+// seal takes a word for each gateway: released; lapsed, after two seconds of
+// silence; absent, after an hour of it; or anything else for a hold that stands.
+func (c *commands) seal(id uint64, words []string) *rulespb.Command {
+	named := &rulespb.Seal_Job{Job: id}
+	for _, word := range words {
+		hold := new(api.Hold)
+		if word == "released" {
+			hold.Release = new(api.Release)
+		}
+		if silence, ok := map[string]time.Duration{"lapsed": 2 * time.Second, "absent": time.Hour}[word]; ok {
+			hold.Lapses = []*api.Lapse{{Replica: 1, FromMs: c.now.Add(-silence).UnixMilli(), UntilMs: c.now.UnixMilli()}}
+		}
+		named.Holds = append(named.Holds, hold)
+	}
+	return &rulespb.Command{Kind: &rulespb.Command_Seal{Seal: &rulespb.Seal{Jobs: []*rulespb.Seal_Job{named}}}}
 }
 
 // failer is what the harness needs of both testing.T and rapid.T.
@@ -336,7 +391,7 @@ func (w *world) votes(id uint64) []uint64 {
 	counts := make([]uint64, options)
 	for _, event := range w.log {
 		if event.Job == id {
-			for _, entry := range event.GetBatch().GetCertificate().GetEntries() {
+			for _, entry := range records.Counted(event.GetBatch()) {
 				counts[entry.Serial%options] += entry.Weight
 			}
 		}

@@ -33,6 +33,8 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 		return s.planLoss(w.Signer, action.ReportLoss)
 	case *api.Write_GiveShare:
 		return s.planShare(w, action.GiveShare)
+	case *api.Write_Revoke:
+		return s.planRevoke(w.Signer, action.Revoke, now)
 	case *api.Write_Heartbeat:
 		return s.planHeartbeat(w.Signer)
 	case *api.Write_Enlarge:
@@ -41,6 +43,9 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 	// A job accepts only one of these, so they need no bound of their own.
 	case *api.Write_Publish:
 		p, err := s.planPublish(w.Signer, action.Publish)
+		return s.remembering(w, p), err
+	case *api.Write_CountLine:
+		p, err := s.planCountLine(w.Signer, action.CountLine)
 		return s.remembering(w, p), err
 	case *api.Write_Cancel:
 		p, err := s.planCancel(w.Signer, action.Cancel)

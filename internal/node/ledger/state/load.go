@@ -78,6 +78,9 @@ func loadSaved(db pebble.Reader) (saved rules.Saved, err error) {
 	if saved.Answers, err = all[rulespb.Answer](db, answers); err != nil {
 		return saved, err
 	}
+	if saved.Unreleased, err = all[rulespb.Unreleased](db, unreleased); err != nil {
+		return saved, err
+	}
 	err = scan(db, accounts.at(), accounts.end(), func(key, value []byte) error {
 		if balance := lastNumber(value); balance > 0 {
 			saved.Accounts = append(saved.Accounts, rules.Account{Key: [32]byte(key[1:]), Balance: balance})
@@ -109,7 +112,10 @@ func loadRecord(db pebble.Reader, id uint64) (record rules.Record, err error) {
 	if record.Sum, err = get(db, sums.at(id)); err != nil {
 		return record, err
 	}
-	record.Serials, err = loadSerials(db, record.Job)
+	if record.Revoked, err = loadSerials(db, revocations, record.Job); err != nil {
+		return record, err
+	}
+	record.Serials, err = loadSerials(db, serials, record.Job)
 	return record, err
 }
 

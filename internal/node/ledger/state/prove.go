@@ -99,7 +99,7 @@ func (s *State) BatchOf(job uint64, serial uint32) (*Counted, error) {
 			return nil, err
 		}
 		batch, err := batchAt(db, leaf)
-		if err != nil {
+		if batch == nil { // or the serial was revoked
 			return nil, err
 		}
 		return &Counted{Batch: batch, Leaf: leaf}, nil

@@ -78,11 +78,6 @@ func (s *State) Total(record *api.Job) ([]byte, error) {
 	return s.get(sums.at(record.Id))
 }
 
-// Serials returns who has voted, or nil if the record's stage is not Voting.
-func (s *State) Serials(record *api.Job) ([]byte, error) {
-	return read(s, func(db pebble.Reader) ([]byte, error) { return loadSerials(db, record) })
-}
-
 // Registry returns the encoded registry with this hash, or nil.
 func (s *State) Registry(hash []byte) ([]byte, error) { return s.get(registry.key(hash)) }
 

@@ -54,6 +54,8 @@ func (w *writer) dropBulk(id uint64) {
 		w.fail(err)
 		return
 	}
+	w.deleteSerials(serialMap{serials, id})
+	w.deleteSerials(serialMap{revocations, id})
 	for _, hash := range rules.Blobs(record) {
 		w.releaseBlob(hash)
 	}

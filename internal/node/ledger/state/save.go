@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -16,8 +17,8 @@ import (
 type writer struct {
 	tx  *replica.Tx
 	err error
-	// voted has, for each job, the chunks of its serials that have changed.
-	voted map[uint64][]uint64
+	// marked has the chunks that have changed.
+	marked map[serialMap][]uint64
 }
 
 func (w *writer) fail(err error) {
@@ -65,10 +66,15 @@ func (w *writer) index(event *api.Event, leaf uint64) {
 		w.set(freedLeaves.key(kind.Freed.Operator, kind.Freed.Epoch, leaf), nil)
 	case *api.Event_Batch:
 		w.setNumber(batchLeaves.at(event.Job, uint64(kind.Batch.Number)), leaf)
-		for _, entry := range kind.Batch.Certificate.Entries {
-			w.setNumber(serialLeaves.at(event.Job, uint64(entry.Serial)), leaf)
-			w.noteVote(event.Job, entry.Serial)
+		for _, entry := range records.Counted(kind.Batch) {
+			w.noteSerial(serialMap{serials, event.Job}, entry.Serial, leaf)
 		}
+	case *api.Event_Revoked:
+		for _, serial := range kind.Revoked.Serials {
+			w.noteSerial(serialMap{revocations, event.Job}, serial, leaf)
+		}
+	case *api.Event_LeftInLine:
+		w.set(noteLeaves.at(event.Job, leaf), nil)
 	}
 }
 
@@ -91,6 +97,13 @@ func (w *writer) saveChanges(changes rules.Changes) {
 	for _, answer := range changes.Forgotten {
 		w.delete(answers.key(answer.Id))
 	}
+	for _, u := range changes.Unreleased {
+		if u.Keys == nil {
+			w.delete(unreleased.at(u.Job))
+		} else {
+			w.set(unreleased.at(u.Job), w.encode(u))
+		}
+	}
 	for _, r := range changes.Registries {
 		w.saveRegistry(r)
 	}
@@ -111,9 +124,8 @@ func (w *writer) saveJob(record rules.Record) {
 	if record.Sum != nil {
 		w.set(sums.at(id), record.Sum)
 	}
-	if record.Serials != nil {
-		w.saveSerials(id, record.Serials)
-	}
+	w.saveSerials(serialMap{serials, id}, record.Serials)
+	w.saveSerials(serialMap{revocations, id}, record.Revoked)
 	if record.Job.Stage.Final() {
 		w.archive(record.Job)
 	}
@@ -124,7 +136,6 @@ func (w *writer) saveJob(record rules.Record) {
 func (w *writer) archive(record *api.Job) {
 	w.delete(openJobs.at(record.Id))
 	w.setNumber(finalJobs.at(record.Revision, record.Id), uint64(record.Final.TimeMs))
-	w.deleteSerials(record.Id)
 	if record.Keyed == nil {
 		w.delete(jobKeys.at(record.Id))
 	}

@@ -16,15 +16,17 @@ type table byte
 
 // What the rules remember.
 const (
-	counters  table = 'C' // → jobpb.Counters
-	accounts  table = 'A' // account → balance
-	operators table = 'O' // identity → api.Operator
-	answers   table = 'W' // write id → jobpb.Answer
-	jobs      table = 'J' // job → api.Job
-	jobKeys   table = 'K' // job → the sum of its dealings' key parts
-	sums      table = 'S' // job → the sum of its batches
-	serials   table = 'V' // job, chunk → part of the map of who has voted, until it is final
-	registry  table = 'R' // hash → api.Registry
+	counters    table = 'C' // → jobpb.Counters
+	accounts    table = 'A' // account → balance
+	operators   table = 'O' // identity → api.Operator
+	answers     table = 'W' // write id → jobpb.Answer
+	jobs        table = 'J' // job → api.Job
+	jobKeys     table = 'K' // job → the sum of its dealings' key parts
+	sums        table = 'S' // job → the sum of its batches
+	serials     table = 'V' // job, chunk → part of the map of who has voted, until the retention ends
+	revocations table = 'X' // job, chunk → part of the map of who is revoked, likewise
+	unreleased  table = 'U' // job → rulespb.Unreleased
+	registry    table = 'R' // hash → api.Registry
 )
 
 // What the ledger adds, in order to find things and to drop them in time.
@@ -37,9 +39,10 @@ const (
 	byOperator   table = 'm' // identity, job →
 	byRequester  table = 'q' // account, job →
 	batchLeaves  table = 'b' // job, batch number → leaf index
-	serialLeaves table = 'n' // job, serial → leaf index
 	operatorLeaf table = 'p' // identity → the index of its latest leaf
 	freedLeaves  table = 'g' // identity, epoch, leaf index →
+	serialLeaves table = 'n' // job, serial → the leaf that counted or revoked it
+	noteLeaves   table = 'l' // job, leaf index →
 )
 
 // key returns the table's key for a name, which may be nil, and some numbers.

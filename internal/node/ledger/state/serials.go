@@ -8,29 +8,37 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// The map of who has voted is stored in chunks of this many bytes, so that a
-// batch rewrites a few of them and not a map of up to 128 KiB.
+// A map of serials is stored in chunks of this many bytes, so that a batch
+// rewrites a few of them and not a map of up to 128 KiB.
 const serialChunk = 256
 
-func (w *writer) noteVote(job uint64, serial uint32) {
-	if w.voted == nil {
-		w.voted = map[uint64][]uint64{}
+// A serialMap names a job's map of those who have voted, or of those who are revoked.
+type serialMap struct {
+	table table
+	job   uint64
+}
+
+// noteSerial indexes the leaf that marks a serial in a map.
+func (w *writer) noteSerial(m serialMap, serial uint32, leaf uint64) {
+	w.setNumber(serialLeaves.at(m.job, uint64(serial)), leaf)
+	if w.marked == nil {
+		w.marked = map[serialMap][]uint64{}
 	}
-	if chunk := uint64(serial / 8 / serialChunk); !slices.Contains(w.voted[job], chunk) {
-		w.voted[job] = append(w.voted[job], chunk)
+	if chunk := uint64(serial / 8 / serialChunk); !slices.Contains(w.marked[m], chunk) {
+		w.marked[m] = append(w.marked[m], chunk)
 	}
 }
 
-func (w *writer) saveSerials(job uint64, bitmap []byte) {
-	for _, chunk := range w.voted[job] {
+func (w *writer) saveSerials(m serialMap, bitmap []byte) {
+	for _, chunk := range w.marked[m] {
 		rest := bitmap[chunk*serialChunk:]
-		w.set(serials.at(job, chunk), rest[:min(len(rest), serialChunk)])
+		w.set(m.table.at(m.job, chunk), rest[:min(len(rest), serialChunk)])
 	}
 }
 
-func (w *writer) deleteSerials(job uint64) {
+func (w *writer) deleteSerials(m serialMap) {
 	var keys [][]byte
-	w.fail(scan(w.tx, serials.at(job), serials.at(job+1), func(key, _ []byte) error {
+	w.fail(scan(w.tx, m.table.at(m.job), m.table.at(m.job+1), func(key, _ []byte) error {
 		keys = append(keys, slices.Clone(key))
 		return nil
 	}))
@@ -39,14 +47,66 @@ func (w *writer) deleteSerials(job uint64) {
 	}
 }
 
-// loadSerials returns nil for a job that is not voting.
-func loadSerials(db pebble.Reader, record *api.Job) ([]byte, error) {
-	if record.Stage != api.Stage_STAGE_VOTING {
-		return nil, nil
-	}
+func loadSerials(db pebble.Reader, t table, record *api.Job) ([]byte, error) {
 	bitmap := make([]byte, (record.Spec().MaxVoters+7)/8)
-	return bitmap, scan(db, serials.at(record.Id), serials.at(record.Id+1), func(key, chunk []byte) error {
+	return bitmap, scan(db, t.at(record.Id), t.at(record.Id+1), func(key, chunk []byte) error {
 		copy(bitmap[lastNumber(key)*serialChunk:], chunk)
 		return nil
+	})
+}
+
+// Serials returns who has voted, or nil if the job has no key or its retention has ended.
+func (s *State) Serials(record *api.Job) ([]byte, error) {
+	if record.Keyed == nil || s.Expired(record) {
+		return nil, nil
+	}
+	return read(s, func(db pebble.Reader) ([]byte, error) { return loadSerials(db, serials, record) })
+}
+
+// FateLeaves returns, in rising order, up to limit leaves that counted or revoked
+// some of the serials; and the job's latest batch and its seal, or its end if it had none.
+func (s *State) FateLeaves(record *api.Job, wanted []uint32, limit int) ([]uint64, error) {
+	return read(s, func(db pebble.Reader) ([]uint64, error) {
+		var leaves []uint64
+		add := func(key []byte) error {
+			leaf, found, err := getNumber(db, key)
+			if found && !slices.Contains(leaves, leaf) {
+				leaves = append(leaves, leaf)
+			}
+			return err
+		}
+		for _, serial := range wanted {
+			if len(leaves) == limit {
+				break
+			}
+			if err := add(serialLeaves.at(record.Id, uint64(serial))); err != nil {
+				return nil, err
+			}
+		}
+		if batches := record.Turnout.GetBatches(); batches > 0 {
+			if err := add(batchLeaves.at(record.Id, uint64(batches-1))); err != nil {
+				return nil, err
+			}
+		}
+		const beforeSeal, finalAndPayment = 3, 2
+		switch {
+		case record.Sealed != nil:
+			leaves = append(leaves, record.Leaves[beforeSeal])
+		case record.Final != nil:
+			leaves = append(leaves, record.Leaves[len(record.Leaves)-finalAndPayment])
+		}
+		slices.Sort(leaves)
+		return leaves, nil
+	})
+}
+
+// NoteLeaves returns the leaves in which a job's gateways have counted their lines.
+func (s *State) NoteLeaves(job uint64) ([]uint64, error) {
+	return read(s, func(db pebble.Reader) (leaves []uint64, err error) {
+		err = scan(db, noteLeaves.at(job), noteLeaves.at(job+1), func(key, _ []byte) error {
+			leaves = append(leaves, lastNumber(key))
+			return nil
+		})
+		return leaves, err
 	})
 }

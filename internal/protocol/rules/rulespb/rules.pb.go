@@ -33,6 +33,7 @@ type Command struct {
 	//
 	//	*Command_Write
 	//	*Command_Batch
+	//	*Command_Seal
 	//	*Command_Draw
 	//	*Command_Away
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -95,6 +96,15 @@ func (x *Command) GetBatch() *Batch {
 	return nil
 }
 
+func (x *Command) GetSeal() *Seal {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Seal); ok {
+			return x.Seal
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDraw() *Draw {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Draw); ok {
@@ -125,6 +135,10 @@ type Command_Batch struct {
 	Batch *Batch `protobuf:"bytes,2,opt,name=batch,proto3,oneof"`
 }
 
+type Command_Seal struct {
+	Seal *Seal `protobuf:"bytes,9,opt,name=seal,proto3,oneof"`
+}
+
 type Command_Draw struct {
 	Draw *Draw `protobuf:"bytes,3,opt,name=draw,proto3,oneof"`
 }
@@ -136,6 +150,8 @@ type Command_Away struct {
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
+
+func (*Command_Seal) isCommand_Kind() {}
 
 func (*Command_Draw) isCommand_Kind() {}
 
@@ -296,10 +312,12 @@ func (x *Attestation) GetSignature() []byte {
 // Batch acknowledges ballots. Checked: the certificate's signatures, and that
 // the sum matches its digest.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Certificate   *api.Certificate       `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Sum           []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Certificate *api.Certificate       `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Sum         []byte                 `protobuf:"bytes,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	// The ciphertexts of the entries that cannot be counted.
+	Clashing      [][]byte `protobuf:"bytes,4,rep,name=clashing,proto3" json:"clashing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +373,167 @@ func (x *Batch) GetSum() []byte {
 	return nil
 }
 
+func (x *Batch) GetClashing() [][]byte {
+	if x != nil {
+		return x.Clashing
+	}
+	return nil
+}
+
+// Seal shows how gateways' holds on some jobs have ended. A job is sealed once
+// all have. Until then its record keeps the releases, and nothing of the lapses.
+type Seal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*Seal_Job            `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal) Reset() {
+	*x = Seal{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal) ProtoMessage() {}
+
+func (x *Seal) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal.ProtoReflect.Descriptor instead.
+func (*Seal) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Seal) GetJobs() []*Seal_Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Lapses is what a replica tells the others of the gateways that it does not hear.
+type Lapses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Lapses_Entry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapses) Reset() {
+	*x = Lapses{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapses) ProtoMessage() {}
+
+func (x *Lapses) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapses.ProtoReflect.Descriptor instead.
+func (*Lapses) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lapses) GetEntries() []*Lapses_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// Unreleased lists the gateways that a job's seal cut off, and that may still
+// log how many ballots they left in line.
+type Unreleased struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	ExpiresMs int64                  `protobuf:"varint,2,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`
+	// By the job's gateways. A key is empty if that gateway has nothing to log.
+	Keys          [][]byte `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreleased) Reset() {
+	*x = Unreleased{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreleased) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreleased) ProtoMessage() {}
+
+func (x *Unreleased) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreleased.ProtoReflect.Descriptor instead.
+func (*Unreleased) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Unreleased) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Unreleased) GetExpiresMs() int64 {
+	if x != nil {
+		return x.ExpiresMs
+	}
+	return 0
+}
+
+func (x *Unreleased) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // Draw gives jobs their randomness. Checked: each beacon. A job that awaits none
 // is passed over.
 type Draw struct {
@@ -366,7 +545,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +557,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[4]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +570,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Draw) GetEntries() []*Draw_Entry {
@@ -412,7 +591,7 @@ type Away struct {
 
 func (x *Away) Reset() {
 	*x = Away{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +603,7 @@ func (x *Away) String() string {
 func (*Away) ProtoMessage() {}
 
 func (x *Away) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[5]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +616,7 @@ func (x *Away) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Away.ProtoReflect.Descriptor instead.
 func (*Away) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Away) GetSilences() []*Silence {
@@ -460,7 +639,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +651,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[6]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +664,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Silence) GetUntilMs() int64 {
@@ -523,7 +702,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +714,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[7]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +727,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -594,7 +773,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +785,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[8]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +798,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetId() []byte {
@@ -657,6 +836,111 @@ func (x *Answer) GetSigner() []byte {
 	return nil
 }
 
+type Seal_Job struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// One for each of the job's gateways, in their order.
+	Holds         []*api.Hold `protobuf:"bytes,2,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seal_Job) Reset() {
+	*x = Seal_Job{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seal_Job) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seal_Job) ProtoMessage() {}
+
+func (x *Seal_Job) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seal_Job.ProtoReflect.Descriptor instead.
+func (*Seal_Job) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Seal_Job) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Seal_Job) GetHolds() []*api.Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type Lapses_Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       []byte                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Lapse         *api.Lapse             `protobuf:"bytes,2,opt,name=lapse,proto3" json:"lapse,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lapses_Entry) Reset() {
+	*x = Lapses_Entry{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lapses_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lapses_Entry) ProtoMessage() {}
+
+func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lapses_Entry.ProtoReflect.Descriptor instead.
+func (*Lapses_Entry) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Lapses_Entry) GetGateway() []byte {
+	if x != nil {
+		return x.Gateway
+	}
+	return nil
+}
+
+func (x *Lapses_Entry) GetLapse() *api.Lapse {
+	if x != nil {
+		return x.Lapse
+	}
+	return nil
+}
+
 type Draw_Entry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -667,7 +951,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +963,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[9]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +976,7 @@ func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw_Entry.ProtoReflect.Descriptor instead.
 func (*Draw_Entry) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{4, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Draw_Entry) GetJob() uint64 {
@@ -720,7 +1004,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +1016,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +1029,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{7, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -766,10 +1050,11 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xdf\x01\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x91\x02\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
+	"\x04seal\x18\t \x01(\v2\x1a.quorumglass.rules.v1.SealH\x00R\x04seal\x120\n" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x120\n" +
 	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04awayB\x06\n" +
 	"\x04kind\"\x94\x02\n" +
@@ -784,11 +1069,28 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x05write\x18\x03 \x01(\v2\x15.quorumglass.v1.WriteR\x05write\"E\n" +
 	"\vAttestation\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"j\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x86\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\fR\x03sum\"\x8d\x01\n" +
+	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\x7f\n" +
+	"\x04Seal\x122\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x1e.quorumglass.rules.v1.Seal.JobR\x04jobs\x1aC\n" +
+	"\x03Job\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
+	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"\x96\x01\n" +
+	"\x06Lapses\x12<\n" +
+	"\aentries\x18\x01 \x03(\v2\".quorumglass.rules.v1.Lapses.EntryR\aentries\x1aN\n" +
+	"\x05Entry\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\fR\agateway\x12+\n" +
+	"\x05lapse\x18\x02 \x01(\v2\x15.quorumglass.v1.LapseR\x05lapse\"Q\n" +
+	"\n" +
+	"Unreleased\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1d\n" +
+	"\n" +
+	"expires_ms\x18\x02 \x01(\x03R\texpiresMs\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\"\x8d\x01\n" +
 	"\x04Draw\x12:\n" +
 	"\aentries\x18\x01 \x03(\v2 .quorumglass.rules.v1.Draw.EntryR\aentries\x1aI\n" +
 	"\x05Entry\x12\x10\n" +
@@ -828,47 +1130,59 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),         // 0: quorumglass.rules.v1.Command
 	(*Write)(nil),           // 1: quorumglass.rules.v1.Write
 	(*Attestation)(nil),     // 2: quorumglass.rules.v1.Attestation
 	(*Batch)(nil),           // 3: quorumglass.rules.v1.Batch
-	(*Draw)(nil),            // 4: quorumglass.rules.v1.Draw
-	(*Away)(nil),            // 5: quorumglass.rules.v1.Away
-	(*Silence)(nil),         // 6: quorumglass.rules.v1.Silence
-	(*Counters)(nil),        // 7: quorumglass.rules.v1.Counters
-	(*Answer)(nil),          // 8: quorumglass.rules.v1.Answer
-	(*Draw_Entry)(nil),      // 9: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),   // 10: quorumglass.rules.v1.Counters.Loss
-	(*api.SignedWrite)(nil), // 11: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),       // 12: quorumglass.v1.Write
-	(*api.Certificate)(nil), // 13: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),     // 14: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),     // 15: quorumglass.v1.Refusal
-	(*api.Beacon)(nil),      // 16: quorumglass.v1.Beacon
+	(*Seal)(nil),            // 4: quorumglass.rules.v1.Seal
+	(*Lapses)(nil),          // 5: quorumglass.rules.v1.Lapses
+	(*Unreleased)(nil),      // 6: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),            // 7: quorumglass.rules.v1.Draw
+	(*Away)(nil),            // 8: quorumglass.rules.v1.Away
+	(*Silence)(nil),         // 9: quorumglass.rules.v1.Silence
+	(*Counters)(nil),        // 10: quorumglass.rules.v1.Counters
+	(*Answer)(nil),          // 11: quorumglass.rules.v1.Answer
+	(*Seal_Job)(nil),        // 12: quorumglass.rules.v1.Seal.Job
+	(*Lapses_Entry)(nil),    // 13: quorumglass.rules.v1.Lapses.Entry
+	(*Draw_Entry)(nil),      // 14: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),   // 15: quorumglass.rules.v1.Counters.Loss
+	(*api.SignedWrite)(nil), // 16: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),       // 17: quorumglass.v1.Write
+	(*api.Certificate)(nil), // 18: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),     // 19: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),     // 20: quorumglass.v1.Refusal
+	(*api.Hold)(nil),        // 21: quorumglass.v1.Hold
+	(*api.Lapse)(nil),       // 22: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),      // 23: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
 	3,  // 1: quorumglass.rules.v1.Command.batch:type_name -> quorumglass.rules.v1.Batch
-	4,  // 2: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
-	5,  // 3: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	11, // 4: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	2,  // 5: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	12, // 6: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	13, // 7: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	9,  // 8: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	6,  // 9: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	2,  // 10: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	10, // 11: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	14, // 12: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	15, // 13: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	16, // 14: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
+	7,  // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
+	8,  // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
+	16, // 5: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	2,  // 6: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	17, // 7: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	18, // 8: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	12, // 9: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	13, // 10: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	14, // 11: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	9,  // 12: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	2,  // 13: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	15, // 14: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	19, // 15: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	20, // 16: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	21, // 17: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	22, // 18: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	23, // 19: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -879,6 +1193,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 	file_quorumglass_rules_v1_rules_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Write)(nil),
 		(*Command_Batch)(nil),
+		(*Command_Seal)(nil),
 		(*Command_Draw)(nil),
 		(*Command_Away)(nil),
 	}
@@ -888,7 +1203,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,8 @@ const (
 	// smoothing is about how many samples the average remembers.
 	smoothing = 4
 
+	starvedLag = 25 * time.Millisecond
+
 	// A process is swamped when it lags by swampedLag with swampedCrowd waiting,
 	// and for swampedLingers after. A few callers on a slow machine do not swamp
 	// it: their retries would do no harm.
@@ -31,6 +33,7 @@ const (
 // A Meter is safe for concurrent use. It reads zero until it is run.
 type Meter struct {
 	// Crowd counts the goroutines and requests that are waiting for a processor.
+	// Without it the process is never swamped.
 	Crowd func() int
 
 	average atomic.Int64
@@ -40,6 +43,9 @@ type Meter struct {
 
 // Lag returns the recent average wait.
 func (m *Meter) Lag() time.Duration { return time.Duration(m.average.Load()) }
+
+// Starved reports whether the process is short of processor time, whatever the cause.
+func (m *Meter) Starved() bool { return m.Lag() >= starvedLag }
 
 // Swamped reports whether the process is slow because of the crowd that it serves.
 func (m *Meter) Swamped() bool { return m.lingering.Load() > 0 }
@@ -56,7 +62,7 @@ func (m *Meter) Run(ctx context.Context) {
 
 func (m *Meter) note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
-	if m.Lag() >= swampedLag && m.Crowd() >= swampedCrowd {
+	if m.Lag() >= swampedLag && m.Crowd != nil && m.Crowd() >= swampedCrowd {
 		m.lingering.Store(int64(swampedLingers / interval))
 	} else if m.Swamped() {
 		m.lingering.Add(-1)

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Revoke withdraws a pass, in public, so that its voter can be given another. It
+// returns once the log shows that. A pass that has voted is refused as AlreadyVoted,
+// and any after the close as TooLate.
+func (c *Client) Revoke(ctx context.Context, registrar ed25519.PrivateKey, id uint64, serial uint32) error {
+	revoke := &api.Revoke{Job: id, Serials: []uint32{serial}}
+	_, err := c.submit(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}}, func(ctx context.Context, g *gateway, _ [32]byte, _ *api.Outcome) error {
+		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: revoke.Serials})
+		if err != nil {
+			return err
+		}
+		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
+		if err != nil || !slices.Contains(fates.Revoked, serial) {
+			return errNotLogged
+		}
+		return nil
+	})
+	return err
+}
+
+// Revocations fetches, for an audit, the log's proof of the revocations among the
+// serials that a batch skipped. It has no leaves if they had all voted.
+func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (*api.LogProof, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*api.LogProof, error) {
+		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: batch.GetSkipped()})
+		if err != nil {
+			return nil, err
+		}
+		events, err := c.network.Events(response.GetProof())
+		if err != nil {
+			return nil, falseAnswer(err)
+		}
+		revocations := &api.LogProof{Checkpoint: response.Proof.Checkpoint}
+		var explained []uint32
+		for i, event := range events {
+			if event.GetJob() != id {
+				continue
+			}
+			if event.GetRevoked() != nil {
+				revocations.Leaves = append(revocations.Leaves, response.Proof.Leaves[i])
+			}
+			explained = append(explained, event.GetRevoked().GetSerials()...)
+			for _, entry := range records.Counted(event.GetBatch()) {
+				explained = append(explained, entry.GetSerial())
+			}
+		}
+		if slices.ContainsFunc(batch.GetSkipped(), func(serial uint32) bool { return !slices.Contains(explained, serial) }) {
+			return nil, falseAnswer(errors.New("it does not show why a batch skipped a serial"))
+		}
+		return revocations, nil
+	})
+}

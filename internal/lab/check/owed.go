@@ -1,0 +1,108 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+)
+
+// The rule on receipts, in seconds. It is the specification: see docs/promises.md.
+const (
+	// A ballot must be sent earlyBy and so many round trips before the close; or
+	// earlyByIfStruck before it, if its first gateway was under a fault.
+	earlyBy, earlyRoundTrips = 1.0, 4
+	earlyByIfStruck          = 3.0
+	// A chance is leastChance of a working network, and a second more for each
+	// backlogPerSecond ballots that were sent while it did not work.
+	leastChance, backlogPerSecond = 3.0, 2000.0
+	// The network does not yet work for warmUp after a part of it returns.
+	warmUp = 2.0
+)
+
+// owedReceipts checks that every ballot that was owed a receipt got one, and
+// notes how long each voter waited.
+func (j *judge) owedReceipts(p *Poll) {
+	works := intersection(j.able(p), j.someGateway).delayed(warmUp)
+	var lost offenders
+	for _, cast := range p.Casts {
+		if cast.Kind != plan.Valid {
+			continue
+		}
+		if counted, ok := p.Acknowledged[cast.Serial]; ok {
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, max(0, counted.Answered-cast.Scheduled)})
+			continue
+		}
+		if cast.Scheduled < p.Closes-lostAfter {
+			p.ReceiptWaits = append(p.ReceiptWaits, Wait{cast.Scheduled, LostWait})
+		}
+		if cast.Sent < p.Closes {
+			p.Lost++
+		}
+		if j.cameInTime(p, cast) && j.hadItsChance(p, cast, works) {
+			p.LostOwed++
+			lost.add("valid ballots that were owed a receipt and never acknowledged", cast.Serial)
+		}
+	}
+	j.violateAll(p, Receipts, &lost)
+}
+
+// able returns when the ledger had a quorum and the poll a threshold of live members.
+func (j *judge) able(p *Poll) spans {
+	return intersection(j.quorum, j.anyOf(p.Group.Threshold, p.Record.Committee))
+}
+
+func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
+	if j.FirstGatewayStruck(cast) {
+		return cast.Sent <= p.Closes-earlyByIfStruck
+	}
+	roundTrip := j.plan.Workload.Network.RoundTripMs / 1000
+	return cast.WasInLine() || cast.Sent <= p.Closes-earlyBy-earlyRoundTrips*roundTrip
+}
+
+func (j *judge) hadItsChance(p *Poll, cast history.Cast, works spans) bool {
+	window := Span{cast.Sent, p.sealsBy()}
+	worksForIt := intersection(works, spans{{-forever, j.strandedAt(p, cast)}})
+	if worksForIt.covers(window) {
+		return true
+	}
+	// Those that were sent earlier in the same outage are ahead of it in line.
+	var backlog int
+	for _, outage := range works.complement() {
+		if outage.To > window.From {
+			backlog += j.sentIn(Span{outage.From, min(outage.To, window.To)})
+		}
+	}
+	return worksForIt.within(window) >= leastChance+float64(backlog)/backlogPerSecond
+}
+
+// strandedAt returns when the network stopped working for a ballot for good: when
+// every gateway, or two that had it in line, had been under a fault near the close.
+func (j *judge) strandedAt(p *Poll, cast history.Cast) float64 {
+	struckAt := func(gateway string) float64 { return j.troubled[gateway].next(p.Closes - earlyByIfStruck) }
+	every := -forever
+	for gateway := range j.troubled {
+		every = max(every, struckAt(gateway))
+	}
+	holders := []float64{forever, forever}
+	for _, try := range cast.Tries {
+		if try.InLine != nil {
+			holders = append(holders, max(*try.InLine, struckAt(try.Gateway)))
+		}
+	}
+	slices.Sort(holders)
+	return min(every, holders[1])
+}
+
+// sentIn counts the submissions, to any poll, that were first sent in a span.
+func (j *judge) sentIn(span Span) int {
+	if j.sendings == nil {
+		for _, cast := range j.history.Casts {
+			j.sendings = append(j.sendings, cast.Sent)
+		}
+		slices.Sort(j.sendings)
+	}
+	from, _ := slices.BinarySearch(j.sendings, span.From)
+	to, _ := slices.BinarySearch(j.sendings, span.To)
+	return max(0, to-from)
+}

@@ -1,0 +1,74 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+)
+
+// These are in seconds.
+const (
+	// A poll takes batches for half of its decryption window, and no more than maxGrace.
+	maxGrace = 300.0
+	// The seal is due so long after the last thing that could hold it up.
+	sealWithin, sealWithinIfStruck = 2.0, 4.0
+	// A machine is overloaded when this share of its cores is busy, in a sample
+	// that ends no more than sampleSlack from the time in question.
+	saturated, sampleSlack = 0.9, 1.0
+)
+
+// sealsBy returns when the poll is sealed whatever its gateways say: the close + G.
+func (p *Poll) sealsBy() float64 { return p.Closes + min(p.Group.Windows.Decrypt/2, maxGrace) }
+
+// sealDue returns when the poll should have been sealed.
+func (j *judge) sealDue(p *Poll) float64 {
+	settled := p.Closes
+	for _, cast := range p.Acknowledged {
+		settled = max(settled, cast.Answered)
+	}
+	able := j.able(p)
+	due := able.firstStretch(settled, sealWithin)
+	for _, troubled := range j.troubled {
+		if troubled.touches(Span{p.Closes, due}) {
+			return min(able.firstStretch(settled, sealWithinIfStruck), p.sealsBy())
+		}
+	}
+	return min(due, p.sealsBy())
+}
+
+// seal checks that a poll with a key was sealed, not before its close, and was
+// cut short only for a reason.
+func (j *judge) seal(p *Poll) {
+	switch r := p.Record; {
+	case r.Keyed == nil:
+	case r.Sealed == nil:
+		if r.Closed != nil || r.Failure == tooFewBallots {
+			j.violateIn(p, Timeliness, "stopped taking ballots, and has no seal")
+		}
+	case *r.Sealed < p.Closes-tolerance:
+		j.violateIn(p, Timeliness, "was sealed at %.3f s, before its closing time of %.3f s", *r.Sealed, p.Closes)
+	case r.CutShort && !j.faultedBeforeSeal(p) && !j.overloaded(p):
+		j.violateIn(p, Receipts, "was cut short, with no fault and no overload")
+	}
+}
+
+// faultedBeforeSeal reports whether a replica, a gateway or a member of the poll
+// was under a fault between its request and its seal.
+func (j *judge) faultedBeforeSeal(p *Poll) bool {
+	life := Span{p.Record.Requested, *p.Record.Sealed}
+	return slices.ContainsFunc(j.history.Run.Nodes, func(node history.Node) bool {
+		serves := node.Kind != history.Operator || slices.Contains(p.Record.Committee, node.Name)
+		return serves && union(j.struck(node.Name, anyFault), j.troubled[node.Name]).touches(life)
+	})
+}
+
+// overloaded reports whether some machine's cores were all in use between the
+// poll's close and its seal, or one of its voters found a line full.
+func (j *judge) overloaded(p *Poll) bool {
+	busy := slices.ContainsFunc(j.history.Samples, func(s history.Sample) bool {
+		return s.Busy >= saturated && s.At >= p.Closes-sampleSlack && s.At <= *p.Record.Sealed+sampleSlack
+	})
+	return busy || slices.ContainsFunc(p.Casts, func(cast history.Cast) bool {
+		return slices.ContainsFunc(cast.Tries, func(try history.Try) bool { return try.Refusal == overloaded })
+	})
+}

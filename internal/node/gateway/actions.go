@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/pieces"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// step gives the lines an event, and starts what comes of it. The time is read under
+// the lock, so no ballot can arrive in time for a poll that has been released.
+func (g *gateway) step(event func(now time.Time)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.ledger.Now()
+	event(now)
+	for _, action := range g.lines.Actions() {
+		g.start(action)
+	}
+	if wake := g.lines.Wake(); !wake.IsZero() && !wake.Equal(g.wake) {
+		g.wake = wake
+		g.timer.Reset(wake.Sub(now))
+	}
+}
+
+func (g *gateway) tick() {
+	g.step(func(now time.Time) {
+		g.wake = time.Time{}
+		g.lines.Tick(now)
+	})
+}
+
+// start needs g.mu held, and does not wait. A poll stays for as long as it has work under way.
+func (g *gateway) start(action line.Action) {
+	switch a := action.(type) {
+	case line.Prepare:
+		go g.prepare(g.polls[a.Batch.Poll], a.Batch)
+	case line.Ask:
+		go g.ask(a.Batch, a.Member)
+	case line.Submit:
+		go g.submit(a, workOf(a.Batch).request(a))
+	case line.LookUp:
+		go g.lookUp(a)
+	case line.Answer:
+		p := placeOf(a.Ballot)
+		p.proof, p.err = a.Proof, a.Err
+		close(p.answered)
+	case line.Release:
+		g.release(g.polls[a.Poll], a.TurnedAway)
+	case line.Sealed:
+		if g.cutOff(g.polls[a.Poll], a.Seal) {
+			go g.countLine(a)
+		}
+	}
+}
+
+// work is what the gateway keeps with a prepared batch. It is the batch's Tag.
+type work struct {
+	poll      *poll
+	ballots   [][]byte
+	statement ballot.Batch
+	id        bfv.Digest
+	sum       []byte
+	// signatures is by member, and guarded by gateway.mu.
+	signatures map[int][]byte
+}
+
+func workOf(b *line.Batch) *work { return b.Tag.(*work) }
+
+// prepare checks the proofs here, so that a bad ballot cannot spoil other voters' batch.
+func (g *gateway) prepare(p *poll, b *line.Batch) {
+	crypto, _ := p.crypto() // it has checked these ballots' signatures
+	w := &work{poll: p, signatures: map[int][]byte{}}
+	verdicts := make([]error, len(b.Ballots))
+	var valid []*ballot.Ballot
+	for i, queued := range b.Ballots {
+		signed := placeOf(queued).signed
+		verified, err := crypto.VerifyProof(signed)
+		verdicts[i] = records.Refusal(err)
+		if err == nil {
+			valid, w.ballots = append(valid, verified), append(w.ballots, signed.Data)
+		}
+	}
+	if valid != nil {
+		statement, sum, err := crypto.NewBatch(valid)
+		if err != nil {
+			panic(err) // a lane's batches have distinct serials, and are not too long
+		}
+		spec := p.record.Spec()
+		statement.PiecesRoot = pieces.Root(w.ballots, int(spec.Committee), int(spec.Threshold))
+		w.statement, w.id, w.sum = statement, statement.ID(), sum.Bytes()
+	}
+	g.step(func(now time.Time) {
+		b.Tag = w
+		g.lines.Prepared(now, b, verdicts)
+	})
+}
+
+func (g *gateway) ask(b *line.Batch, member int) {
+	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
+	defer cancel()
+	w := workOf(b)
+	operator := w.poll.record.Drawn.Committee[member-1].Operator
+	signature, err := g.members.Certify(ctx, operator, b.Poll, w.ballots)
+	if err == nil && !ballot.VerifyBatchSignature(operator, w.id, signature) {
+		err = errors.New("its signature is not of this batch")
+	}
+	if err != nil {
+		g.metrics.unsigned.Inc()
+		g.log.Debug("member did not sign", "poll", b.Poll, "member", member, "err", err)
+	}
+	g.step(func(now time.Time) {
+		if err == nil {
+			w.signatures[member] = signature
+		}
+		g.lines.Signed(now, b, member, err)
+	})
+}
+
+func (w *work) request(a line.Submit) *api.SubmitBatchRequest {
+	var signatures []ballot.Signature
+	for _, member := range a.Signers {
+		signatures = append(signatures, ballot.Signature{Member: member, Bytes: w.signatures[member]})
+	}
+	request := &api.SubmitBatchRequest{Job: a.Batch.Poll, Certificate: records.Certificate(w.statement, signatures), Sum: w.sum}
+	for _, b := range a.Clashing {
+		request.Clashing = append(request.Clashing, placeOf(b).signed.Ciphertext)
+	}
+	return request
+}
+
+func (g *gateway) submit(a line.Submit, request *api.SubmitBatchRequest) {
+	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
+	defer cancel()
+	if a.Try > 0 { // the first goes to the leader
+		ctx = hedge.Prefer(ctx, uint64(a.Try))
+	}
+	response, err := g.ledger.SubmitBatch(ctx, request)
+	fates, err := g.fates(request.Job, response.GetProof(), nil, err)
+	if err == nil {
+		g.metrics.batchSize.Observe(float64(len(request.Certificate.Entries)))
+	} else {
+		g.metrics.refused.Inc()
+	}
+	g.step(func(now time.Time) { g.lines.Submitted(now, a.Batch, fates, err) })
+}
+
+func (g *gateway) lookUp(a line.LookUp) {
+	ctx, cancel := context.WithTimeout(hedge.Prefer(g.ctx, a.Poll+uint64(a.Try)), callTimeout)
+	defer cancel()
+	response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: a.Poll, Serials: a.Serials})
+	fates, err := g.fates(a.Poll, response.GetProof(), response.GetSerials(), err)
+	g.step(func(now time.Time) { g.lines.LookedUp(now, a.Poll, fates, err) })
+}
+
+// fates checks the ledger's answer, unless the call has failed.
+func (g *gateway) fates(id uint64, proof *api.LogProof, serials []byte, err error) (*evidence.Fates, error) {
+	if err != nil {
+		return nil, err
+	}
+	fates, err := g.network.Fates(id, proof, serials)
+	if err != nil {
+		return nil, g.unproved(id, err)
+	}
+	return fates, nil
+}
+
+// countLine logs how many voters a seal left in line.
+func (g *gateway) countLine(a line.Sealed) {
+	g.log.Warn("a poll was sealed without this gateway's release", "poll", a.Poll, "left_in_line", a.Left)
+	count := &api.Write{Action: &api.Write_CountLine{CountLine: &api.CountLine{Job: a.Poll, Ballots: a.Left}}}
+	for try := range uint64(len(g.genesis.Replicas)) {
+		_, err := g.ledger.Write(hedge.Prefer(g.ctx, try), g.identity, count, nil)
+		if err == nil {
+			return
+		}
+	}
+	g.log.Warn("could not log the count of a line", "poll", a.Poll)
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// maxHoldCalls is how many messages with releases may be on their way to one replica.
+// Later releases wait, and so go together.
+const maxHoldCalls = 4
+
+// A holder keeps this gateway in touch with one replica. While the replicas hear
+// from it, they seal none of its polls that it has not released.
+type holder struct {
+	*gateway
+	replica int
+	dialer  transport.Dialer
+	news    chan struct{}
+	calls   slots
+
+	own sync.Mutex
+	// link is the connection that answered last, and heard when it did.
+	link   *http.Client
+	heard  time.Time
+	unsent map[uint64]*api.Release
+}
+
+func newHolder(g *gateway, replica int, dialer transport.Dialer) *holder {
+	return &holder{
+		gateway: g, replica: replica, dialer: dialer,
+		news: make(chan struct{}, 1), calls: make(slots, maxHoldCalls), unsent: map[uint64]*api.Release{},
+	}
+}
+
+// release signs a poll's release, and sends it to every replica. It needs g.mu held.
+func (g *gateway) release(p *poll, turnedAway uint32) {
+	if !p.open() || p.ended {
+		return
+	}
+	p.release = g.seals.Release(g.identity, p.record, turnedAway, p.since)
+	for _, h := range g.holders {
+		h.queue(p)
+		sleep.Wake(h.news)
+	}
+}
+
+func (h *holder) queue(p *poll) {
+	h.own.Lock()
+	defer h.own.Unlock()
+	h.unsent[p.id] = p.release
+}
+
+func (h *holder) run() {
+	ticker := time.NewTicker(heartbeat)
+	defer ticker.Stop()
+	go h.call(h.dial(), h.take())
+	for {
+		select {
+		case <-h.ctx.Done():
+			return
+		case <-ticker.C:
+			go h.call(h.liveLink(), h.take())
+		case <-h.news:
+			h.sendNews()
+		}
+	}
+}
+
+func (h *holder) sendNews() {
+	if !h.calls.try() {
+		return // the next call to return will bring us back
+	}
+	request := h.take()
+	if request.Released == nil {
+		h.calls.release()
+		return
+	}
+	go func() {
+		h.call(h.liveLink(), request)
+		h.calls.release()
+		sleep.Wake(h.news)
+	}()
+	sleep.Wake(h.news) // there may be more than one message takes
+}
+
+func (h *holder) dial() *http.Client {
+	return h.dialer.Client(ed25519.PublicKey(h.genesis.Replicas[h.replica].Key))
+}
+
+// liveLink dials anew if the replica has missed a turn, since a power cut closes no
+// connection. The earlier tries go on, and whichever answers is kept.
+func (h *holder) liveLink() *http.Client {
+	h.own.Lock()
+	defer h.own.Unlock()
+	if time.Since(h.heard) > heartbeat*3/2 {
+		return h.dial()
+	}
+	return h.link
+}
+
+// take forgets the releases that it returns. If they are lost, the replica asks again.
+func (h *holder) take() *api.KeepHoldsRequest {
+	h.own.Lock()
+	defer h.own.Unlock()
+	request := new(api.KeepHoldsRequest)
+	for id, release := range h.unsent {
+		if len(request.Released) < seal.MaxReleases {
+			request.Released = append(request.Released, &api.KeepHoldsRequest_Released{Job: id, Release: release})
+			delete(h.unsent, id)
+		}
+	}
+	return request
+}
+
+func (h *holder) call(link *http.Client, request *api.KeepHoldsRequest) {
+	ctx, cancel := context.WithTimeout(h.ctx, unreadyAfter)
+	defer cancel()
+	client := apiconnect.NewLedgerServiceClient(link, h.relayed.Pool.URL(h.replica), rpc.ClientOptions())
+	response, err := client.KeepHolds(ctx, request)
+	h.keep(link, err == nil)
+	if len(response.GetAwaited()) == 0 {
+		return
+	}
+	h.step(func(time.Time) {
+		for _, id := range response.Awaited[:min(len(response.Awaited), seal.MaxReleases)] {
+			p, _ := h.seek(id, maxSought)
+			if p.open() && p.release != nil {
+				h.queue(p)
+			}
+		}
+	})
+}
+
+// keep holds on to a link that has answered, and lets go of the one that it displaces.
+func (h *holder) keep(link *http.Client, answered bool) {
+	h.own.Lock()
+	defer h.own.Unlock()
+	spare := link
+	if answered {
+		spare, h.link, h.heard = h.link, link, time.Now()
+	}
+	if spare != nil && spare != h.link {
+		spare.CloseIdleConnections()
+	}
+}

@@ -1,0 +1,249 @@
+package line
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// forever is patience that only an event can end.
+const forever = 24 * time.Hour
+
+// A Batch is some ballots on their way through the members to the ledger.
+type Batch struct {
+	Poll uint64
+	// Ballots are by rising serial. Prepared takes out those whose proofs fail.
+	Ballots []*Ballot
+	// Tag is the driver's.
+	Tag any
+
+	lane         *lane
+	stage        stage
+	began, since time.Time // the batch, and its present stage
+
+	race    hedge.Race
+	asked   []time.Time // by seat; zero unless an answer is awaited
+	signers []int
+	// crowded has the serials for which some member has no more room in shared batches.
+	crowded []uint32
+
+	// suspects are the serials that a replica has said, with no proof, to have voted.
+	suspects []uint32
+	tries    int
+	retryAt  time.Time
+}
+
+type stage int
+
+const (
+	preparing stage = iota
+	certifying
+	certified
+	submitting
+	gone
+)
+
+func newBatch(now time.Time, l *lane, ballots []*Ballot) *Batch {
+	slices.SortFunc(ballots, func(a, b *Ballot) int { return cmp.Compare(a.Serial, b.Serial) })
+	return &Batch{Poll: l.ID, Ballots: ballots, lane: l, began: now, asked: make([]time.Time, l.Members)}
+}
+
+// Prepared reports the verdict on each of a batch's proofs, in order.
+func (ls *Lines) Prepared(now time.Time, b *Batch, verdicts []error) {
+	ls.working--
+	var valid []*Ballot
+	for i, ballot := range b.Ballots {
+		if verdicts[i] == nil {
+			valid = append(valid, ballot)
+		} else {
+			b.lane.answer(ballot, nil, verdicts[i])
+		}
+	}
+	b.Ballots, b.stage = valid, certifying
+	// A threshold is more than half, so while none of those asked has signed, the
+	// others are too few to help. Patience begins with the first signature.
+	b.race = hedge.Race{Want: b.lane.Threshold, Patience: forever, LeastPause: pause, LongestPause: slow}
+	b.race.Enter(b.lane.committee.order(now)...)
+	ls.advance(now, b.lane)
+}
+
+// Signed reports a member's signature, which the driver has checked, or its failure.
+// The ballots are valid, so a refusal is the member's failure whatever it claims.
+func (ls *Lines) Signed(now time.Time, b *Batch, member int, err error) {
+	l, took := b.lane, now.Sub(b.asked[member-1])
+	b.asked[member-1] = time.Time{}
+	l.committee.answered(now, member, len(b.Ballots), took, err)
+	refusal, _ := errors.AsType[*api.Refusal](err)
+	switch {
+	case err == nil:
+		b.sign(now, member, took)
+		l.revive(member)
+	case refusal.GetReason() == api.Reason_REASON_OVERLOADED && len(refusal.Serials) > 0 && len(b.Ballots) > 1:
+		b.crowded = append(b.crowded, refusal.Serials[:min(len(refusal.Serials), len(b.Ballots))]...)
+		b.race.Drop(member)
+	default:
+		b.race.Failed(member, now)
+	}
+	ls.advance(now, l)
+}
+
+// sign counts a signature. A member is slow if it is long behind the last of its
+// fellows, so a committee that is far away or busy is not sent every batch n times.
+func (b *Batch) sign(now time.Time, member int, took time.Duration) {
+	if b.stage != certifying {
+		return
+	}
+	b.signers = append(b.signers, member)
+	b.race.Answered(member)
+	b.race.Patience = pause + max(took, b.lane.committee.typical)
+	done := len(b.signers) == b.lane.Threshold
+	for seat, asked := range b.asked {
+		if !asked.IsZero() {
+			b.race.Asked(seat+1, now)
+			b.lane.committee.seats[seat].behind = b.lane.committee.seats[seat].behind || done
+		}
+	}
+	if done {
+		slices.Sort(b.signers)
+		b.stage, b.since = certified, now
+	}
+}
+
+// Submitted reports the ledger's answer to a batch: what its proof shows, or a refusal.
+func (ls *Lines) Submitted(now time.Time, b *Batch, fates *evidence.Fates, err error) {
+	l := b.lane
+	if err == nil {
+		l.learn(fates)
+		ls.noteWait(now, b.began)
+	}
+	if b.stage == submitting {
+		b.stage = certified
+		b.doubt(now, err)
+	}
+	ls.advance(now, l)
+}
+
+// doubt takes a refusal as a hint. If it names new clashes, the same certificate goes
+// again at once with their ciphertexts. Otherwise the log is asked, and another replica.
+func (b *Batch) doubt(now time.Time, err error) {
+	if !slices.ContainsFunc(b.Ballots, (*Ballot).live) {
+		return
+	}
+	refusal, _ := errors.AsType[*api.Refusal](err)
+	before := len(b.clashing())
+	if refusal.GetReason() == api.Reason_REASON_ALREADY_VOTED {
+		b.suspects = refusal.Serials
+	}
+	if after := len(b.clashing()); after > before && 2*after <= len(b.Ballots) {
+		return
+	}
+	b.suspects = nil
+	b.tries++
+	b.retryAt = now.Add(min(time.Duration(b.tries)*pause, slow))
+	b.lane.lookNow = b.lane.lookNow || !api.ReasonOf(err).Retryable()
+}
+
+// clashing returns the ballots that the ledger is expected to skip.
+func (b *Batch) clashing() (clashing []*Ballot) {
+	for _, ballot := range b.Ballots {
+		if !ballot.live() || slices.Contains(b.suspects, ballot.Serial) {
+			clashing = append(clashing, ballot)
+		}
+	}
+	return clashing
+}
+
+func (b *Batch) advance(now time.Time) {
+	switch l := b.lane; {
+	case b.stage == preparing:
+	case !b.viable():
+		b.dissolve()
+	case b.stage == certifying:
+		b.ask(now)
+	case b.stage == certified && !now.Before(b.retryAt):
+		b.stage = submitting
+		l.lines.act(Submit{b, b.signers, b.clashing(), b.tries})
+		fallthrough
+	default:
+		l.lines.noteWait(now, b.since)
+		l.wakeAt(now, b.retryAt)
+		l.wakeAt(now, b.since.Add(slow))
+	}
+}
+
+// viable reports whether the ledger could take the batch, by all that is proved: its
+// new ballots must fit the poll's weight, and be no fewer than the rest.
+func (b *Batch) viable() bool {
+	live, room := 0, b.lane.room
+	for _, ballot := range b.Ballots {
+		if !ballot.live() {
+			continue
+		}
+		if ballot.Weight > room {
+			return false
+		}
+		live, room = live+1, room-ballot.Weight
+	}
+	crowdedOut := b.stage == certifying && b.crowded != nil && b.within() < b.lane.Threshold
+	return live > 0 && 2*live >= len(b.Ballots) && !crowdedOut
+}
+
+// within counts the members that have signed the batch, or are there and still may.
+func (b *Batch) within() int {
+	n := b.race.Left()
+	for seat, s := range b.lane.committee.seats {
+		if !s.connected && !slices.Contains(b.signers, seat+1) {
+			n--
+		}
+	}
+	return n
+}
+
+// dissolve sends a batch's live ballots back to the head of the queue.
+func (b *Batch) dissolve() {
+	l := b.lane
+	var back []*Ballot
+	for _, ballot := range b.Ballots {
+		if ballot.live() {
+			// Members keep room for each serial alone, which nobody else can use up.
+			ballot.state, ballot.alone = queued, ballot.alone || slices.Contains(b.crowded, ballot.Serial)
+			back = append(back, ballot)
+		}
+	}
+	if back != nil {
+		l.queue, l.lastBatch = append(back, l.queue...), time.Time{}
+	}
+	b.stage = gone
+	l.batches = slices.DeleteFunc(l.batches, func(other *Batch) bool { return other == b })
+}
+
+// ask sends the batch to only t members, since each must check and store it, and to
+// another for each that fails or is slow. A slow member's signature still counts.
+func (b *Batch) ask(now time.Time) {
+	l := b.lane
+	if b.within() < l.Threshold {
+		return // the few would store it for nothing
+	}
+	// Only the oldest batch goes again and again to members that fail.
+	oldest := l.batches[slices.IndexFunc(l.batches, func(other *Batch) bool { return other.stage == certifying })] == b
+	for {
+		member, ok := b.race.Next(now)
+		if !ok {
+			break
+		}
+		seat := &l.committee.seats[member-1]
+		if !seat.connected || (!oldest && seat.failedAt.After(b.began)) {
+			b.race.Failed(member, now)
+			continue
+		}
+		seat.load += len(b.Ballots)
+		b.asked[member-1] = now
+		l.lines.act(Ask{b, member})
+	}
+	l.wakeAt(now, b.race.Wake(now))
+}

@@ -1,0 +1,208 @@
+package line
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// maxLookedUp is the most serials that the ledger takes in one question.
+const maxLookedUp = 4096
+
+// known is what cosigned leaves have shown of a poll. It lags behind the log.
+type known struct {
+	// spent has the serials that have voted or are revoked.
+	spent serialSet
+	room  uint64 // the weight that is left
+	ended bool
+	// counted is set once the poll has ended, and hindrance says what was down then.
+	counted   serialSet
+	hindrance string
+}
+
+// lookUps is a lane's questions to the ledger, of which one at a time is under way.
+type lookUps struct {
+	looking, lookNow bool
+	asked            []*Ballot
+	lastLook         time.Time
+	looks, idleLooks int
+	lookFailed       bool
+	toldOfEnd        bool
+}
+
+type serialSet []byte
+
+func (s serialSet) has(serial uint32) bool {
+	return int(serial/8) < len(s) && s[serial/8]>>(serial%8)&1 == 1
+}
+
+func (s *serialSet) add(serial uint32) {
+	*s = append(*s, make([]byte, max(0, int(serial/8)+1-len(*s)))...)
+	(*s)[serial/8] |= 1 << (serial % 8)
+}
+
+// Ended passes on a replica's word that a poll takes no more ballots. The lane asks
+// for proof if somebody is waiting, or if the seal is said to have cut this gateway off.
+func (ls *Lines) Ended(now time.Time, poll uint64, cutOff bool) {
+	l := ls.lane(poll)
+	if !l.toldOfEnd && !l.ended {
+		l.toldOfEnd, l.lookNow = true, cutOff || l.waiting > 0
+	}
+	ls.advance(now, l)
+}
+
+// lookUp asks after the ballots that have waited long, or that cannot be counted from here.
+func (l *lane) lookUp(now time.Time) {
+	for len(l.ballots) > 0 && l.ballots[0].state == answered {
+		l.ballots[0] = nil
+		l.ballots = l.ballots[1:]
+	}
+	if l.looking || (len(l.ballots) == 0 && !l.lookNow) {
+		return
+	}
+	if !l.lookNow {
+		due := slices.MaxFunc([]time.Time{l.lastLook, l.ballots[0].arrived}, time.Time.Compare).Add(slow)
+		l.wakeAt(now, due)
+		if now.Before(due) {
+			return
+		}
+	}
+	l.ballots = slices.DeleteFunc(l.ballots, func(b *Ballot) bool { return b.state == answered })
+	l.copies = slices.DeleteFunc(l.copies, func(b *Ballot) bool { return b.state != standby })
+	l.looking, l.lookNow, l.asked = true, false, nil
+	var serials []uint32
+	// The settled go first, since nothing else can answer them.
+	for _, live := range []bool{false, true} {
+		for _, b := range l.ballots {
+			if b.live() == live && len(serials) < maxLookedUp {
+				l.asked, serials = append(l.asked, b), append(serials, b.Serial)
+			}
+		}
+	}
+	l.looks++
+	l.lines.act(LookUp{l.ID, serials, l.looks})
+}
+
+// LookedUp reports what the answer to a LookUp proves, or that there was none.
+func (ls *Lines) LookedUp(now time.Time, poll uint64, fates *evidence.Fates, err error) {
+	l := ls.lane(poll)
+	asked, waiting, room := l.asked, l.waiting, l.room
+	l.looking, l.asked, l.lastLook, l.lookFailed = false, nil, now, err != nil
+	defer ls.advance(now, l)
+	if api.ReasonOf(err) == api.Reason_REASON_GONE && l.closed {
+		// That claims nothing of the ballot, so it needs no proof.
+		for _, b := range asked {
+			if !b.inLine {
+				l.answer(b, nil, err)
+			}
+		}
+	}
+	if err != nil {
+		return
+	}
+	l.learn(fates)
+	l.idleLooks++
+	if l.room < room {
+		l.idleLooks = 0
+	}
+	// An answer is cut off at some length, so one that told something may not have told all.
+	if l.waiting < waiting {
+		l.lookNow = l.lookNow || slices.ContainsFunc(asked, func(b *Ballot) bool { return b.state == settled && l.spent.has(b.Serial) })
+		return
+	}
+	for _, b := range asked {
+		if b.inLine && b.Weight > l.room && !l.spent.has(b.Serial) {
+			l.answer(b, nil, api.Refuse(api.Reason_REASON_OVER_WEIGHT, "poll %d has no room left for this ballot's weight", l.ID))
+		}
+	}
+}
+
+// learn answers every ballot that some leaves decide.
+func (l *lane) learn(fates *evidence.Fates) {
+	for _, batch := range fates.Batches {
+		l.learnBatch(batch)
+	}
+	for _, serial := range fates.Revoked {
+		l.spent.add(serial)
+		for _, b := range l.places[serial] {
+			l.answer(b, nil, api.Refuse(api.Reason_REASON_REVOKED, "the organiser of poll %d has withdrawn the pass of voter %d", l.ID, serial))
+		}
+	}
+	if fates.Ended && !l.ended {
+		l.end(fates)
+	}
+}
+
+func (l *lane) learnBatch(batch evidence.ProvedBatch) {
+	l.room = min(l.room, l.MaxWeight-batch.TotalWeight)
+	for _, entry := range records.Counted(batch.Batch) {
+		l.spent.add(entry.Serial)
+		for _, b := range l.places[entry.Serial] {
+			if bytes.Equal(b.Digest[:], entry.BallotDigest) {
+				l.answer(b, batch.Proof, nil)
+				continue
+			}
+			l.answer(b, nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
+				"voter %d of poll %d has cast another ballot, and the first one counts", b.Serial, l.ID))
+		}
+	}
+	for _, serial := range batch.Skipped {
+		l.spent.add(serial)
+		for _, b := range l.places[serial] {
+			l.settle(b)
+			l.lookNow = true
+		}
+	}
+}
+
+func (l *lane) end(fates *evidence.Fates) {
+	l.ended, l.closed, l.counted, l.hindrance = true, true, fates.Counted, l.whatIsDown(fates)
+	var left serialSet
+	var voters uint32
+	for _, b := range slices.Clone(l.ballots) {
+		if b.live() && !l.counted.has(b.Serial) && !left.has(b.Serial) {
+			left.add(b.Serial)
+			voters++
+		}
+		l.conclude(b)
+	}
+	if fates.Sealed != nil {
+		l.lines.act(Sealed{l.ID, fates.Sealed, voters})
+	}
+}
+
+func (l *lane) whatIsDown(fates *evidence.Fates) string {
+	atLedger := slices.ContainsFunc(l.batches, func(b *Batch) bool { return b.stage >= certified })
+	switch there := l.committee.connected(); {
+	case fates.Sealed == nil:
+		return "the poll was called off"
+	case atLedger || l.lookFailed:
+		return "this gateway could not reach the ledger"
+	case there < l.Threshold:
+		return fmt.Sprintf("only %d members of its committee were in touch, and it takes %d", there, l.Threshold)
+	case len(l.batches) > 0:
+		return "too few members of its committee answered"
+	}
+	return "this gateway was stopped or overloaded"
+}
+
+// conclude answers a ballot of a poll that has ended, unless its serial was counted:
+// then it may be the very ballot that was, and only that batch's leaf can tell.
+func (l *lane) conclude(b *Ballot) {
+	switch {
+	case b.state == answered:
+	case l.counted.has(b.Serial):
+		l.spent.add(b.Serial)
+		l.settle(b)
+		l.lookNow = true
+	case b.inLine:
+		l.answer(b, nil, api.Refuse(api.Reason_REASON_NOT_COUNTED, "this ballot was in line for poll %d, but could not be counted: %s", l.ID, l.hindrance))
+	default:
+		l.answer(b, nil, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed, and this ballot was not counted", l.ID))
+	}
+}

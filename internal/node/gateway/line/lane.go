@@ -1,0 +1,305 @@
+package line
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+const (
+	// placesPerSerial leaves a voter room to mend a ballot whose proof fails.
+	placesPerSerial = 2
+	// A lane sends a part-filled batch only while fewer than few are under way.
+	few         = 3
+	maxUnderWay = 16
+	// A copy stands by for at most so many look-ups that show its poll standing still.
+	maxIdleLooks = 3
+)
+
+// A Ballot is one whose pass and signature hold. Its proof is not yet checked.
+type Ballot struct {
+	Serial uint32
+	Weight uint64
+	Digest [32]byte
+	// Copy is set if its voter says that it is in line at another gateway too.
+	Copy bool
+	// Tag is the driver's.
+	Tag any
+
+	arrived time.Time
+	state   state
+	inLine  bool // it came in time, with a serial that could still vote
+	alone   bool // it must have a batch to itself
+}
+
+// InLine reports whether the ballot was given a place in line. If not, it only waits to be told its fate.
+func (b *Ballot) InLine() bool { return b.inLine }
+
+type state int
+
+const (
+	// A ballot in these states holds its poll.
+	second  state = iota // behind another ballot with its serial
+	standby              // a copy that leaves the work to the other gateway for now
+	queued
+	batched
+
+	// In these it does not.
+	settled // it cannot be counted from here, and waits to be told why
+	answered
+)
+
+func (b *Ballot) live() bool { return b.state < settled }
+
+// A lane carries one poll's ballots.
+type lane struct {
+	Poll
+	lines     *Lines
+	committee committee
+
+	// Ballots that have moved on are taken out of these lists only now and then.
+	ballots, queue, copies []*Ballot
+	places                 map[uint32][]*Ballot
+	batches                []*Batch
+	// waiting counts the ballots in places. Holding counts the live ones, and those
+	// that have arrived in time and are yet to be admitted.
+	waiting, holding int
+
+	closed, released    bool
+	turnedAway          uint32
+	lastBatch, dueSince time.Time
+	wake                time.Time
+
+	known
+	lookUps
+}
+
+func newLane(ls *Lines, poll Poll) *lane {
+	return &lane{
+		Poll:      poll,
+		lines:     ls,
+		committee: committee{seats: make([]seat, poll.Members)},
+		places:    map[uint32][]*Ballot{},
+		known:     known{room: poll.MaxWeight},
+	}
+}
+
+// Arrive notes a ballot's last byte, before any work is done on it, and reports
+// whether that was in time. Admit or Reject must follow, and be told so.
+func (ls *Lines) Arrive(now time.Time, poll uint64) (timely bool) {
+	l := ls.lane(poll)
+	if l.closed || !now.Before(l.Closes) {
+		return false
+	}
+	l.holding++
+	return true
+}
+
+// Reject is for an arrival whose pass or signature does not hold.
+func (ls *Lines) Reject(now time.Time, poll uint64, timely bool) {
+	l := ls.lane(poll)
+	if timely {
+		l.holding--
+	}
+	ls.advance(now, l)
+}
+
+// Admit gives a ballot a place, where it stays until it is answered. If the same
+// ballot has one already, it returns that one.
+func (ls *Lines) Admit(now time.Time, poll uint64, timely bool, b *Ballot) (*Ballot, error) {
+	l := ls.lane(poll)
+	defer ls.Reject(now, poll, timely) // it is no longer an arrival, whatever comes of it
+	others := l.places[b.Serial]
+	if at := slices.IndexFunc(others, func(other *Ballot) bool { return other.Digest == b.Digest }); at >= 0 {
+		return l.readmit(others[at], timely, b.Copy), nil
+	}
+	switch {
+	case len(others) >= placesPerSerial:
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "voter %d already has %d other ballots in line", b.Serial, placesPerSerial)
+	case l.waiting >= ls.config.Capacity-ls.places:
+		if timely {
+			l.turnedAway++
+		}
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway's line for poll %d is full", poll)
+	}
+	b.arrived, b.state = now, settled
+	l.places[b.Serial] = append(others, b)
+	l.ballots = append(l.ballots, b)
+	l.waiting++
+	ls.places++
+	if timely && !l.spent.has(b.Serial) {
+		l.enter(b)
+	}
+	if l.ended {
+		l.conclude(b)
+	}
+	l.lookNow = l.lookNow || (b.state == settled && (l.spent.has(b.Serial) || l.toldOfEnd))
+	return b, nil
+}
+
+// readmit is for a ballot that is sent again.
+func (l *lane) readmit(b *Ballot, timely, isCopy bool) *Ballot {
+	b.Copy = b.Copy && isCopy
+	switch {
+	case b.state == standby && !b.Copy:
+		l.enqueue(b)
+	case timely && !b.inLine && !l.ended && !l.spent.has(b.Serial):
+		l.enter(b) // a late one has overtaken it
+	}
+	return b
+}
+
+// enter puts a ballot in line.
+func (l *lane) enter(b *Ballot) {
+	behind := slices.ContainsFunc(l.places[b.Serial], (*Ballot).live)
+	b.inLine, b.state = true, second
+	l.holding++
+	switch {
+	case behind:
+	case b.Copy:
+		b.state = standby
+		l.copies = append(l.copies, b)
+	default:
+		l.enqueue(b)
+	}
+}
+
+func (l *lane) enqueue(b *Ballot) {
+	b.state = queued
+	l.queue = append(l.queue, b)
+}
+
+// settle takes a ballot out of line, and lets the one behind it move up.
+func (l *lane) settle(b *Ballot) {
+	if !b.live() {
+		return
+	}
+	wasFirst := b.state != second
+	b.state = settled
+	l.holding--
+	for _, next := range l.places[b.Serial] {
+		if wasFirst && next.state == second {
+			l.enqueue(next)
+		}
+	}
+}
+
+func (l *lane) answer(b *Ballot, proof *api.LogProof, err error) {
+	if b.state == answered {
+		return
+	}
+	l.settle(b)
+	b.state = answered
+	// Callers range over the old slice.
+	rest := slices.DeleteFunc(slices.Clone(l.places[b.Serial]), func(other *Ballot) bool { return other == b })
+	l.places[b.Serial] = rest
+	if len(rest) == 0 {
+		delete(l.places, b.Serial)
+	}
+	l.waiting--
+	l.lines.places--
+	l.lines.act(Answer{b, proof, err})
+}
+
+// advance does all that has become due in the lane, and works out when to look again.
+func (l *lane) advance(now time.Time) {
+	l.wake = time.Time{}
+	l.closed = l.closed || !now.Before(l.Closes)
+	l.wakeAt(now, l.Closes)
+	for _, b := range slices.Clone(l.batches) {
+		b.advance(now)
+	}
+	l.endStandby(now)
+	l.review(now)
+	l.lookUp(now)
+	if l.closed && l.holding == 0 && !l.released && !l.ended {
+		l.released = true
+		l.lines.act(Release{l.ID, l.turnedAway})
+	}
+}
+
+func (l *lane) wakeAt(now, t time.Time) { l.wake = hedge.Sooner(now, l.wake, t) }
+
+// endStandby lets copies go. While this gateway is congested, the other is most
+// likely slow for the same reason and not dead, and both going on would double the
+// work when there is already too much.
+func (l *lane) endStandby(now time.Time) {
+	if len(l.copies) == 0 {
+		return
+	}
+	lastChance := l.Closes.Add(l.SealsBy.Sub(l.Closes) / 2)
+	congested := now.Before(l.lines.congestedUntil) && l.idleLooks < maxIdleLooks
+	stuck := len(l.batches) > 0 && now.Sub(l.batches[0].began) >= slow
+	if (congested || stuck) && now.Before(lastChance) {
+		l.wakeAt(now, l.lines.congestedUntil)
+		l.wakeAt(now, lastChance)
+		return
+	}
+	for _, b := range l.copies {
+		if b.state == standby {
+			l.enqueue(b)
+		}
+	}
+	l.copies = nil
+}
+
+// review keeps the lane on the list of those that want a worker for as long as it has a batch to send.
+func (l *lane) review(now time.Time) {
+	for len(l.queue) > 0 && l.queue[0].state != queued {
+		l.queue = l.queue[1:]
+	}
+	due := len(l.queue) > 0 && len(l.batches) < maxUnderWay
+	if due && len(l.queue) < ballot.MaxBatch && !l.closed {
+		// Otherwise the batch can still grow.
+		due = len(l.batches) < few && !now.Before(l.lastBatch.Add(spacing))
+		l.wakeAt(now, l.lastBatch.Add(spacing))
+	}
+	switch listed := !l.dueSince.IsZero(); {
+	case due && listed:
+		l.lines.noteWait(now, l.dueSince)
+	case due:
+		l.dueSince = now
+		l.lines.due = append(l.lines.due, l)
+	case listed:
+		l.unlist()
+	}
+}
+
+func (l *lane) unlist() {
+	l.dueSince = time.Time{}
+	l.lines.due = slices.DeleteFunc(l.lines.due, func(other *lane) bool { return other == l })
+}
+
+// prepare makes a batch of the head of the queue, and gives it to a worker.
+func (l *lane) prepare(now time.Time) {
+	l.lines.noteWait(now, l.dueSince)
+	l.unlist()
+	var ballots []*Ballot
+	room := l.room
+	for ; len(l.queue) > 0 && len(ballots) < ballot.MaxBatch; l.queue = l.queue[1:] {
+		b := l.queue[0]
+		if b.state != queued {
+			continue
+		}
+		if b.Weight > l.room {
+			l.settle(b)
+			l.lookNow = true
+			continue
+		}
+		if len(ballots) > 0 && (b.Weight > room || b.alone || ballots[0].alone) {
+			break
+		}
+		b.state, room = batched, room-b.Weight
+		ballots = append(ballots, b)
+	}
+	if ballots == nil {
+		return
+	}
+	batch := newBatch(now, l, ballots)
+	l.batches, l.lastBatch = append(l.batches, batch), now
+	l.lines.working++
+	l.lines.act(Prepare{batch})
+}

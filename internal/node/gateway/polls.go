@@ -1,0 +1,250 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	// maxSought bounds the polls that are being fetched on somebody's word, and
+	// maxEarly the ballots that wait for them with no pass checked.
+	maxSought = 512
+	maxEarly  = 2048
+	// maxFetching is how many polls are asked of the ledger at a time.
+	maxFetching = 32
+)
+
+// A poll is one that names this gateway. It is fetched as soon as it has its key, so
+// that voters can get in line while the ledger is out. gateway.mu guards it.
+type poll struct {
+	id uint64
+	// fetched is closed once err is set, or the fields after it.
+	fetched chan struct{}
+	err     error
+	record  *api.Job            // proved, as it was when fetched
+	answer  *api.GetJobResponse // with its proof and key, for voters
+	crypto  func() (*ballot.Poll, error)
+	since   time.Time
+
+	early []time.Time
+	// arrivals counts the ballots that are between their arrival and their place.
+	arrivals int
+	release  *api.Release
+	ended    bool
+	dropAt   time.Time
+}
+
+func (p *poll) open() bool { return p != nil && p.record != nil }
+
+// seek returns a poll, which may still be being fetched. It needs g.mu held.
+func (g *gateway) seek(id uint64, most int) (*poll, error) {
+	if p := g.polls[id]; p != nil {
+		return p, nil
+	}
+	if g.sought >= most {
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway is looking up too many polls")
+	}
+	p := &poll{id: id, fetched: make(chan struct{})}
+	g.polls[id] = p
+	g.sought++
+	go g.fetch(p)
+	return p, nil
+}
+
+func (g *gateway) fetch(p *poll) {
+	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
+	defer cancel()
+	answer, record, crypto, err := g.fetchProved(ctx, p.id)
+	g.step(func(now time.Time) {
+		defer close(p.fetched)
+		g.sought--
+		if err != nil {
+			p.err = err
+			delete(g.polls, p.id)
+			return
+		}
+		p.answer, p.record, p.crypto, p.since = answer, record, crypto, now
+		g.openLane(now, p)
+	})
+}
+
+// fetchProved takes one replica's refusal as a reason to ask another.
+func (g *gateway) fetchProved(ctx context.Context, id uint64) (answer *api.GetJobResponse, record *api.Job, crypto func() (*ballot.Poll, error), err error) {
+	select {
+	case <-g.clockSet: // a close must not be judged by this machine's own clock
+	case <-ctx.Done():
+		return nil, nil, nil, ctx.Err()
+	}
+	if err := g.fetching.take(ctx); err != nil {
+		return nil, nil, nil, err
+	}
+	defer g.fetching.release()
+	request := &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
+	first := g.relayTurn.Add(1)
+	for try := range uint64(g.genesis.Attesters()) {
+		answer, err = g.ledger.GetJob(hedge.Prefer(ctx, first+try), request)
+		if err == nil {
+			record, crypto, err = g.check(id, answer)
+		}
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return answer, record, crypto, err
+}
+
+func (g *gateway) check(id uint64, answer *api.GetJobResponse) (*api.Job, func() (*ballot.Poll, error), error) {
+	job, err := g.network.Job(id, answer.GetProof())
+	if err != nil {
+		return nil, nil, g.unproved(id, err)
+	}
+	switch record := job.Record; {
+	case records.GatewayIndex(record.Requested.Gateways, g.key) < 0:
+		return nil, nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of poll %d", id)
+	case record.Keyed == nil && record.Stage.Final():
+		return nil, nil, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d ended without a key: %s", id, record.Final.GetFailure().Name())
+	case record.Keyed == nil:
+		return nil, nil, api.Refuse(api.Reason_REASON_TOO_EARLY, "poll %d has no key yet", id)
+	}
+	digest := bfv.KeyDigest(answer.Key)
+	if !bytes.Equal(digest[:], job.Record.Keyed.KeyDigest) {
+		return nil, nil, g.unproved(id, evidence.ErrWrongKey)
+	}
+	// Most polls get no ballot at most gateways, and this takes 100 KB.
+	return job.Record, sync.OnceValues(func() (*ballot.Poll, error) { return job.Poll(answer.Key) }), nil
+}
+
+// unproved logs a replica's answer that does not hold, and makes it one that may pass.
+func (g *gateway) unproved(id uint64, err error) error {
+	g.log.Warn("a replica's answer is not proved", "poll", id, "err", err)
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger's answer on poll %d is not proved: %v", id, err)
+}
+
+// openLane needs g.mu held.
+func (g *gateway) openLane(now time.Time, p *poll) {
+	spec := p.record.Spec()
+	terms := line.Poll{
+		ID:      p.id,
+		Members: int(spec.Committee), Threshold: int(spec.Threshold),
+		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)),
+		MaxWeight: spec.MaxWeight,
+	}
+	g.lines.Open(now, terms, p.early)
+	p.early, p.dropAt = nil, slices.MaxFunc([]time.Time{now, terms.SealsBy}, time.Time.Compare).Add(callTimeout)
+	for i, member := range p.record.Drawn.Committee {
+		operator := string(member.Operator)
+		g.seats[operator] = append(g.seats[operator], seat{p.id, i + 1})
+		g.lines.Member(now, p.id, i+1, g.connected[operator])
+	}
+	if p.record.Stage > api.Stage_STAGE_VOTING {
+		g.hearOfEnd(now, p, p.record)
+	}
+}
+
+// A seat is an operator's place on a poll's committee.
+type seat struct {
+	poll   uint64
+	member int
+}
+
+// memberChanged is told when an operator gains or loses its stream.
+func (g *gateway) memberChanged(operator ed25519.PublicKey, connected bool) {
+	g.step(func(now time.Time) {
+		g.connected[string(operator)] = true
+		if !connected {
+			delete(g.connected, string(operator))
+		}
+		for _, s := range g.seats[string(operator)] {
+			g.lines.Member(now, s.poll, s.member, connected)
+		}
+	})
+}
+
+// follow watches for polls that get their keys, and for those that end. What it hears
+// is one replica's word, and only ever leads to asking for proof.
+func (g *gateway) follow() {
+	for g.ctx.Err() == nil {
+		err := g.ledger.Watch(g.ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+			g.step(func(now time.Time) {
+				for _, update := range response.Updates {
+					g.hear(now, update.GetJob())
+				}
+			})
+			return nil
+		})
+		if !errors.Is(err, context.Canceled) {
+			g.log.Warn("the watch of polls failed", "err", err)
+		}
+		sleep.For(g.ctx, heartbeat)
+	}
+}
+
+// hear needs g.mu held.
+func (g *gateway) hear(now time.Time, record *api.Job) {
+	switch p := g.polls[record.GetId()]; {
+	case record.GetStage() == api.Stage_STAGE_VOTING && records.GatewayIndex(record.GetRequested().GetGateways(), g.key) >= 0:
+		g.seek(record.Id, maxSought+rules.MaxOpenJobs)
+	case record.GetStage() > api.Stage_STAGE_VOTING && p.open():
+		g.hearOfEnd(now, p, record)
+	}
+}
+
+func (g *gateway) hearOfEnd(now time.Time, p *poll, record *api.Job) {
+	p.ended, p.dropAt = true, now.Add(callTimeout)
+	g.lines.Ended(now, p.id, g.cutOff(p, record.GetSealed()))
+}
+
+// cutOff reports whether a seal came without the release of this gateway, which had a line then.
+func (g *gateway) cutOff(p *poll, sealed *api.Sealed) bool {
+	holds, own := sealed.GetHolds(), records.GatewayIndex(p.record.Requested.Gateways, g.key)
+	return own < len(holds) && holds[own].GetRelease() == nil && p.since.UnixMilli() < p.record.Spec().ClosesMs
+}
+
+// sweep forgets the polls that ended a while ago. A later ballot has one fetched anew.
+func (g *gateway) sweep(now time.Time) {
+	for id, p := range g.polls {
+		if !p.open() || p.arrivals > 0 || now.Before(p.dropAt) || !g.lines.Drop(id) {
+			continue
+		}
+		delete(g.polls, id)
+		for _, member := range p.record.Drawn.Committee {
+			operator := string(member.Operator)
+			g.seats[operator] = slices.DeleteFunc(g.seats[operator], func(s seat) bool { return s.poll == id })
+			if len(g.seats[operator]) == 0 {
+				delete(g.seats, operator)
+			}
+		}
+	}
+}
+
+// getJob answers a voter who opens a poll from this gateway's own copy, so that they
+// can vote while the ledger is out. It passes on any other question.
+func (g *gateway) getJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	if request.AtLeast == api.Stage_STAGE_VOTING && request.WithKey && !request.WithTotal && !request.WithSerials {
+		g.mu.Lock()
+		p := g.polls[request.Id]
+		voting := p.open() && !p.ended
+		g.mu.Unlock()
+		if voting {
+			return p.answer, nil
+		}
+	}
+	ctx, cancel := context.WithTimeout(hedge.Prefer(ctx, g.relayTurn.Add(1)), relayTimeout)
+	defer cancel()
+	return g.relayed.GetJob(ctx, request)
+}

@@ -1,0 +1,276 @@
+// Package holds is a replica's part in sealing: it listens for gateways, says when
+// one has been silent for too long, and gathers what a seal must carry.
+//
+// It has no I/O, clock or goroutine. It checks no signature either: its driver
+// hands it only releases and lapses that hold.
+package holds
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+)
+
+const (
+	// TickEvery is how often the driver calls Tick.
+	TickEvery = 100 * time.Millisecond
+	// A replica that misses so many ticks was not listening.
+	maxMissed = 5
+	// starvedFactor is how many times as long a starved replica waits for a gateway.
+	starvedFactor = 4
+	// maxHolds bounds a seal's entry to some 500 KB.
+	maxHolds = 1000
+)
+
+// A Key names a gateway.
+type Key = [32]byte
+
+// Config describes one replica.
+type Config struct {
+	// Signers is the number of lapses that end a hold.
+	Signers int
+	// Gateways are the network's, which are listened for even with no poll open.
+	Gateways []Key
+	// Lapse signs that this replica has not heard a gateway.
+	Lapse func(gateway []byte, from, until time.Time) *api.Lapse
+}
+
+// A View is how things stand at a tick.
+type View struct {
+	// Voting has the records of the jobs that are voting.
+	Voting []*api.Job
+	// InTouch is false while the replica lacks a leader.
+	InTouch bool
+	// Starved is set while it is slow to read what it is sent.
+	Starved bool
+}
+
+// Lapses are a replica's signed silences, by gateway.
+type Lapses map[Key]*api.Lapse
+
+// A Listener is one replica's knowledge of gateways and their holds.
+type Listener struct {
+	config   Config
+	lastTick time.Time
+	// quietSince is the start of each gateway's present, unbroken silence.
+	quietSince map[Key]time.Time
+	// lapses has the latest word of each replica, this one included.
+	lapses map[uint32]word
+	polls  map[uint64]*poll
+}
+
+type word struct {
+	lapses Lapses
+	heard  time.Time
+}
+
+// A poll is a job that is voting.
+type poll struct {
+	record   *api.Job
+	releases map[Key]*api.Release
+	// news is when this replica first had something that the record lacks, or last
+	// proposed it. It is zero otherwise.
+	news     time.Time
+	proposed bool
+}
+
+// New returns a listener that has heard nothing yet.
+func New(config Config) *Listener {
+	return &Listener{config: config, quietSince: map[Key]time.Time{}, lapses: map[uint32]word{}, polls: map[uint64]*poll{}}
+}
+
+func (p *poll) closed(now time.Time) bool { return now.UnixMilli() >= p.record.Spec().ClosesMs }
+
+// release returns the ith gateway's release, from the record or from memory.
+func (p *poll) release(i int) *api.Release {
+	return cmp.Or(p.recorded(i), p.releases[Key(p.record.Requested.Gateways[i].Key)])
+}
+
+func (p *poll) recorded(i int) *api.Release {
+	if p.record.Holds == nil {
+		return nil
+	}
+	return p.record.Holds[i].Release
+}
+
+// Tick returns this replica's word on the silent gateways that closed polls await.
+// The driver gives it to every replica's Told, its own too.
+func (l *Listener) Tick(now time.Time, view View) Lapses {
+	listening := view.InTouch && now.Sub(l.lastTick).Abs() < maxMissed*TickEvery
+	l.lastTick = now
+	l.follow(view.Voting)
+	l.listen(now, listening)
+
+	patience := seal.LapseAfter
+	if view.Starved {
+		patience *= starvedFactor
+	}
+	lapses := Lapses{}
+	for _, p := range l.polls {
+		if !p.closed(now) {
+			continue
+		}
+		for i, gateway := range p.record.Requested.Gateways {
+			key := Key(gateway.Key)
+			if p.release(i) == nil && lapses[key] == nil && now.Sub(l.quietSince[key]) >= patience {
+				lapses[key] = l.config.Lapse(gateway.Key, l.quietSince[key], now)
+			}
+		}
+	}
+	return lapses
+}
+
+// follow takes up the jobs that are voting, and forgets all others.
+func (l *Listener) follow(voting []*api.Job) {
+	polls := make(map[uint64]*poll, len(voting))
+	for _, record := range voting {
+		polls[record.Id] = cmp.Or(l.polls[record.Id], &poll{})
+		polls[record.Id].record = record
+	}
+	l.polls = polls
+}
+
+// listen starts each gateway's silence anew if this replica has not been listening
+// for it. So an outage, a pause and a restart need no case of their own.
+func (l *Listener) listen(now time.Time, listening bool) {
+	quietSince := make(map[Key]time.Time, len(l.quietSince))
+	keep := func(key Key) {
+		since, known := l.quietSince[key]
+		if !known || !listening {
+			since = now
+		}
+		quietSince[key] = since
+	}
+	for _, key := range l.config.Gateways {
+		keep(key)
+	}
+	for _, p := range l.polls {
+		for _, own := range p.record.Spec().Gateways {
+			keep(Key(own.Key))
+		}
+	}
+	l.quietSince = quietSince
+}
+
+// Heard notes that a gateway is alive, and returns the closed polls that await its release.
+func (l *Listener) Heard(now time.Time, gateway Key) (awaited []uint64) {
+	if _, known := l.quietSince[gateway]; !known {
+		return nil
+	}
+	l.quietSince[gateway] = now
+	for id, p := range l.polls {
+		if !p.closed(now) {
+			continue
+		}
+		if i := records.GatewayIndex(p.record.Requested.Gateways, gateway[:]); i >= 0 && p.release(i) == nil {
+			awaited = append(awaited, id)
+		}
+	}
+	slices.Sort(awaited)
+	return awaited
+}
+
+// Released takes the release of a job that is voting by one of its gateways.
+func (l *Listener) Released(record *api.Job, gateway Key, release *api.Release) {
+	p := cmp.Or(l.polls[record.Id], &poll{record: record})
+	l.polls[record.Id] = p
+	if p.releases == nil {
+		p.releases = map[Key]*api.Release{}
+	}
+	p.releases[gateway] = release
+}
+
+// Told takes a replica's latest word, which replaces what it said before.
+func (l *Listener) Told(now time.Time, replica uint32, lapses Lapses) {
+	l.lapses[replica] = word{lapses, now}
+}
+
+// Seal returns what this replica should propose now, if anything.
+//
+// The leader proposes a poll as soon as all its holds have ended. Any replica
+// proposes what it has known for a while and the log still lacks. That carries a
+// release that did not reach the leader, and it puts on record who has released a
+// poll that is being held, so that the others can be named if time runs out.
+func (l *Listener) Seal(now time.Time, leads bool) *rulespb.Seal {
+	var command rulespb.Seal
+	room := maxHolds
+	for _, id := range slices.Sorted(maps.Keys(l.polls)) {
+		p := l.polls[id]
+		if !p.closed(now) || room < len(p.record.Requested.Gateways) {
+			continue
+		}
+		holds, complete := l.holdsOf(now, p)
+		if !complete && !slices.ContainsFunc(holds, seal.Ended) {
+			p.news, p.proposed = time.Time{}, false
+			continue
+		}
+		p.news = cmp.Or(p.news, now)
+		patience := l.patience(p, leads)
+		if (leads && complete && !p.proposed) || now.Sub(p.news) >= patience {
+			command.Jobs = append(command.Jobs, &rulespb.Seal_Job{Job: id, Holds: holds})
+			p.news, p.proposed = now, complete
+			room -= len(holds)
+		}
+	}
+	if command.Jobs == nil {
+		return nil
+	}
+	return &command
+}
+
+// patience lets the leader go first, and leaves time before a poll is sealed by itself.
+func (l *Listener) patience(p *poll, leads bool) time.Duration {
+	spec := p.record.Spec()
+	patience := min(seal.LapseAfter, time.Duration(records.SealsBy(spec)-spec.ClosesMs)*time.Millisecond/2)
+	if leads {
+		return patience / 2
+	}
+	return patience
+}
+
+// holdsOf returns what the record lacks, and whether that would seal the poll. If
+// it would not, lapses are left out.
+func (l *Listener) holdsOf(now time.Time, p *poll) (holds []*api.Hold, complete bool) {
+	complete = true
+	for i, gateway := range p.record.Requested.Gateways {
+		hold := new(api.Hold)
+		switch {
+		case p.recorded(i) != nil:
+		case p.release(i) != nil:
+			hold.Release = p.release(i)
+		default:
+			hold.Lapses = l.lapsesOf(now, Key(gateway.Key), p.record)
+			complete = complete && hold.Lapses != nil
+		}
+		holds = append(holds, hold)
+	}
+	if !complete {
+		for _, hold := range holds {
+			hold.Lapses = nil
+		}
+	}
+	return holds, complete
+}
+
+// lapsesOf returns a quorum's word that a gateway is still silent, or nil. Of more
+// than a quorum it takes the longest silences, which cut the fewest polls short.
+func (l *Listener) lapsesOf(now time.Time, gateway Key, record *api.Job) []*api.Lapse {
+	var lapses []*api.Lapse
+	for _, w := range l.lapses {
+		if lapse := w.lapses[gateway]; lapse != nil && seal.Counts(lapse, record) && now.Sub(w.heard) < maxMissed*TickEvery {
+			lapses = append(lapses, lapse)
+		}
+	}
+	if len(lapses) < l.config.Signers {
+		return nil
+	}
+	byReplica := func(a, b *api.Lapse) int { return cmp.Compare(a.Replica, b.Replica) }
+	slices.SortFunc(lapses, func(a, b *api.Lapse) int { return cmp.Or(cmp.Compare(a.FromMs, b.FromMs), byReplica(a, b)) })
+	return slices.SortedFunc(slices.Values(lapses[:l.config.Signers]), byReplica)
+}

@@ -1,0 +1,162 @@
+package holds
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+)
+
+var (
+	epoch = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	a, b  = Key{'a'}, Key{'b'}
+)
+
+// A trio is three replicas that follow one poll with two gateways, which closes after ten seconds.
+type trio struct {
+	now       time.Time
+	job       *api.Job
+	listeners []*Listener
+	views     []View
+	// hears says which replicas the gateways reach.
+	hears map[Key][]int
+}
+
+func newTrio() *trio {
+	spec := &api.JobSpec{ClosesMs: epoch.Add(10 * time.Second).UnixMilli(), DecryptWindowMs: 60_000}
+	t := &trio{now: epoch, hears: map[Key][]int{a: {0, 1, 2}, b: {0, 1, 2}}}
+	t.job = &api.Job{Id: 1, Requested: &api.Requested{Spec: spec, Gateways: []*api.Gateway{{Key: a[:]}, {Key: b[:]}}}}
+	for i := range 3 {
+		t.views = append(t.views, View{Voting: []*api.Job{t.job}, InTouch: true})
+		t.listeners = append(t.listeners, New(Config{Signers: 2, Gateways: []Key{a, b}, Lapse: func(_ []byte, from, until time.Time) *api.Lapse {
+			return &api.Lapse{Replica: uint32(i + 1), FromMs: from.UnixMilli(), UntilMs: until.UnixMilli()}
+		}}))
+	}
+	return t
+}
+
+// run returns the first proposal by a time, as "when replica holds". The first replica leads.
+func (t *trio) run(until time.Duration) string {
+	for t.now.Before(epoch.Add(until)) {
+		t.now = t.now.Add(TickEvery)
+		for i, l := range t.listeners {
+			lapses := l.Tick(t.now, t.views[i])
+			for _, other := range t.listeners {
+				other.Told(t.now, uint32(i+1), lapses)
+			}
+			for key, replicas := range t.hears {
+				if slices.Contains(replicas, i) {
+					l.Heard(t.now, key)
+				}
+			}
+		}
+		for i, l := range t.listeners {
+			if command := l.Seal(t.now, i == 0); command != nil {
+				return fmt.Sprint(t.now.Sub(epoch), " ", i+1, " ", describe(command))
+			}
+		}
+	}
+	return "nothing"
+}
+
+func describe(command *rulespb.Seal) (words []string) {
+	for _, hold := range command.Jobs[0].Holds {
+		switch {
+		case hold.Release != nil:
+			words = append(words, "released")
+		case seal.Ended(hold):
+			words = append(words, "lapsed")
+		default:
+			words = append(words, "held")
+		}
+	}
+	return words
+}
+
+func (t *trio) release(gateway Key, replicas ...int) {
+	for _, i := range replicas {
+		t.listeners[i].Released(t.job, gateway, new(api.Release))
+	}
+}
+
+// record has the log keep the first gateway's release.
+func (t *trio) record() { t.job.Holds = []*api.Hold{{Release: new(api.Release)}, {}} }
+
+func expect(t *testing.T, got, want string) {
+	t.Helper()
+	if got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestGatewaysHoldByDefault(t *testing.T) {
+	r := newTrio()
+	expect(t, r.run(30*time.Second), "nothing")
+	expect(t, fmt.Sprint(r.listeners[0].Heard(r.now, a), r.listeners[0].Heard(r.now, Key{'c'})), "[1] []")
+}
+
+func TestTheLeaderSealsAtOnceButNotBeforeTheClose(t *testing.T) {
+	r := newTrio()
+	r.release(a, 0, 1, 2)
+	r.release(b, 0, 1, 2)
+	expect(t, r.run(time.Minute), "10s 1 [released released]")
+	expect(t, r.run(time.Minute), "10.8s 1 [released released]") // it was lost
+}
+
+func TestAFollowerCarriesAReleaseThatMissedTheLeader(t *testing.T) {
+	r := newTrio()
+	r.release(a, 2)
+	expect(t, r.run(time.Minute), "11.5s 3 [released held]")
+	r.record()
+	expect(t, r.run(20*time.Second), "nothing")
+	r.release(b, 0)
+	expect(t, r.run(time.Minute), "20.1s 1 [held released]")
+}
+
+func TestAHoldLapsesAtAQuorum(t *testing.T) {
+	r := newTrio()
+	r.record()
+	r.hears[b] = []int{1, 2}
+	expect(t, r.run(20*time.Second), "nothing")
+	r.hears[b] = []int{2}
+	expect(t, r.run(time.Minute), "21.5s 1 [held lapsed]")
+}
+
+func TestALongDeadGatewayDelaysNothing(t *testing.T) {
+	r := newTrio()
+	r.record()
+	delete(r.hears, b)
+	expect(t, r.run(time.Minute), "10s 1 [held lapsed]")
+}
+
+func TestSilenceCountsOnlyWhileAReplicaListens(t *testing.T) {
+	for name, interrupt := range map[string]func(*trio){
+		"paused": func(r *trio) { r.now = epoch.Add(11900 * time.Millisecond) },
+		"with no leader": func(r *trio) {
+			views := r.views
+			r.views = slices.Repeat([]View{{Voting: views[0].Voting}}, 3)
+			r.run(12 * time.Second)
+			r.views = views
+		},
+	} {
+		r := newTrio()
+		r.record()
+		delete(r.hears, b)
+		r.run(9 * time.Second)
+		interrupt(r)
+		expect(t, name+" "+r.run(time.Minute), name+" 13.5s 1 [held lapsed]")
+	}
+}
+
+func TestAStarvedReplicaWaitsLonger(t *testing.T) {
+	r := newTrio()
+	r.record()
+	r.run(10 * time.Second)
+	delete(r.hears, b)
+	r.views[1].Starved, r.views[2].Starved = true, true
+	expect(t, r.run(time.Minute), "16s 1 [held lapsed]")
+}

@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+const (
+	lapsesTopic = "lapses"
+	// maxLapses bounds what a peer's word can cost to check.
+	maxLapses = 256
+	// maxSeals is how many seals may be on their way to the log.
+	maxSeals = 16
+)
+
+// A sealer drives a [holds.Listener].
+type sealer struct {
+	*node
+	seals seal.Network
+	self  uint32 // from 1
+	news  chan struct{}
+	told  chan toldLapses
+
+	mu       sync.Mutex
+	listener *holds.Listener
+}
+
+type toldLapses struct {
+	replica uint32
+	data    []byte
+}
+
+func newSealer(n *node) *sealer {
+	s := &sealer{
+		node:  n,
+		seals: seal.NewNetwork(n.genesis),
+		self:  uint32(n.replica.Status().Self + 1),
+		news:  make(chan struct{}, 1),
+		told:  make(chan toldLapses, 4*len(n.genesis.Replicas)),
+	}
+	config := holds.Config{Signers: n.genesis.Signers, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
+		return s.seals.Lapse(n.secrets.identity, s.self, gateway, from, until)
+	}}
+	for _, gateway := range n.genesis.Gateways {
+		config.Gateways = append(config.Gateways, holds.Key(gateway.Key))
+	}
+	s.listener = holds.New(config)
+	n.replica.Listen(lapsesTopic, func(from int, data []byte) {
+		select {
+		case s.told <- toldLapses{uint32(from + 1), data}:
+		default: // it is said again at the next tick
+		}
+	})
+	return s
+}
+
+type callerKey struct{}
+
+// withCaller lets a handler know the key with which its caller dialled, if any.
+func withCaller(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, transport.Caller(r))))
+	})
+}
+
+func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
+	gateway, _ := ctx.Value(callerKey{}).(ed25519.PublicKey)
+	switch {
+	case len(gateway) != ed25519.PublicKeySize:
+		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only a gateway, which dials with its key, may hold a poll")
+	case len(request.Released) > seal.MaxReleases:
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message releases at most %d polls", seal.MaxReleases)
+	}
+	s := n.sealer
+	if err := s.release(gateway, request.Released); err != nil {
+		n.log.Warn("refused a gateway's releases", "gateway", hex.EncodeToString(gateway), "error", err)
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &api.KeepHoldsResponse{Awaited: s.listener.Heard(n.replica.Now(), holds.Key(gateway))}, nil
+}
+
+// release checks a gateway's releases, so that a false one cannot spoil the seal of other polls.
+func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Released) error {
+	var voting []*api.Job
+	var releases []*api.Release
+	var claims []signature.Claim
+	for _, r := range released {
+		record := s.state.Hub().Open(r.GetJob()).Job
+		if record.GetStage() != api.Stage_STAGE_VOTING {
+			continue
+		}
+		if records.GatewayIndex(record.Requested.Gateways, gateway) < 0 {
+			return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of job %d", r.Job)
+		}
+		release := &api.Release{TurnedAway: r.Release.GetTurnedAway(), ServingSinceMs: r.Release.GetServingSinceMs(), Signature: r.Release.GetSignature()}
+		voting, releases = append(voting, record), append(releases, release)
+		claims = append(claims, s.seals.ReleaseClaim(gateway, record, release))
+	}
+	if claims == nil {
+		return nil
+	}
+	if bad := slices.Index(signature.WhichHold(claims), false); bad >= 0 {
+		return api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the gateway did not sign this release of job %d", voting[bad].Id)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, record := range voting {
+		s.listener.Released(record, holds.Key(gateway), releases[i])
+	}
+	sleep.Wake(s.news)
+	return nil
+}
+
+func (s *sealer) run(ctx context.Context) {
+	ticker := time.NewTicker(holds.TickEvery)
+	defer ticker.Stop()
+	var proposals errgroup.Group
+	proposals.SetLimit(maxSeals)
+	defer proposals.Wait()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			s.tick()
+		case told := <-s.told:
+			s.hear(told)
+		case <-s.news:
+		}
+		s.mu.Lock()
+		command := s.listener.Seal(s.replica.Now(), s.leads())
+		s.mu.Unlock()
+		if command != nil {
+			// The listener offers again whatever does not reach the log.
+			proposals.TryGo(func() error { s.proposeSeal(ctx, command); return nil })
+		}
+	}
+}
+
+func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	result, err := s.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Seal{Seal: command}})
+	if err = cmp.Or(err, result.Err); err != nil && s.life.Err() == nil {
+		s.log.Warn("could not seal polls; will try again", "polls", len(command.Jobs), "error", err)
+	}
+}
+
+func (s *sealer) tick() {
+	status := s.replica.Status()
+	view := holds.View{InTouch: status.Open && status.Leader >= 0, Starved: s.lag.Starved()}
+	for _, record := range s.openJobs() {
+		if record.Stage == api.Stage_STAGE_VOTING {
+			view.Voting = append(view.Voting, record)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.replica.Now()
+	lapses := s.listener.Tick(now, view)
+	s.listener.Told(now, s.self, lapses)
+	var message rulespb.Lapses
+	for gateway, lapse := range lapses {
+		message.Entries = append(message.Entries, &rulespb.Lapses_Entry{Gateway: gateway[:], Lapse: lapse})
+	}
+	if message.Entries == nil {
+		return
+	}
+	message.Entries = message.Entries[:min(len(message.Entries), maxLapses)]
+	data, _ := proto.Marshal(&message) // it has no text that could be invalid
+	s.replica.Tell(lapsesTopic, data)
+}
+
+// hear checks another replica's word on silent gateways.
+func (s *sealer) hear(told toldLapses) {
+	var message rulespb.Lapses
+	err := proto.Unmarshal(told.data, &message)
+	sound := err == nil && len(message.Entries) <= maxLapses
+	lapses := holds.Lapses{}
+	for _, entry := range message.Entries {
+		said := entry.GetLapse()
+		lapse := &api.Lapse{Replica: told.replica, FromMs: said.GetFromMs(), UntilMs: said.GetUntilMs(), Signature: said.GetSignature()}
+		sound = sound && len(entry.Gateway) == len(holds.Key{}) && s.seals.LapseClaim(entry.Gateway, lapse).Holds()
+		if sound {
+			lapses[holds.Key(entry.Gateway)] = lapse
+		}
+	}
+	if !sound {
+		s.log.Warn("refused a replica's word on silent gateways: it is malformed or not signed", "replica", told.replica)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listener.Told(s.replica.Now(), told.replica, lapses)
+}

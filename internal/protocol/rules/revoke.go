@@ -1,0 +1,53 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// MaxRevoked is the most serials in one write, which keeps its leaf small.
+const MaxRevoked = 1000
+
+func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, error) {
+	j, err := s.find(revoke.GetJob())
+	if err != nil {
+		return plan{}, err
+	}
+	spec := j.record.Spec()
+	switch {
+	case !bytes.Equal(signer, spec.Registrar):
+		return refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may revoke a pass of job %d", revoke.Job)
+	case len(revoke.Serials) == 0 || len(revoke.Serials) > MaxRevoked:
+		return refuse(api.Reason_REASON_MALFORMED, "a write revokes 1 to %d serials", MaxRevoked)
+	case slices.Max(revoke.Serials) >= spec.MaxVoters:
+		return refuse(api.Reason_REASON_INELIGIBLE, "the serials of job %d end at %d", revoke.Job, spec.MaxVoters-1)
+	}
+	serials := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(revoke.Serials))), j.revoked.has)
+	voted := slices.DeleteFunc(slices.Clone(serials), func(serial uint32) bool { return !j.serials.has(serial) })
+	switch {
+	case len(serials) == 0:
+		return done(revoke.Job), nil
+	case now >= spec.ClosesMs:
+		return refuse(api.Reason_REASON_TOO_LATE, "job %d has closed", revoke.Job)
+	case len(voted) > 0:
+		refusal := api.Refuse(api.Reason_REASON_ALREADY_VOTED, "a pass that has voted in job %d cannot be revoked", revoke.Job)
+		refusal.Serials = voted
+		return plan{}, refusal
+	}
+	return will(revoke.Job, func() { s.revoke(j, serials) }), nil
+}
+
+func (s *State) revoke(j *openJob, serials []uint32) {
+	record := s.edit(j)
+	if j.revoked == nil {
+		j.revoked = newSerialSet(record.Spec().MaxVoters)
+	}
+	for _, serial := range serials {
+		j.revoked.add(serial)
+	}
+	s.changed.markJob(j, parts{revoked: true})
+	record.Roll = &api.Roll{Size: record.Roll.GetSize(), Revoked: record.Roll.GetRevoked() + uint32(len(serials))}
+	s.log(&api.Event{Job: record.Id, Kind: &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: s.step.now, Serials: serials}}})
+}

@@ -1,0 +1,93 @@
+package seal
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+func key(n byte) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{n}, 32)) }
+func public(n byte) []byte          { return key(n).Public().(ed25519.PublicKey) }
+
+var (
+	closes  = time.UnixMilli(1_000_000)
+	network = Network{replicas: []genesis.Replica{{Key: public(1)}, {Key: public(2)}, {Key: public(3)}}, signers: 2}
+	job     = &api.Job{Id: 1, Requested: &api.Requested{
+		Digest:   []byte("the request"),
+		Spec:     &api.JobSpec{ClosesMs: closes.UnixMilli()},
+		Gateways: []*api.Gateway{{Key: public(8), Url: "one"}, {Key: public(9), Url: "two"}},
+	}}
+)
+
+func lapse(replica, gateway byte, from, until time.Duration) *api.Lapse {
+	return network.Lapse(key(replica), uint32(replica), public(gateway), closes.Add(from), closes.Add(until))
+}
+
+func honest() []*api.Hold {
+	return []*api.Hold{
+		{Release: network.Release(key(8), job, 0, time.UnixMilli(0))},
+		{Lapses: []*api.Lapse{lapse(1, 9, -LapseAfter, 0), lapse(3, 9, 0, LapseAfter)}},
+	}
+}
+
+func holds(list []*api.Hold) bool {
+	claims, err := network.Claims(job, list)
+	return err == nil && !slices.Contains(signature.WhichHold(claims), false)
+}
+
+func TestASealMustProveItself(t *testing.T) {
+	if !holds(honest()) || !AllEnded(honest()) || CutShort(job, honest()) {
+		t.Fatal("an honest seal is refused, or cut short")
+	}
+	other := proto.CloneOf(job)
+	other.Requested.Digest = []byte("another request")
+	elsewhere := network
+	elsewhere.id[0]++
+	for name, forge := range map[string]func(release, silent *api.Hold){
+		"another poll's release":     func(h, _ *api.Hold) { h.Release = network.Release(key(8), other, 0, closes) },
+		"another network's release":  func(h, _ *api.Hold) { h.Release = elsewhere.Release(key(8), job, 0, closes) },
+		"another gateway's release":  func(h, _ *api.Hold) { h.Release = network.Release(key(9), job, 0, closes) },
+		"an altered release":         func(h, _ *api.Hold) { h.Release.TurnedAway++ },
+		"too few lapses":             func(_, h *api.Hold) { h.Lapses = h.Lapses[:1] },
+		"one replica twice":          func(_, h *api.Hold) { h.Lapses[1] = h.Lapses[0] },
+		"no such replica":            func(_, h *api.Hold) { h.Lapses[1] = lapse(4, 9, 0, LapseAfter) },
+		"another gateway's silence":  func(_, h *api.Hold) { h.Lapses[1] = lapse(3, 8, 0, LapseAfter) },
+		"a short silence":            func(_, h *api.Hold) { h.Lapses[1] = lapse(3, 9, 0, LapseAfter-time.Millisecond) },
+		"silence before the close":   func(_, h *api.Hold) { h.Lapses[1] = lapse(3, 9, -time.Hour, -time.Millisecond) },
+		"a silence made to look old": func(_, h *api.Hold) { h.Lapses[1].FromMs = 0 },
+	} {
+		forged := honest()
+		forge(forged[0], forged[1])
+		if holds(forged) {
+			t.Errorf("%s: accepted", name)
+		}
+	}
+	if holds(honest()[:1]) {
+		t.Error("a seal that leaves out a gateway is accepted")
+	}
+}
+
+func TestAMissingCountIsUnknown(t *testing.T) {
+	sealed := proto.CloneOf(job)
+	sealed.Sealed = &api.Sealed{Holds: honest()}
+	if signs := Examine(sealed, nil); signs.Possible() || !slices.Equal(signs.Unknown, []string{"two"}) {
+		t.Errorf("one silent gateway gives %+v", signs)
+	}
+	signs := Examine(sealed, []*api.LeftInLine{{Gateway: 1, Ballots: 7}})
+	if text := strings.Join(signs.Sentences(), " "); signs.Unknown != nil || !strings.Contains(text, "own counts: 7") {
+		t.Errorf("with its count: %+v, %q", signs, text)
+	}
+	sealed.Sealed.Holds[0].Release.ServingSinceMs = closes.UnixMilli() - 1000
+	if !Examine(sealed, nil).Unserved {
+		t.Error("the only gateway that released began a second before the close, and that does not show")
+	}
+}
