@@ -45,11 +45,11 @@ func (c *Client) Follow(ctx context.Context, ids ...uint64) iter.Seq2[*api.Job, 
 	return func(yield func(*api.Job, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		updates := make(chan *api.Job)
-		go watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true}, func(response *api.WatchJobsResponse) {
+		updates := make(chan *api.WatchJobsResponse_Update)
+		go watch(ctx, c.streams, &api.WatchJobsRequest{Ids: ids, Detail: true, WithProof: true}, func(response *api.WatchJobsResponse) {
 			for _, update := range response.GetUpdates() {
 				select {
-				case updates <- update.GetJob():
+				case updates <- update:
 				case <-ctx.Done():
 				}
 			}
@@ -76,13 +76,13 @@ type followed struct {
 	provenAt time.Time
 }
 
-func (f *follower) run(ctx context.Context, updates <-chan *api.Job) {
+func (f *follower) run(ctx context.Context, updates <-chan *api.WatchJobsResponse_Update) {
 	ticker := time.NewTicker(recheckAfter / 4)
 	defer ticker.Stop()
 	for more := f.recheck(ctx); more && (f.all || len(f.open) > 0); {
 		select {
-		case said := <-updates:
-			more = f.update(ctx, said)
+		case update := <-updates:
+			more = f.update(ctx, update.GetJob(), update.GetProof())
 		case <-ticker.C:
 			more = f.recheck(ctx)
 		case <-ctx.Done():
@@ -92,7 +92,7 @@ func (f *follower) run(ctx context.Context, updates <-chan *api.Job) {
 	}
 }
 
-func (f *follower) update(ctx context.Context, said *api.Job) bool {
+func (f *follower) update(ctx context.Context, said *api.Job, proof *api.LogProof) bool {
 	id := said.GetId()
 	if f.all && f.open[id] == nil {
 		f.open[id] = new(followed)
@@ -102,7 +102,11 @@ func (f *follower) update(ctx context.Context, said *api.Job) bool {
 	case state == nil:
 		return true
 	case state.latest == nil, said.GetStage() > state.latest.GetStage():
-		return f.prove(ctx, id, said.GetStage())
+		job, err := f.client.network.Job(id, proof)
+		if err != nil || !proves(job.Record, said.GetStage()) {
+			return f.prove(ctx, id, said.GetStage())
+		}
+		return f.report(withProgress(job.Record, said))
 	case said.GetStage() == state.latest.GetStage() && said.GetRevision() > state.latest.GetRevision():
 		return f.report(withProgress(state.latest, said))
 	}

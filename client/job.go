@@ -54,6 +54,14 @@ func (c *Client) jobFrom(ctx context.Context, g *gateway, request *api.GetJobReq
 	return provenJob{job, response}, falseAnswer(err)
 }
 
+// proves reports whether a proven record shows a stage. Publishing leaves no milestone.
+func proves(record *api.Job, stage api.Stage) bool {
+	if stage == api.Stage_STAGE_PUBLISHING {
+		stage = api.Stage_STAGE_DECRYPTING
+	}
+	return record.GetStage() >= stage
+}
+
 // Job returns a poll's record. Its milestones (Requested, Drawn, Keyed, Closed,
 // Final and Payment) are proven to be in the log. Its progress within a stage
 // (deadline, dealings, roll, turnout and shares so far) is one gateway's word.

@@ -25,8 +25,8 @@ const (
 // are what gateways say without proof: they decide when work is done, and never
 // what is believed. If a hint misled it, it starts afresh with [Client.Result].
 //
-// From the t-th share on there are two round trips, made side by side: one for
-// the shares' proofs and one for the log's proof of the final record.
+// From the t-th share on there is one round trip, for the shares' proofs. The log's
+// proof of the final record comes with the watch.
 type observation struct {
 	observer *Observer
 	waiter   *waiter
@@ -96,7 +96,7 @@ func (o *observation) quietPeriod() time.Duration {
 }
 
 func (o *observation) takeHint(ctx context.Context) error {
-	hint, total := o.observer.latest(o.waiter)
+	hint, proof, total := o.observer.latest(o.waiter)
 	if len(o.total) == 0 {
 		o.total = total
 	}
@@ -105,9 +105,23 @@ func (o *observation) takeHint(ctx context.Context) error {
 	case hint == nil:
 		return o.prove(ctx, api.Stage_STAGE_UNSPECIFIED)
 	case stage.Final(), stage >= api.Stage_STAGE_VOTING && o.job.Record.GetKeyed() == nil:
+		if o.takeProof(proof, stage) {
+			return nil
+		}
 		return o.prove(ctx, stage)
 	}
 	return nil
+}
+
+// takeProof takes the proof that came with a hint, and reports whether that leaves
+// nothing to fetch.
+func (o *observation) takeProof(proof *api.LogProof, stage api.Stage) bool {
+	job, err := o.observer.client.network.Job(o.id, proof)
+	if err != nil || !proves(job.Record, stage) || (job.Record.GetClosed() != nil && len(o.total) == 0) {
+		return false
+	}
+	o.job = job
+	return true
 }
 
 // prove fetches the job's proven record, expecting it to have reached a stage.

@@ -32,10 +32,11 @@ type Observer struct {
 }
 
 // A waiter holds what the stream has said of one job, none of it yet believed.
-// Observer.mu guards job and total.
+// Observer.mu guards job, proof and total.
 type waiter struct {
 	changed chan struct{}
 	job     *api.Job
+	proof *api.LogProof
 	total   []byte
 }
 
@@ -54,7 +55,7 @@ func (c *Client) NewObserver() *Observer {
 		shares[i%len(shares)] = append(shares[i%len(shares)], g.url)
 	}
 	for _, urls := range shares {
-		go watch(ctx, ledgerclient.ViaGateways(c.genesis, urls, c.http), &api.WatchJobsRequest{WithTotal: true}, o.dispatch)
+		go watch(ctx, ledgerclient.ViaGateways(c.genesis, urls, c.http), &api.WatchJobsRequest{WithTotal: true, WithProof: true}, o.dispatch)
 	}
 	return o
 }
@@ -100,7 +101,7 @@ func (o *Observer) dispatch(response *api.WatchJobsResponse) {
 				w.total = total
 			}
 			if w.job == nil || update.GetJob().GetRevision() > w.job.GetRevision() {
-				w.job = update.GetJob()
+				w.job, w.proof = update.GetJob(), update.GetProof()
 				w.wake()
 			}
 		}
@@ -124,8 +125,8 @@ func (w *waiter) wake() {
 }
 
 // latest returns what the stream last said of a waiter's job, if anything.
-func (o *Observer) latest(w *waiter) (job *api.Job, total []byte) {
+func (o *Observer) latest(w *waiter) (job *api.Job, proof *api.LogProof, total []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return w.job, w.total
+	return w.job, w.proof, w.total
 }
