@@ -313,6 +313,7 @@ func TestAudit(t *testing.T) {
 	t.Run("what is established", f.testWhatIsEstablished)
 	t.Run("an outage is the ledger's word", f.testAnOutageIsTheLedgersWord)
 	t.Run("receipt", f.testReceipt)
+	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
 }

@@ -138,6 +138,8 @@ func TestClient(t *testing.T) {
 
 		"distant observer": w.testDistantObserverIsReadyByTheClose,
 		"recheck":          w.testTheFirstShareAlonePutsOffTheRecheck,
+		"one replica":      w.testOneReplicaSignsNoReceipt,
+		"fork":             w.testAForkNamesItsSigners,
 		"hung gateways":    w.testThreeGatewaysOfFourHang,
 		"poll's gateways":  w.testABallotGoesToItsPollsGateways,
 	} {

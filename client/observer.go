@@ -36,7 +36,7 @@ type Observer struct {
 type waiter struct {
 	changed chan struct{}
 	job     *api.Job
-	proof *api.LogProof
+	proof   *api.LogProof
 	total   []byte
 }
 

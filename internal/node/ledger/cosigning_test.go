@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,7 +14,11 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/drawing"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -84,4 +91,68 @@ func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	if got := c.tree(c.checkpoint()); got.N <= signed.N {
 		t.Errorf("the checkpoint is still of %d leaves", got.N)
 	}
+}
+
+// faultsOf returns how often one replica has refused a kind of message from another.
+func (c *cluster) faultsOf(witness, sender int, kind string) float64 {
+	for _, family := range must(c.replicas[witness].metrics.Gather()) {
+		for _, m := range family.Metric {
+			if family.GetName() == metricPrefix+"replica_faults_total" && m.Label[0].GetValue() == kind && m.Label[1].GetValue() == fmt.Sprint(sender+1) {
+				return m.GetCounter().GetValue()
+			}
+		}
+	}
+	return 0
+}
+
+// startLiar runs a replica that follows raft, and sends nothing but false
+// signatures and false parts of beacons.
+func (c *cluster) startLiar(i int) {
+	ctx, stop := context.WithCancel(context.Background())
+	r := c.replicas[i]
+	n := must(open(ctx, Config{Genesis: c.genesis, KeysDir: filepath.Join(r.dir, "keys"), DataDir: filepath.Join(r.dir, "data"), Log: slog.New(slog.DiscardHandler)}))
+	n.state.OnTick(func(head cosign.Head) {
+		forged := cosign.Signature{Head: head, Bytes: make([]byte, checkpoint.SignatureSize)}
+		rival := forged
+		rival.Head.Hash[0] ^= 1
+		n.replica.Tell(cosignTopic, cosign.Message{Signatures: []cosign.Signature{forged, rival}}.Encode())
+		part := drawing.Part{Job: n.state.Summary().Jobs + 1, Bytes: n.secrets.beacon.Part(new(api.Requested))}
+		n.replica.Tell(partsTopic, drawing.Encode([]drawing.Part{part}))
+	})
+	var running sync.WaitGroup
+	running.Go(func() { n.replica.Run(ctx) })
+	running.Go(func() {
+		transport.Serve(ctx, transport.NewServer(n.replica.Handler(), n.secrets.identity), r.listener.lend())
+	})
+	c.t.Cleanup(func() {
+		stop()
+		running.Wait()
+	})
+}
+
+func TestFalseSignaturesAndPartsAreNamedAndStopNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	c.settle()
+	c.replicas[0].stop()
+	c.barrierAt(1)
+	c.startLiar(0) // the first, whose part is tried first
+	eventually(t, "the liar's signatures are refused", func() bool { return c.faultsOf(1, 0, "signatures") > 0 })
+
+	p := c.request(c.spec(time.Now().Add(time.Hour)))
+	c.events(must(c.client.GetJob(c.at(1), &api.GetJobRequest{Id: p.job.Id, WithProof: true})).Proof)
+	if p.job.Drawn == nil || c.faultsOf(1, 0, "beacon part")+c.faultsOf(2, 0, "beacon part") == 0 {
+		t.Error("the job is not drawn, or the false part is not named")
+	}
+	for _, kind := range []string{"signatures", "beacon part"} {
+		if c.faultsOf(1, 2, kind)+c.faultsOf(2, 1, kind) > 0 {
+			t.Errorf("an honest replica is blamed for its %s", kind)
+		}
+	}
+}
+
+// barrierAt waits until a replica has a leader.
+func (c *cluster) barrierAt(i int) {
+	must(c.client.GetCheckpoint(c.at(i), new(api.GetCheckpointRequest)))
 }
