@@ -19,7 +19,9 @@ func SetAside(n int) (cores []int, takeBack func(), err error) {
 	if len(all) <= n {
 		return nil, nil, fmt.Errorf("the nodes are to have %d cores to themselves, and there are %d in all", n, len(all))
 	}
-	return all[:n], func() { keepTo(all) }, keepTo(all[n:])
+	// The first cores tend to take the machine's interrupts, so the lab keeps those.
+	kept := len(all) - n
+	return all[kept:], func() { keepTo(all) }, keepTo(all[:kept])
 }
 
 // keepTo holds every thread of this process to some cores. A new thread takes after

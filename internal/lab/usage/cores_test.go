@@ -18,7 +18,7 @@ func TestTheLabKeepsOffTheNodesCores(t *testing.T) {
 		t.Skip("it takes Linux and two cores")
 	}
 	cores, takeBack, err := SetAside(1)
-	if err != nil || !slices.Equal(slices.Concat(cores, ownCores()), all) {
+	if err != nil || !slices.Equal(slices.Concat(ownCores(), cores), all) {
 		t.Errorf("of %v the nodes have %v and the lab %v (%v)", all, cores, ownCores(), err)
 	}
 	takeBack()
