@@ -39,3 +39,22 @@ The policy is a pure core on `hedge.Race`, so that a simulation can run it, and 
 - **Links** take the gateways in turn by serial, not by serial/4096 as ballots do. Otherwise all links of a small poll would name one gateway again.
 
 With eight gateways and 4,096 voters, no survivor is the second choice of more than 1.25 times its even share, in each of 20 polls (`TestADeadGatewaysVotersSpreadOverTheRest`).
+
+## Measured, with sealing
+
+One run each, on a machine that was crowded with other work (a load of 60 to 100 on 32 cores), so the last tenth of a second says little. All passed, and no ballot that was owed was lost.
+
+| Workload | Valid | Lost | The earliest of those was sent |
+|---|--:|--:|---|
+| `line` (version 1, with a cut for its split, lost 1,653) | 33,841 | 33 | 85 ms before the close |
+| `gateway-dies` | 32,768 | 139 | 65 ms |
+| `gateway-at-close` | 1,080 | 48 | 0.37 s, to the gateway that was about to be struck |
+| `gateways-hung` | 814 | 23 | 1.22 s: three times the patience |
+| `split-at-close` | 810 | 0 | |
+| 30 polls of `rush` on 200 operators, nodes on two cores | 5,531 | 77 | 0.55 s |
+
+In `gateway-dies` the seven survivors took over 238 to 269 ballots each, where 253 is even.
+
+**What impatience costs.** On two cores a ballot went to 2.0 gateways on average, against 1.25 in `line`. Part of that is waste: after the close a gateway keeps a copy
+without a word until the seal, so its voter goes on to all the rest. A longer patience for copies would end that, but a voter whose first gateway fell silent would
+then need 3 s to pass two hung ones. A third kind of answer, "heard, but not in line", would too. We built neither: those uploads come after the close, and so cost time, not that poll's voters.
