@@ -103,3 +103,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - operator: members that had lost their keys went on signing batches. Tests: `TestAMemberThatLostItsKeySaysSoAndSignsNothing`, `TestSecretsThatGoFromUnderARunningMemberAreWrittenAgain`.
 - operator: [one long poll](poll-secrets.md) kept the keys of its epoch's finished polls on disk, and a leaving operator never renewed its key. Tests: `TestAPollOutlivesItsEpochKeys`, `TestALeavingOperatorGoesOnErasingKeys`, the lab's `secrecy`.
 - ledgerclient: one replica's reading moved the time by 90 days, and its word replaced the others' addresses. Tests: `TestTimeTakesKReplicas`, `TestAReportedAddressIsOnlyACandidate`.
+- gateway, rules: [any slowness before a close](sealing.md) turned away voters who had come in time. Tests: `TestWhoeverIsInLineAtTheCloseIsCounted`, and the workload `line`.
+- gateway: one follower's `TooLate` closed a lane. Test: `line.TestNoRefusalIsBelieved`.
