@@ -15,6 +15,7 @@ import (
 //
 //   - MaxVoters is RollSize and its [Spare], and MaxWeight is then one for each.
 //   - MinBallots is a twentieth of the roll, from 3 to 100. For no minimum, give 1.
+//   - GroupMinimum is 20, if there are Groups.
 //   - The key window is a minute.
 //   - The decryption window is half the time until the close, from 10 minutes to 12 hours.
 //
@@ -29,6 +30,10 @@ func WithDefaults(g *Genesis, spec *api.JobSpec) *api.JobSpec {
 	// the target's vote. The minimum is how many accomplices that takes.
 	twentieth := (uint64(cmp.Or(filled.RollSize, filled.MaxVoters)) + 19) / 20
 	filled.MinBallots = cmp.Or(filled.MinBallots, uint32(min(max(twentieth, 3), 100)))
+
+	if len(filled.Groups) > 0 {
+		filled.GroupMinimum = cmp.Or(filled.GroupMinimum, 20)
+	}
 
 	// A long window costs nothing unless members are down, and then it saves a
 	// poll that people spent days voting in.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -8,9 +9,10 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
 )
 
-// blankAnswer picks nothing, unless an option has that very name.
+// blankAnswer picks nothing, or gives no answer, unless an option or a label has that very name.
 const blankAnswer = "none"
 
 // parseAnswers reads one argument for each question.
@@ -29,46 +31,107 @@ func parseAnswers(questions []questionView, args []string) ([]client.Answer, err
 }
 
 func (q questionView) parseAnswer(text string) (client.Answer, error) {
-	parse := q.parseOption
 	switch {
-	case q.Score > 0:
-		parse = parseScore
-	case q.optionNamed(text) >= 0: // the name may hold a comma
-		option, err := q.parseOption(text)
-		return client.Answer{option}, err
-	case strings.EqualFold(text, blankAnswer):
+	case q.rule.Ranks():
+		return q.parseRanking(text)
+	case q.rule.Kind != question.Pick && len(q.Options) == 1: // a label may hold a comma
+		value, err := q.parseValue(text)
+		return client.Answer{value}, err
+	case q.rule.Kind != question.Pick:
+		return parseList(text, ",", q.parseValue)
+	case q.isBlank(text):
 		return client.Answer{}, nil
 	}
-	var answer client.Answer
-	for part := range strings.SplitSeq(text, ",") {
+	return q.parseOptions(text, ",")
+}
+
+func (q questionView) isBlank(text string) bool {
+	return strings.EqualFold(text, blankAnswer) && indexOf(q.Options, text) < 0
+}
+
+func parseList(text, separator string, parse func(string) (int, error)) (values client.Answer, err error) {
+	for part := range strings.SplitSeq(text, separator) {
 		value, err := parse(strings.TrimSpace(part))
 		if err != nil {
 			return nil, err
 		}
-		answer = append(answer, value)
+		values = append(values, value)
 	}
-	return answer, nil
+	return values, nil
 }
 
-func parseScore(text string) (int, error) {
-	score, err := strconv.Atoi(text)
-	if err != nil {
-		return 0, fmt.Errorf("%q is not a score", text)
+// parseOptions reads a list of options, or the name of one that holds the separator.
+func (q questionView) parseOptions(text, separator string) (client.Answer, error) {
+	if indexOf(q.Options, text) >= 0 {
+		option, err := q.parseOption(text)
+		return client.Answer{option}, err
 	}
-	return score, nil
+	return parseList(text, separator, q.parseOption)
 }
 
-func (q questionView) optionNamed(text string) int {
-	if exact := slices.Index(q.Options, text); exact >= 0 {
+// parseRanking reads options in order, the best first, with = between those that tie.
+func (q questionView) parseRanking(text string) (client.Answer, error) {
+	places, next := slices.Repeat(client.Answer{client.NoAnswer}, len(q.Options)), 1
+	if q.Ties && q.isBlank(text) {
+		return places, nil
+	}
+	for tier := range strings.SplitSeq(text, ",") {
+		options, err := q.parseOptions(strings.TrimSpace(tier), "=")
+		if err != nil {
+			return nil, err
+		}
+		if len(options) > 1 && !q.Ties {
+			return nil, errors.New("it allows no ties")
+		}
+		for _, option := range options {
+			if places[option] != client.NoAnswer {
+				return nil, fmt.Errorf("%q is listed twice", q.Options[option])
+			}
+			places[option] = next
+		}
+		next += len(options)
+	}
+	if missing := slices.Index(places, client.NoAnswer); missing >= 0 && !q.Ties {
+		return nil, fmt.Errorf("every option must be listed, and %q is not", q.Options[missing])
+	}
+	return places, nil
+}
+
+// parseValue takes a number or a label. Like parseOption it refuses to guess; "#2" is always the number.
+func (q questionView) parseValue(text string) (int, error) {
+	step := indexOf(q.Labels, text)
+	labelled := text != "" && step >= 0
+	value, err := strconv.Atoi(strings.TrimPrefix(text, "#"))
+	onScale := err == nil && value >= q.Min && value <= q.Max
+	switch {
+	case labelled && onScale && value != q.Min+step:
+		return 0, fmt.Errorf(`%q is the label of one step and the number of another: write "#%d" or "#%d"`, text, q.Min+step, value)
+	case labelled:
+		return q.Min + step, nil
+	case q.Optional && strings.EqualFold(text, blankAnswer):
+		return client.NoAnswer, nil
+	case err != nil && q.Labels != nil:
+		return 0, fmt.Errorf("%q is neither a number nor one of the scale's labels", text)
+	case err != nil:
+		return 0, fmt.Errorf("%q is not a whole number", text)
+	case value < 0 && q.rule.Kind != question.Quadratic: // or -1 would pass for no answer
+		return 0, fmt.Errorf("%q is below zero", text)
+	}
+	return value, nil
+}
+
+// indexOf finds a name, in any case unless it is there exactly.
+func indexOf(names []string, text string) int {
+	if exact := slices.Index(names, text); exact >= 0 {
 		return exact
 	}
-	return slices.IndexFunc(q.Options, func(option string) bool { return strings.EqualFold(option, text) })
+	return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, text) })
 }
 
 // parseOption takes a name or a place. Where options are named with numbers it
 // refuses to guess, since a vote cannot be taken back; "#2" is always a place.
 func (q questionView) parseOption(text string) (int, error) {
-	named := q.optionNamed(text)
+	named := indexOf(q.Options, text)
 	digits, onlyPlace := strings.CutPrefix(text, "#")
 	place, err := strconv.Atoi(digits)
 	isPlace := err == nil && place >= 1 && place <= len(q.Options)
@@ -94,14 +157,29 @@ func newAnswerViews(questions []questionView, answers []client.Answer) []answerV
 	for i, q := range questions {
 		views[i] = answerView{Question: q.Text, Answer: []string{}}
 		for j, value := range answers[i] {
-			if q.Score > 0 {
-				views[i].Answer = append(views[i].Answer, fmt.Sprintf("%s: %d", q.Options[j], value))
-			} else {
-				views[i].Answer = append(views[i].Answer, q.Options[value])
-			}
+			views[i].Answer = append(views[i].Answer, q.describeEntry(j, value))
 		}
 	}
 	return views
+}
+
+// describeEntry puts entry i of an answer in words.
+func (q questionView) describeEntry(i, value int) string {
+	said := q.nameOf(value)
+	switch {
+	case q.rule.Kind == question.Pick:
+		return q.Options[value]
+	case q.Ties && value == client.NoAnswer:
+		said = "unranked"
+	case q.Optional && value == client.NoAnswer:
+		said = "no answer"
+	case q.rule.Ranks():
+		said = fmt.Sprint("place ", value)
+	}
+	if q.Options[i] == "" {
+		return said
+	}
+	return q.Options[i] + ": " + said
 }
 
 func writeAnswers(w io.Writer, answers []answerView) {

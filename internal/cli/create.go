@@ -30,8 +30,11 @@ func createCommand() *cobra.Command {
 links to a CSV file, and wait until it is open.
 
 Flags describe a poll of one question. A YAML file can hold several, under
-"questions", each with text, options, and optionally min, max or score. Its other
-keys are named like the flags, which outrank them.`,
+"questions", each with text, and as its kind needs: description, kind, options, min,
+max, score, labels, optional, variance and ties. Its other keys are named like the
+flags, which outrank them.
+
+If the roll has a group column, results are given for each group too.`,
 		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
   quorumglass poll create budget.yaml --roll members.csv`,
 		Args: cobra.MaximumNArgs(1),
@@ -68,6 +71,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", spec.GetMinBallots(), count(expected, "voter"))
 	}
 	s.warnIfToy(c.Genesis())
+	s.warnOfSmallGroups(spec, list.Roll)
 	requestCtx, cancel := s.limit(ctx)
 	id, err := c.Request(requestCtx, key, spec)
 	cancel()
@@ -76,7 +80,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	}
 	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 	register.Voters = list.Roll
-	issued, err := cr.issuer.issue(ctx, s, c, register, 0, list)
+	issued, err := cr.issuer.issue(ctx, s, c, spec, register, 0, list)
 	if err != nil {
 		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
 	}

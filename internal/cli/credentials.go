@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -86,7 +87,8 @@ func (i *issuer) findSites(ctx context.Context, s *session, c *client.Client, id
 
 // issue writes passes for a list that the register has from first on. It saves
 // the register before, so that there is never a pass which that lacks.
-func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, register *register, first uint32, list rollView) (issuedView, error) {
+// Each voter must be in one of the poll's groups, if it has any.
+func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, register *register, first uint32, list rollView) (issuedView, error) {
 	id, voters := register.Poll, register.Voters[first:][:list.Voters]
 	issued := issuedView{Poll: id, Issued: len(voters), Weight: voters.Weight(), FirstSerial: first, list: list}
 	if len(voters) == 0 {
@@ -107,7 +109,8 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, regist
 	}
 	rows.Write(header)
 	for n, v := range voters {
-		pass := c.Issue(i.registrar, id, first+uint32(n), v.Weight)
+		group, _ := v.GroupIn(spec.GetGroups())
+		pass := c.IssueInGroup(i.registrar, id, first+uint32(n), v.Weight, group)
 		link, second := votingLinks(i.sites, pass)
 		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))

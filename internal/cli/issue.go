@@ -85,12 +85,15 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 	if err := register.enter(job, first, list); err != nil {
 		return err
 	}
+	if err := checkGroups(job.Spec(), register.Voters[first:][:list.Voters]); err != nil {
+		return err
+	}
 	if end := first + uint32(list.Voters); end > job.RollSize() {
 		if err := c.Enlarge(ctx, l.issuer.registrar, id, end); err != nil {
 			return hintIfUnanswered(err, "no pass was issued; try again, with --first %d", first)
 		}
 	}
-	issued, err := l.issuer.issue(ctx, s, c, register, first, list)
+	issued, err := l.issuer.issue(ctx, s, c, job.Spec(), register, first, list)
 	if err != nil {
 		return err
 	}

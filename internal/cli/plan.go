@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -31,12 +31,18 @@ func majority(committee uint32) uint32 { return committee/2 + 1 }
 // keys are the flags' names.
 type plan struct {
 	Title         string         `yaml:"title"`
+	Description   string         `yaml:"description"`
+	Organiser     string         `yaml:"organiser"`
+	Contact       string         `yaml:"contact"`
+	Shuffle       bool           `yaml:"shuffle"`
+	Unlisted      bool           `yaml:"unlisted"`
 	Questions     []questionPlan `yaml:"questions"`
 	Closes        string         `yaml:"closes"`
 	rollSource    `yaml:",inline"`
 	Spare         optionalCount `yaml:"spare"`
 	MaxWeight     uint64        `yaml:"max-weight"`
 	MinBallots    uint32        `yaml:"min-ballots"`
+	GroupMinimum  uint32        `yaml:"group-minimum"`
 	Committee     uint32        `yaml:"committee"`
 	Threshold     uint32        `yaml:"threshold"`
 	Fee           uint64        `yaml:"fee"`
@@ -63,27 +69,20 @@ func (o *optionalCount) UnmarshalText(text []byte) error { return o.Set(string(t
 func (o *optionalCount) String() string                  { return fmt.Sprint(o.Number) }
 func (o *optionalCount) Type() string                    { return "uint32" }
 
-type questionPlan struct {
-	Text    string   `yaml:"text"`
-	Options []string `yaml:"options"`
-	// Min and Max are nil if unset, which is not the same as zero.
-	Min   *uint32 `yaml:"min"`
-	Max   *uint32 `yaml:"max"`
-	Score uint32  `yaml:"score"`
-}
-
 func (p *plan) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&p.Title, "title", "", "the poll's title")
-	flags.StringVar(&p.flagged.Text, "question", "", "the question (default the title)")
-	flags.StringArrayVar(&p.flagged.Options, "option", nil, "one of the question's options; repeat it for each")
-	p.flagged.Min = flags.Uint32("min", 1, "the fewest options that a voter picks; 0 allows a blank vote")
-	p.flagged.Max = flags.Uint32("max", 1, "the most options that a voter picks")
-	flags.Uint32Var(&p.flagged.Score, "score", 0, "have voters score every option from 0 to this, instead of picking")
+	flags.StringVar(&p.Description, "description", "", "what voters read before the questions")
+	flags.StringVar(&p.Organiser, "organiser", "", "the `name` of whoever runs the poll, for voters to see")
+	flags.StringVar(&p.Contact, "contact", "", "how voters can reach the organiser")
+	p.flagged.addFlags(flags)
+	flags.BoolVar(&p.Shuffle, "shuffle", false, "show each voter the options in an order of their own")
+	flags.BoolVar(&p.Unlisted, "unlisted", false, "leave the poll out of the explorer's list, which does not make it secret")
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m, or 2030-05-01T18:00:00+02:00")
 	p.rollSource.addFlags(flags)
 	flags.Var(&p.Spare, "spare", "how many more voters may be added later (default a tenth of the roll)")
 	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the credentials, with their mean for each spare)")
 	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default a twentieth of the roll, from 3 to 100)")
+	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
 	flags.Uint32Var(&p.Committee, "committee", defaultCommittee, "how many members")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
 	flags.Uint64Var(&p.Fee, "fee", 1000, "what the committee is paid; refunded if the poll fails")
@@ -120,61 +119,6 @@ func (p *plan) load(path string, flags *pflag.FlagSet) error {
 	return nil
 }
 
-// questions returns the file's questions, or else the one from the flags.
-func (p *plan) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
-	plans := p.Questions
-	switch flagged := p.flagged; {
-	case len(plans) > 0 && len(flagged.Options) > 0:
-		return nil, usagef("give the questions either in the file or with --option, not both")
-	case len(plans) == 0 && len(flagged.Options) == 0:
-		return nil, usagef("the poll has no question: give --option for each choice, or a file")
-	case len(plans) == 0:
-		if !flags.Changed("min") {
-			flagged.Min = nil
-		}
-		if !flags.Changed("max") {
-			flagged.Max = nil
-		}
-		flagged.Text = cmp.Or(flagged.Text, p.Title)
-		plans = []questionPlan{flagged}
-	}
-	questions := make([]*api.Question, len(plans))
-	for i, plan := range plans {
-		questions[i] = plan.question()
-		if err := checkChoice(questions[i]); err != nil {
-			return nil, usagef("question %d %v", i+1, err)
-		}
-	}
-	return questions, nil
-}
-
-// checkChoice refuses what the network would run, but nobody means to ask.
-func checkChoice(q *api.Question) error {
-	if len(q.Options) == 1 && q.Min == 1 {
-		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
-	}
-	for i, option := range q.Options {
-		if slices.Contains(q.Options[:i], option) {
-			return fmt.Errorf("has the option %q twice", option)
-		}
-	}
-	return nil
-}
-
-func (p questionPlan) question() *api.Question {
-	q := &api.Question{Text: p.Text, Options: p.Options, Kind: api.Question_KIND_SCALE, Max: p.Score}
-	if p.Score == 0 {
-		q.Kind, q.Min, q.Max = api.Question_KIND_UNSPECIFIED, 1, 1
-	}
-	if p.Min != nil {
-		q.Min, q.Max = *p.Min, max(q.Max, *p.Min)
-	}
-	if p.Max != nil {
-		q.Max = *p.Max
-	}
-	return q
-}
-
 // spec returns the request for a poll whose first credentials go to voters.
 func (p *plan) spec(questions []*api.Question, voters roll.Roll, registrar []byte) (*api.JobSpec, error) {
 	closes, err := parseClosingTime(p.Closes)
@@ -195,7 +139,14 @@ func (p *plan) spec(questions []*api.Question, voters roll.Roll, registrar []byt
 	}
 	return &api.JobSpec{
 		Title:           cmp.Or(p.Title, questions[0].GetText()),
+		Description:     strings.TrimSpace(p.Description),
+		Organiser:       p.Organiser,
+		Contact:         p.Contact,
+		Shuffle:         p.Shuffle,
+		Unlisted:        p.Unlisted,
 		Questions:       questions,
+		Groups:          voters.GroupNames(),
+		GroupMinimum:    p.GroupMinimum,
 		Committee:       p.Committee,
 		Threshold:       cmp.Or(p.Threshold, majority(p.Committee)),
 		Registrar:       registrar,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/skip2/go-qrcode"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
@@ -59,7 +60,7 @@ func (d *demo) invite(ctx context.Context, id uint64) error {
 	issuer := issuer{registrar: d.network.Treasury, path: filepath.Join(d.network.Dir, "credentials.csv")}
 	register := newRegister(d.network.Genesis, id, d.network.Dir)
 	register.Voters = append(roll.Roll{{Weight: 1}, {Weight: 1}}, others.Roll...)
-	if _, err := issuer.issue(ctx, d.session, d.client, register, 2, others); err != nil {
+	if _, err := issuer.issue(ctx, d.session, d.client, new(api.JobSpec), register, 2, others); err != nil {
 		return err
 	}
 	binary, err := os.Executable()

@@ -60,20 +60,14 @@ type pollView struct {
 	Threshold       uint32         `json:"threshold"`
 	Fee             uint64         `json:"fee"`
 	Refund          uint64         `json:"refund"`
+	Groups          []string       `json:"groups,omitempty"`
+	GroupMinimum    uint32         `json:"group_minimum,omitempty"`
 	Questions       []questionView `json:"questions"`
 	Committee       []memberView   `json:"committee"`
 	CanDecrypt      int            `json:"can_decrypt"`
 	Warning         string         `json:"warning,omitempty"`
 
 	explanation string
-}
-
-type questionView struct {
-	Text    string   `json:"text"`
-	Options []string `json:"options"`
-	Min     uint32   `json:"min"`
-	Max     uint32   `json:"max"`
-	Score   uint32   `json:"score,omitempty"`
 }
 
 type memberView struct {
@@ -109,6 +103,9 @@ func newPollView(job *api.Job) pollView {
 		Warning:         describeDanger(job),
 		explanation:     describeProgress(job),
 	}
+	for _, name := range spec.GetGroups() {
+		v.Groups, v.GroupMinimum = append(v.Groups, plain(name)), spec.GetGroupMinimum()
+	}
 	if v.Failure != "" {
 		v.explanation = failureHints[job.GetFinal().GetFailure()]
 	}
@@ -116,21 +113,6 @@ func newPollView(job *api.Job) pollView {
 		v.Committee = append(v.Committee, newMemberView(job, i))
 	}
 	return v
-}
-
-func newQuestionViews(spec *api.JobSpec) []questionView {
-	var views []questionView
-	for _, q := range spec.GetQuestions() {
-		v := questionView{Text: plain(q.GetText()), Min: q.GetMin(), Max: q.GetMax()}
-		if q.GetKind() == api.Question_KIND_SCALE {
-			v.Max, v.Score = 0, v.Max
-		}
-		for _, option := range q.GetOptions() {
-			v.Options = append(v.Options, plain(option))
-		}
-		views = append(views, v)
-	}
-	return views
 }
 
 func newMemberView(job *api.Job, index int) memberView {
@@ -170,6 +152,9 @@ func (v pollView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "Spare\t%s\n", count(v.Spare, "voter number"))
 		if len(v.Committee) > 0 && v.Ended.IsZero() {
 			fmt.Fprintf(w, "Members\t%d of %d can still decrypt; it takes %d\n", v.CanDecrypt, len(v.Committee), v.Threshold)
+		}
+		if v.Groups != nil {
+			fmt.Fprintf(w, "Groups\t%s; each needs %d ballots for results of its own\n", strings.Join(v.Groups, ", "), v.GroupMinimum)
 		}
 		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
 		fmt.Fprintf(w, "Requester\t%s\n", v.Requester)
@@ -232,25 +217,4 @@ func (m memberView) work() string {
 		return "-"
 	}
 	return strings.Join(done, ", ")
-}
-
-func writeQuestions(w io.Writer, questions []questionView) {
-	for _, q := range questions {
-		fmt.Fprintf(w, "\n%s (%s)\n", q.Text, q.rule())
-		for i, option := range q.Options {
-			fmt.Fprintf(w, "  %d. %s\n", i+1, option)
-		}
-	}
-}
-
-func (q questionView) rule() string {
-	switch {
-	case q.Score > 0:
-		return fmt.Sprintf("score each from 0 to %d", q.Score)
-	case q.Min == q.Max:
-		return fmt.Sprintf("pick %d", q.Max)
-	case q.Min == 0:
-		return fmt.Sprintf("pick at most %d", q.Max)
-	}
-	return fmt.Sprintf("pick %d to %d", q.Min, q.Max)
 }

@@ -70,80 +70,48 @@ type resultView struct {
 	Ballots   uint32           `json:"ballots"`
 	Weight    uint64           `json:"weight"`
 	Questions []questionResult `json:"questions"`
+	Groups    []groupResult    `json:"groups,omitempty"`
 	Trusted   []string         `json:"trusted"`
 	Signers   []client.Signer  `json:"signers"`
 
 	shares int
 }
 
-type questionResult struct {
-	Text    string         `json:"text"`
-	Score   uint32         `json:"score,omitempty"`
-	Options []optionResult `json:"options"`
-	// Blank is nil unless the question allows blank votes and the tally shows them.
-	Blank *uint64 `json:"blank,omitempty"`
-}
-
-type optionResult struct {
-	Option string `json:"option"`
-	Total  uint64 `json:"total"`
-	*scoreResult
-}
-
-type scoreResult struct {
-	Mean   float64  `json:"mean"`
-	Median float64  `json:"median"`
-	Counts []uint64 `json:"counts"`
-}
-
 func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers = result.Trusted, result.Signers
-	for i, q := range newQuestionViews(result.Job.Spec()) {
-		outcome := result.Questions[i]
-		question := questionResult{Text: q.Text, Score: q.Score}
-		for j, name := range q.Options {
-			option := optionResult{Option: name, Total: uint64(outcome.Totals[j])}
-			if q.Score > 0 {
-				scores := outcome.Values[j]
-				option.scoreResult = &scoreResult{scores.Mean, scores.Median, scores.Counts}
-			}
-			question.Options = append(question.Options, option)
-		}
-		if q.Min == 0 && q.Max == 1 {
-			question.Blank = &outcome.Blank
-		}
-		v.Questions = append(v.Questions, question)
+	questions := newQuestionViews(result.Job.Spec())
+	v.Questions = newQuestionResults(questions, result.Questions, v.Weight)
+	for _, g := range result.Groups {
+		v.Groups = append(v.Groups, groupResult{plain(g.Name), g.Ballots, g.Weight, g.Withheld, newQuestionResults(questions, g.Questions, g.Weight)})
 	}
 	return v
 }
 
-// rows lists the options, and then the blank votes as if they were one.
-func (q questionResult) rows() []optionResult {
-	if q.Blank == nil {
-		return q.Options
-	}
-	return append(q.Options[:len(q.Options):len(q.Options)], optionResult{Option: "(blank)", Total: *q.Blank})
-}
-
-func (v resultView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "Poll %d: %s\n", v.Poll, v.Title)
-	for _, q := range v.Questions {
+func (v resultView) writeQuestions(w io.Writer, questions []questionResult) {
+	for _, q := range questions {
 		fmt.Fprintln(w)
 		if q.Text != v.Title {
 			fmt.Fprintln(w, q.Text)
 		}
-		table(w, func(w io.Writer) {
-			for _, o := range q.rows() {
-				if q.Score > 0 {
-					fmt.Fprintf(w, "  %s\tmean %.2f\tmedian %g\ttotal %d\t%s\n", o.Option, o.Mean, o.Median, o.Total, bar(o.Mean, float64(q.Score)))
-					continue
-				}
-				share := float64(o.Total) / float64(max(v.Weight, 1))
-				fmt.Fprintf(w, "  %s\t%*d\t%5.1f%%\t%s\n", o.Option, len(fmt.Sprint(v.Weight)), o.Total, 100*share, bar(share, 1))
-			}
-		})
+		q.writeText(w)
+	}
+}
+
+func (v resultView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "Poll %d: %s\n", v.Poll, v.Title)
+	v.writeQuestions(w, v.Questions)
+	for _, g := range v.Groups {
+		fmt.Fprintf(w, "\nGroup %s: %s", g.Group, count(g.Ballots, "ballot"))
+		if g.Weight != uint64(g.Ballots) {
+			fmt.Fprintf(w, ", weighing %d", g.Weight)
+		}
+		if g.Withheld {
+			fmt.Fprint(w, ". Withheld, so that no result covers only a few voters")
+		}
+		fmt.Fprintln(w, ".")
+		v.writeQuestions(w, g.Questions)
 	}
 	fmt.Fprintf(w, "\n%d of %d voted (%.1f%%)", v.Ballots, v.Voters, 100*float64(v.Ballots)/float64(max(v.Voters, 1)))
 	if v.Weight != uint64(v.Ballots) {
@@ -156,15 +124,9 @@ func (v resultView) writeText(w io.Writer) {
 }
 
 func (v resultView) writeCSV(w io.Writer) error {
-	rows := [][]string{{"question", "option", "total", "mean", "median"}}
-	for _, q := range v.Questions {
-		for _, o := range q.rows() {
-			var mean, median string
-			if q.Score > 0 {
-				mean, median = fmt.Sprint(o.Mean), fmt.Sprint(o.Median)
-			}
-			rows = append(rows, []string{cell(q.Text), cell(o.Option), fmt.Sprint(o.Total), mean, median})
-		}
+	rows := append([][]string{csvHeader}, groupResult{Questions: v.Questions}.csvRows()...)
+	for _, g := range v.Groups {
+		rows = append(rows, g.csvRows()...)
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

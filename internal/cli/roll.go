@@ -24,6 +24,7 @@ type rollSource struct {
 	NameColumn   string `yaml:"name-column"`
 	WeightColumn string `yaml:"weight-column"`
 	GroupColumn  string `yaml:"group-column"`
+	RoundWeights uint8  `yaml:"round-weights"`
 	NoHeader     bool   `yaml:"no-header"`
 }
 
@@ -37,7 +38,8 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.EmailColumn, "email-column", "", "the roll's `column` of addresses: a heading, a number from 1, or none")
 	flags.StringVar(&r.NameColumn, "name-column", "", "its `column` of names")
 	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
-	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups")
+	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups, by which results are given too")
+	flags.Uint8Var(&r.RoundWeights, "round-weights", 0, "round each weight to so many significant `digits`, which makes voters harder to tell apart")
 	flags.BoolVar(&r.NoHeader, "no-header", false, "the roll's first row is a voter")
 }
 
@@ -77,6 +79,9 @@ func (r *rollSource) read() (rollView, error) {
 	if len(voters) > records.MaxVoters {
 		return rollView{}, usagef("%s has %d voters, and a poll has at most %d", r.Roll, len(voters), records.MaxVoters)
 	}
+	if r.RoundWeights > 0 {
+		voters = voters.Rounded(int(r.RoundWeights))
+	}
 	return newRollView(r.Roll, sheet, layout, voters), nil
 }
 
@@ -95,6 +100,7 @@ type rollView struct {
 	Columns     roll.Layout  `json:"columns"`
 	Ignored     []string     `json:"ignored_columns"`
 	NoAddress   int          `json:"without_address"`
+	Distinctive int          `json:"distinctive_weights"`
 	Groups      []roll.Group `json:"groups,omitempty"`
 	Roll        roll.Roll    `json:"roll"`
 }
@@ -102,7 +108,7 @@ type rollView struct {
 func newRollView(file string, sheet *roll.Sheet, layout roll.Layout, voters roll.Roll) rollView {
 	v := rollView{
 		File: file, Voters: len(voters), TotalWeight: voters.Weight(), Encoding: sheet.Encoding, Separator: sheet.Separator,
-		Columns: layout, Ignored: []string{}, Groups: voters.Groups(), Roll: voters,
+		Columns: layout, Ignored: []string{}, Distinctive: voters.Distinctive(), Groups: voters.Groups(), Roll: voters,
 	}
 	for i, cell := range sheet.Rows[0].Cells {
 		if !layout.Header {
@@ -143,6 +149,9 @@ func (v rollView) writeSummary(w io.Writer) {
 		fmt.Fprintf(w, "%s has %s, each of weight 1.\n", v.File, count(v.Voters, "voter"))
 	} else {
 		fmt.Fprintf(w, "%s has %s, weighing %d in all.\n", v.File, count(v.Voters, "voter"), v.TotalWeight)
+	}
+	if v.Distinctive > 0 {
+		fmt.Fprintf(w, "With a weight that nobody else has: %s. Weights are public, so the totals may show how they voted; --round-weights makes that harder.\n", count(v.Distinctive, "voter"))
 	}
 	if len(v.Ignored) > 0 {
 		fmt.Fprintf(w, "Columns that are not read: %s.\n", plain(strings.Join(v.Ignored, ", ")))

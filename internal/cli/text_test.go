@@ -35,7 +35,13 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 func TestParseAnswer(t *testing.T) {
 	food := questionView{Options: []string{"Soup", "Fish, chips", "Salad"}}
 	numbers := questionView{Options: []string{"2", "4", "3", "None"}}
-	scores := questionView{Options: []string{"a", "b"}, Score: 5}
+	ask := func(q *api.Question) questionView {
+		return newQuestionViews(&api.JobSpec{Questions: []*api.Question{q}})[0]
+	}
+	scores := ask(&api.Question{Kind: api.Question_KIND_SCALE, Options: []string{"a", "b"}, Max: 5})
+	labelled := ask(&api.Question{Kind: api.Question_KIND_SCALE, Max: 2, Labels: []string{"1", "2", "Yes, very"}, Optional: true})
+	ranked := ask(&api.Question{Kind: api.Question_KIND_RANKING, Options: []string{"a", "b=c", "d"}, Ties: true})
+	strict := ask(&api.Question{Kind: api.Question_KIND_BORDA, Options: []string{"a", "b"}})
 	for _, test := range []struct {
 		question questionView
 		text     string
@@ -54,6 +60,18 @@ func TestParseAnswer(t *testing.T) {
 		{numbers, "none", client.Answer{3}},
 		{scores, "5,0", client.Answer{5, 0}},
 		{scores, "a", nil},
+		{scores, "none,1", nil},
+		{labelled, "yes, very", client.Answer{2}},
+		{labelled, "1", nil},
+		{labelled, "#1", client.Answer{1}},
+		{labelled, "none", client.Answer{client.NoAnswer}},
+		{labelled, "-1", nil},
+		{ranked, "d=a, b=c", client.Answer{1, 3, 1}},
+		{ranked, "2", client.Answer{client.NoAnswer, 1, client.NoAnswer}},
+		{ranked, "a,1", nil},
+		{strict, "b,a", client.Answer{2, 1}},
+		{strict, "a=b", nil},
+		{strict, "none", nil},
 	} {
 		got, err := test.question.parseAnswer(test.text)
 		if (err != nil) != (test.want == nil) || (err == nil && !slices.Equal(got, test.want)) {

@@ -39,9 +39,14 @@ func voteCommand() *cobra.Command {
 
 CREDENTIAL is your credential or voting link, or "-" to read it from standard
 input, where other users of this machine cannot see it. Give one ANSWER for each
-question: an option's name or place, several with commas between, "none" for a
-blank vote, or a score for each option, such as 5,0,3. With no answers, the
-questions are shown.
+question. With no answers, the questions are shown.
+
+  to pick            an option's name or place, several with commas, or "none"
+  a scale, numbers   a value or label for each option, as in 5,Good,none
+  a budget           points for each option, as in 60,0,40
+  quadratic votes    votes for each option, as in 3,-1,0; if the first is against,
+                     put -- before the answers
+  a ranking          options from best to worst, with = for a tie: Ada,Bram=Chen
 
 The encrypted ballot is saved before it is sent. If the answer is lost, run the
 command again: it sends that same ballot, and gets the same receipt.`,

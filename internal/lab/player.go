@@ -101,28 +101,44 @@ func (p *player) play(ctx context.Context) {
 // feeOf differs from poll to poll, and seldom divides evenly among the members.
 func feeOf(poll *plan.Poll) uint64 { return 1000 + uint64(poll.Index) }
 
-func (p *player) spec(poll *plan.Poll) *api.JobSpec {
-	group := poll.Group
-	question := &api.Question{Text: "Which?"}
-	for option := range group.Question.Options {
+func questionOf(q workload.Question) *api.Question {
+	question := &api.Question{Text: "Which?", Max: uint32(q.Max)}
+	for option := range q.Options {
 		question.Options = append(question.Options, fmt.Sprintf("Option %d", option+1))
 	}
-	switch group.Question.Kind {
+	switch q.Kind {
 	case workload.Single:
 		question.Min, question.Max = 1, 1
-	case workload.Approval:
-		question.Max = uint32(group.Question.Max)
 	case workload.Score:
-		question.Kind, question.Max = api.Question_KIND_SCALE, uint32(group.Question.Max)
+		question.Kind = api.Question_KIND_SCALE
+	case workload.Number:
+		question.Kind, question.Variance = api.Question_KIND_NUMBER, true
+	case workload.Budget:
+		question.Kind = api.Question_KIND_BUDGET
+	case workload.Quadratic:
+		question.Kind = api.Question_KIND_QUADRATIC
+	case workload.Ranking:
+		question.Kind = api.Question_KIND_RANKING
+	}
+	return question
+}
+
+func (p *player) spec(poll *plan.Poll) *api.JobSpec {
+	group := poll.Group
+	var names []string
+	for i := range group.Groups {
+		names = append(names, fmt.Sprintf("Group %d", i+1))
 	}
 	return &api.JobSpec{
 		Title:           fmt.Sprintf("%s, poll %d", p.plan.Workload.Name, poll.Index),
-		Questions:       []*api.Question{question},
+		Questions:       []*api.Question{questionOf(group.Question)},
+		Groups:          names,
+		GroupMinimum:    uint32(group.LeastReleased()),
 		Committee:       uint32(group.Committee),
 		Threshold:       uint32(group.Threshold),
 		Registrar:       keyfile.Public(p.registrar),
 		MaxVoters:       uint32(max(poll.Serials(), group.MinBallots)),
-		MaxWeight:       uint64(max(poll.Serials(), group.MinBallots)),
+		MaxWeight:       poll.TotalWeight(max(poll.Serials(), group.MinBallots)),
 		MinBallots:      uint32(max(group.MinBallots, 1)),
 		ClosesMs:        p.log.Time(poll.Closes).UnixMilli(),
 		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),

@@ -24,10 +24,11 @@ export function resultOf(job) {
   const weight = Number(job.final.turnout?.weight ?? 0);
   const questions = questionsOf(job).map(({ text, options, min, max, maxScore }) => {
     if (maxScore > 0) {
-      return { text, score: maxScore, options: options.map((option) => scored(option, counts.splice(0, maxScore + 1))) };
+      const steps = Array.from({ length: maxScore + 1 }, (_, score) => String(score));
+      return { text, kind: "scale", steps, options: options.map((option) => scored(option, counts.splice(0, maxScore + 1))) };
     }
     const totals = counts.splice(0, options.length);
-    const question = { text, options: options.map((option, i) => ({ option, total: totals[i] })) };
+    const question = { text, kind: "pick", options: options.map((option, i) => ({ option, total: totals[i] })) };
     return min === 0 && max === 1 ? { ...question, blank: weight - sum(totals) } : question;
   });
   const title = job.requested.spec.title ?? "";
@@ -50,10 +51,11 @@ function signersOf(job) {
 function scored(option, counts) {
   const weight = sum(counts);
   const total = sum(counts.map((count, score) => count * score));
-  if (weight === 0) return { option, total, mean: 0, median: 0, counts };
+  if (weight === 0) return { option, total, answered: 0, counts };
   const scoreAt = (rank) => counts.findIndex((_, score) => sum(counts.slice(0, score + 1)) > rank);
   const median = (scoreAt(Math.floor((weight - 1) / 2)) + scoreAt(Math.floor(weight / 2))) / 2;
-  return { option, total, mean: total / weight, median, counts };
+  const variance = (weight * sum(counts.map((count, score) => count * score * score)) - total * total) / (weight * weight);
+  return { option, total, answered: weight, mean: total / weight, median, variance, counts };
 }
 
 function sum(numbers) {

@@ -16,7 +16,7 @@ import (
 )
 
 // MaxWeight is the most that one voter can weigh.
-const MaxWeight = math.MaxUint32
+const MaxWeight = 1 << 50
 
 // A Voter is one row of a roll. The network never sees the name or the address.
 type Voter struct {
@@ -45,10 +45,10 @@ func fold(text string) string { return norm.NFC.String(strings.ToLower(text)) }
 // A Roll is a list of voters, none of them twice.
 type Roll []Voter
 
-// Weight is that of all the voters together.
+// Weight is that of all the voters together, or if that is vast, more than any poll holds.
 func (r Roll) Weight() (total uint64) {
 	for _, v := range r {
-		total += v.Weight
+		total = min(total+v.Weight, math.MaxInt64)
 	}
 	return total
 }

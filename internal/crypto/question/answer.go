@@ -51,7 +51,7 @@ func (q Question) CheckAnswer(answer Answer) error {
 		}
 	case Budget:
 		if !allWithin(answer, 0, q.Max, false) || sum(answer) < int64(q.Min) || sum(answer) > int64(q.Max) {
-			return fmt.Errorf("takes points that add up to between %d and %d", q.Min, q.Max)
+			return fmt.Errorf("takes points that add up to %s", between(q.Min, q.Max))
 		}
 	case Quadratic:
 		if !allWithin(answer, -q.MostVotes(), q.MostVotes(), false) || sumOfSquares(answer) > int64(q.Max) {
@@ -66,6 +66,13 @@ func (q Question) CheckAnswer(answer Answer) error {
 		}
 	}
 	return nil
+}
+
+func between(least, most int) string {
+	if least == most {
+		return fmt.Sprint(most)
+	}
+	return fmt.Sprintf("between %d and %d", least, most)
 }
 
 func (q Question) checkPicks(picks Answer) error {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // The refusals that a good ballot may get.
@@ -108,6 +107,9 @@ func (j *judge) result(p *Poll) {
 	if sum := p.sum(); p.Complete() && !slices.Equal(p.Record.Counts, sum) {
 		j.violateIn(p, RightResult, "has the tally %v, and its acknowledged votes add up to %v", p.Record.Counts, sum)
 	}
+	if due := p.withheld(); p.Record.Closed != nil && !slices.Equal(p.Record.Withheld, due) {
+		j.violateIn(p, RightResult, "withholds the groups %v, and should withhold %v", p.Record.Withheld, due)
+	}
 }
 
 // covers compares the ballots that the ledger lists with those that voters hold
@@ -134,27 +136,4 @@ func (j *judge) covers(p *Poll) {
 		}
 	}
 	j.violateAll(p, RightResult, &wrong)
-}
-
-// sum adds the acknowledged votes. The API gives each option one counter, or in
-// a score question one for each score.
-func (p *Poll) sum() []uint64 {
-	question := p.Group.Question
-	perOption := 1
-	if question.Kind == workload.Score {
-		perOption = question.Max + 1
-	}
-	sum := make([]uint64, question.Options*perOption)
-	for _, cast := range p.Acknowledged {
-		for option, value := range cast.Answer {
-			counter := value
-			if question.Kind == workload.Score {
-				counter += option * perOption
-			}
-			if counter >= 0 && counter < len(sum) {
-				sum[counter]++
-			}
-		}
-	}
-	return sum
 }

@@ -45,6 +45,9 @@ var wrongHistories = []planted{
 	{name: "a swapped ballot", rule: RightResult, words: "no voter has a receipt for", history: func(h *history.History) {
 		h.Counted[0].Ballots[3] = "another with the same vote"
 	}},
+	{name: "a group withheld for no reason", rule: RightResult, words: "should withhold []", history: func(h *history.History) {
+		everywhere(h, func(r *history.Record) { r.Withheld = []uint32{0} })
+	}},
 	{name: "a wrong tally", rule: RightResult, words: "its acknowledged votes add up to", history: func(h *history.History) {
 		everywhere(h, func(r *history.Record) { r.Counts = []uint64{r.Counts[0] - 1, r.Counts[1] + 1, r.Counts[2]} })
 	}},

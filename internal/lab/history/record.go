@@ -30,6 +30,7 @@ type Record struct {
 	CutShort  bool           `json:"cut_short,omitempty"`
 
 	Counts    []uint64 `json:"counts,omitempty"`
+	Withheld  []uint32 `json:"withheld,omitempty"`
 	Publisher string   `json:"publisher,omitempty"`
 	Absent    []string `json:"absent,omitempty"`
 	Payouts   []Payout `json:"payouts,omitempty"`
@@ -95,6 +96,7 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 		Ended:     clock.reached(job.GetFinal().GetTimeMs()),
 		Ballots:   int(job.GetTurnout().GetBallots()),
 		Counts:    job.GetFinal().GetCounts(),
+		Withheld:  job.GetClosed().GetWithheld(),
 		Publisher: names.Of(job.GetFinal().GetPublisher()),
 		Refund:    job.GetPayment().GetRefund(),
 	}

@@ -39,7 +39,7 @@ const (
 type Submission struct {
 	Kind   Kind
 	Serial int
-	// Answer is the picked options, or one score for each option.
+	// Answer is the picked options, or for each option its value, points, votes or place.
 	Answer []int
 	// The submission is due after this fraction of the voting time, and then
 	// this many seconds more.
@@ -126,7 +126,7 @@ type electorate struct {
 }
 
 func newElectorate(random *rand.Rand, question workload.Question) electorate {
-	return electorate{random, question, random.Perm(question.Options)}
+	return electorate{random, question, random.Perm(max(question.Options, 1))}
 }
 
 // lopsided draws a number below n, small ones far more often than large.
@@ -139,8 +139,16 @@ func (e electorate) answer() []int {
 	switch e.question.Kind {
 	case workload.Approval:
 		return e.picks(e.random.IntN(e.question.Max + 1))
-	case workload.Score:
-		scores := make([]int, e.question.Options)
+	case workload.Budget, workload.Quadratic:
+		return e.spend()
+	case workload.Ranking:
+		places := make([]int, e.question.Options)
+		for i, option := range e.order(len(places)) {
+			places[option] = i + 1
+		}
+		return places
+	case workload.Score, workload.Number:
+		scores := make([]int, len(e.ranking))
 		for rank, option := range e.ranking {
 			scores[option] = e.lopsided(e.question.Max + 1)
 			if 2*rank < len(e.ranking) {
@@ -153,7 +161,27 @@ func (e electorate) answer() []int {
 	}
 }
 
+// spend shares out a budget or credits, the favourites first. Quadratic votes may be against.
+func (e electorate) spend() []int {
+	values, left := make([]int, e.question.Options), e.question.Max
+	for _, option := range e.order(len(values)) {
+		cost := e.lopsided(left + 1)
+		values[option], left = cost, left-cost
+		if e.question.Kind == workload.Quadratic {
+			values[option] = workload.Question{Max: cost}.MostVotes() * (1 - 2*e.lopsided(2))
+		}
+	}
+	return values
+}
+
 func (e electorate) picks(n int) []int {
+	picks := e.order(n)
+	slices.Sort(picks)
+	return picks
+}
+
+// order draws n different options, favourites more often early.
+func (e electorate) order(n int) []int {
 	left := slices.Clone(e.ranking)
 	picks := make([]int, n)
 	for i := range picks {
@@ -161,6 +189,5 @@ func (e electorate) picks(n int) []int {
 		picks[i] = left[rank]
 		left = slices.Delete(left, rank, rank+1)
 	}
-	slices.Sort(picks)
 	return picks
 }

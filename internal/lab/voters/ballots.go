@@ -12,7 +12,7 @@ import (
 
 // makeBallots returns the bytes of each of a voter's submissions.
 func (c *Crowd) makeBallots(v *voter) ([][]byte, error) {
-	pass := c.Client.Issue(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), 1)
+	pass := c.Client.IssueInGroup(c.Registrar, v.poll.Job.GetId(), uint32(v.serial), v.plan.Weight(v.serial), uint32(v.plan.GroupOf(v.serial)))
 	ballots := make([][]byte, len(v.numbers))
 	for i, number := range v.numbers {
 		submission := v.submissions[number]

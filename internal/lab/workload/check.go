@@ -83,6 +83,10 @@ func (g Group) check() error {
 		return fmt.Errorf("arrival is %q, not even, opening or surge", g.Arrival)
 	case slices.Min(shares) < 0 || slices.Max(shares) > 100:
 		return errors.New("a misbehaving share must be from 0 to 100 times the voters")
+	case g.Groups < 0 || g.Groups == 1 || (g.Groups == 0 && g.GroupMin != 0) || g.GroupMin < 0:
+		return errors.New("groups must be at least 2, and group_min goes only with groups")
+	case g.Weights.Largest > 1<<50 || g.Weights.Zipf < 0:
+		return errors.New("weights needs a largest up to 2^50, and a zipf that is not negative")
 	}
 	return g.Question.check()
 }
@@ -91,16 +95,18 @@ func (r Range) valid() bool { return len(r) == 2 && 0 <= r[0] && r[0] <= r[1] &&
 
 func (q Question) check() error {
 	switch {
-	case q.Kind != Single && q.Kind != Approval && q.Kind != Score:
-		return fmt.Errorf("the question's kind is %q, not single, approval or score", q.Kind)
-	case q.Options < 1:
+	case !slices.Contains([]QuestionKind{Single, Approval, Score, Number, Budget, Quadratic, Ranking}, q.Kind):
+		return fmt.Errorf("the question's kind is %q, not single, approval, score, number, budget, quadratic or ranking", q.Kind)
+	case q.Options < 0 || (q.Options == 0 && q.Kind != Number):
 		return errors.New("the question has no options")
 	case q.Kind == Single && q.Max > 1:
 		return errors.New("a single choice takes no max")
 	case q.Kind == Approval && (q.Max < 1 || q.Max > q.Options):
 		return errors.New("an approval needs a max from 1 to its number of options")
-	case q.Kind == Score && q.Max < 1:
-		return errors.New("a score needs a max of at least 1")
+	case q.Kind == Ranking && (q.Options < 2 || q.Max != 0):
+		return errors.New("a ranking takes at least two options, and no max")
+	case q.Kind != Single && q.Kind != Ranking && q.Max < 1:
+		return fmt.Errorf("a %s needs a max of at least 1", q.Kind)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 )
 
@@ -55,23 +56,49 @@ type Group struct {
 	Ballots     Ballots     `json:"ballots"`
 	Arrival     Arrival     `json:"arrival"`
 	Misbehaving Misbehaving `json:"misbehaving,omitzero"`
+
+	// Groups is the number of groups of voters, of sizes 1/rank. Those with fewer than GroupMin ballots are withheld.
+	Groups   int     `json:"groups,omitempty"`
+	GroupMin int     `json:"group_min,omitempty"`
+	Weights  Weights `json:"weights,omitzero"`
+}
+
+// LeastReleased is the poll's group minimum. The network takes none below 2.
+func (g *Group) LeastReleased() int {
+	if g.Groups == 0 {
+		return 0
+	}
+	return max(g.GroupMin, 2)
+}
+
+// Weights gives the voter of rank r a weight of max(1, Largest/r^Zipf).
+type Weights struct {
+	Largest uint64  `json:"largest"`
+	Zipf    float64 `json:"zipf"`
 }
 
 // Question is what a poll asks.
 type Question struct {
 	Kind    QuestionKind `json:"kind"`
 	Options int          `json:"options"`
-	// Max is the most picks of an approval, or the top score.
+	// Max is the most picks of an approval, the top score or number, a budget, or a quadratic vote's credits.
 	Max int `json:"max,omitempty"`
 }
+
+// MostVotes is how many quadratic votes the credits buy for one option.
+func (q Question) MostVotes() int { return int(math.Sqrt(float64(q.Max))) }
 
 // QuestionKind is the way in which a question is answered.
 type QuestionKind string
 
 const (
-	Single   QuestionKind = "single"
-	Approval QuestionKind = "approval"
-	Score    QuestionKind = "score"
+	Single    QuestionKind = "single"
+	Approval  QuestionKind = "approval"
+	Score     QuestionKind = "score"
+	Number    QuestionKind = "number" // with its variance
+	Budget    QuestionKind = "budget"
+	Quadratic QuestionKind = "quadratic"
+	Ranking   QuestionKind = "ranking"
 )
 
 // Range is [from, to]. It is a slice because JSON would let an array be too long.

@@ -60,16 +60,16 @@ function chart(question, weight) {
   const best = Math.max(...question.options.map(({ total }) => total));
   const row = ({ option, total, mean, median, isBlank }) => {
     const classes = total === best && !isBlank ? ".tall" : ".tall.quiet";
-    const [figure, note] = question.score ? [mean.toFixed(2), `median ${median}`] : [percent(total, weight), number(total)];
+    const [figure, note] = question.steps ? [mean.toFixed(2), `median ${median}`] : [percent(total, weight), number(total)];
     return h("li",
       h("span", quoted(option)),
       h("span.muted", note),
       h("strong", figure),
-      question.score ? bar(mean, question.score, classes) : bar(total, weight, classes),
+      question.steps ? bar(mean, question.steps.length - 1, classes) : bar(total, weight, classes),
     );
   };
   return h("div.question.stack",
-    h("h3", quoted(question.text || "Question"), question.score && h("span.muted.small", ` Mean score, of ${question.score}`)),
+    h("h3", quoted(question.text || "Question"), question.steps && h("span.muted.small", ` Mean score, of ${question.steps.length - 1}`)),
     h("ul.chart", rowsOf(question).map(row)),
   );
 }
@@ -81,7 +81,7 @@ function csvOf(result) {
     return /[",]|^\s/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
   };
   const rows = result.questions.flatMap((question) =>
-    rowsOf(question).map(({ option, total, mean, median }) => [question.text, option, total, mean, median]),
+    rowsOf(question).map(({ option, total, mean, median, variance, answered, counts }) => [question.text, option, total, mean, median, variance, answered, "", counts?.join(" "), ""]),
   );
-  return [["question", "option", "total", "mean", "median"], ...rows].map((row) => `${row.map(cell).join(",")}\n`).join("");
+  return [["question", "option", "total", "mean", "median", "variance", "answered", "place", "counts", "group"], ...rows].map((row) => `${row.map(cell).join(",")}\n`).join("");
 }

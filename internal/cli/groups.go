@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+)
+
+// checkGroups refuses voters whom the poll has no group for.
+func checkGroups(spec *api.JobSpec, voters roll.Roll) error {
+	for _, v := range voters {
+		if _, ok := v.GroupIn(spec.GetGroups()); !ok {
+			return withHint(usagef("%s is in none of the poll's groups", cmp.Or(v.Label(), "a voter")),
+				"give a --roll whose group column has one of: %s", plain(strings.Join(spec.GetGroups(), ", ")))
+		}
+	}
+	return nil
+}
+
+// warnOfSmallGroups names the groups that will be withheld even if all their voters vote.
+func (s *session) warnOfSmallGroups(spec *api.JobSpec, voters roll.Roll) {
+	large := func(g roll.Group) bool { return g.Voters >= int(spec.GetGroupMinimum()) }
+	var names []string
+	for _, group := range slices.DeleteFunc(voters.Groups(), large) {
+		names = append(names, plain(cmp.Or(group.Name, roll.NoGroup)))
+	}
+	if len(names) > 0 {
+		s.warn("groups with fewer than %d voters (--group-minimum) get no results of their own: %s", spec.GetGroupMinimum(), strings.Join(names, ", "))
+	}
+}

@@ -1,0 +1,39 @@
+package roll
+
+import (
+	"slices"
+	"testing"
+)
+
+func weighing(weights ...uint64) (r Roll) {
+	for _, weight := range weights {
+		r = append(r, Voter{Weight: weight})
+	}
+	return r
+}
+
+func TestRoundingHidesDistinctiveWeights(t *testing.T) {
+	r := weighing(7, 7, 1234, 1249, 995, 1004)
+	if got := r.Rounded(2); r.Distinctive() != 4 || got.Distinctive() != 0 || !slices.Equal(got, weighing(7, 7, 1200, 1200, 1000, 1000)) {
+		t.Errorf("%d are distinctive, and rounding gives %v", r.Distinctive(), got)
+	}
+	if weighing(5).Distinctive() != 0 || !slices.Equal(r.Rounded(400), r) {
+		t.Error("one weight is distinctive, or many digits round")
+	}
+}
+
+func TestTheTotalWeightCannotWrapAround(t *testing.T) {
+	if total := slices.Repeat(weighing(MaxWeight), 1<<14).Weight(); total < MaxWeight {
+		t.Errorf("the roll weighs %d", total)
+	}
+}
+
+func TestVotersWithoutAGroupFormOne(t *testing.T) {
+	r := Roll{{Group: "North"}, {}, {Group: "North"}}
+	names := r.GroupNames()
+	group, ok := r[1].GroupIn(names)
+	_, stranger := Voter{Group: "South"}.GroupIn(names)
+	if !slices.Equal(names, []string{"North", NoGroup}) || group != 1 || !ok || stranger || r[:1].GroupNames() != nil {
+		t.Errorf("got %q, with voter 1 in group %d", names, group)
+	}
+}
