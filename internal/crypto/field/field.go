@@ -25,7 +25,7 @@ const (
 )
 
 // Element is an integer in [0, Q). Every function here expects that range and
-// keeps it. It is an alias so that vectors pass to Lattigo without a copy.
+// keeps it. It is an alias, so counts and weights need no conversion.
 type Element = uint64
 
 // reduceOnce maps [0, 2Q) to [0, Q).

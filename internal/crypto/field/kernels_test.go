@@ -205,8 +205,8 @@ func TestTransformsAgreeWithThePortableOnes(t *testing.T) {
 				d, vectors := Block(maxNTT, size, index), testVectors(size)
 				// Edge values should come out of a transform, as well as go in.
 				coefficients, values := make([]Element, size), make([]Element, size)
-				newTextbookInverse(d)(coefficients, vectors[1])
-				newTextbookForward(d)(values, vectors[1])
+				newInverse(d)(coefficients, vectors[1])
+				newForward(d)(values, vectors[1])
 				compareTransforms(t, k, d, append(vectors, coefficients, values)...)
 			}
 		}

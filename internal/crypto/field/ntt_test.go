@@ -97,16 +97,16 @@ func TestReversedNTTIsTheTranspose(t *testing.T) {
 	}
 }
 
-func TestTextbookTransformsAgreeWithThoseInUse(t *testing.T) {
+func TestPortableTransformsAgreeWithThoseInUse(t *testing.T) {
 	for size := minNTT; size <= maxNTT; size *= 2 {
 		d := Block(maxNTT, size, rand.IntN(maxNTT/size))
 		for _, v := range testVectors(size) {
 			got, want := make([]Element, size), make([]Element, size)
-			newTextbookForward(d)(got, v)
+			newForward(d)(got, v)
 			if d.Evaluate(want, v); !slices.Equal(got, want) {
 				t.Fatalf("size %d, node %d: the forward transforms differ", size, d.node)
 			}
-			newTextbookInverse(d)(got, v)
+			newInverse(d)(got, v)
 			if d.Interpolate(want, v); !slices.Equal(got, want) {
 				t.Fatalf("size %d, node %d: the inverse transforms differ", size, d.node)
 			}

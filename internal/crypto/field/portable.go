@@ -52,9 +52,12 @@ func shoupFactor(c Element) uint64 {
 }
 
 // mulShoup returns a·c by Shoup's method, which pays when c is used many times.
-func mulShoup(a, c Element, factor uint64) Element {
+func mulShoup(a, c Element, factor uint64) Element { return reduceOnce(mulShoupLazy(a, c, factor)) }
+
+// mulShoupLazy leaves its result in [0, 2Q). For a below 2^62, the quotient is short by at most one.
+func mulShoupLazy(a uint64, c Element, factor uint64) uint64 {
 	quotient, _ := bits.Mul64(a, factor)
-	return reduceOnce(a*c - quotient*Q)
+	return a*c - quotient*Q
 }
 
 func scaleVec(dst, a []Element, c Element) {
