@@ -28,8 +28,8 @@ func TestMessageSizes(t *testing.T) {
 			t.Errorf("%s has %d bytes, and is said to have %d", name, size[0], size[1])
 		}
 	}
-	if got := len(c.dealings[0]); got > p.MaxDealingSize() || p.MaxDealingSize() > 540_000 {
-		t.Errorf("a dealing has %d bytes and at most %d, want at most 540 KB", got, p.MaxDealingSize())
+	if got := len(c.dealings[0]); got > p.MaxDealingSize() || p.MaxDealingSize() > 470_000 {
+		t.Errorf("a dealing has %d bytes and at most %d, want at most 470 KB", got, p.MaxDealingSize())
 	}
 	if got := len(share.Proof); got > p.MaxShareProofSize() || p.MaxShareProofSize()+len(share.Value) > 100_000 {
 		t.Errorf("a share's proof has %d bytes and at most %d, want at most 100 KB", got, p.MaxShareProofSize())

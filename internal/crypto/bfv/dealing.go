@@ -11,7 +11,7 @@ import (
 // DealingParts are the parts of a dealing, which is their concatenation.
 type DealingParts struct {
 	KeyPart []byte   // b_i, for [SumKey]
-	Slices  [][]byte // C1‖C2‖C3 for each member in order
+	Slices  [][]byte // for each member in order, for [Params.AddSlices]
 	Proof   []byte
 }
 
@@ -26,7 +26,7 @@ func (p *Params) SplitDealing(dealing []byte) (DealingParts, error) {
 func (p *Params) cutDealing(dealing []byte) DealingParts {
 	parts := DealingParts{KeyPart: take(&dealing, p.Profile.KeySize()), Slices: make([][]byte, p.Members)}
 	for i := range parts.Slices {
-		parts.Slices[i] = take(&dealing, p.SliceSize())
+		parts.Slices[i] = take(&dealing, field.PackedLen(p.dealtLen(i+1)))
 	}
 	parts.Proof = dealing
 	return parts
@@ -47,7 +47,7 @@ func (j *Job) Deal(dealer int, keys []*OperatorKey) ([]byte, error) {
 	witness := p.drawDealingWitness(random)
 	defer clear(witness)
 
-	shares := shamirShares(r, random, p.dealtSecret(r, witness), p.Members, p.Threshold)
+	shares := extendShares(r, p.firstShares(r, recipients, witness), p.Members)
 	body := j.dealingBody(r, recipients, witness, shares)
 	statement, err := j.dealingStatement(r, dealer, recipients, body)
 	if err != nil {
@@ -127,6 +127,22 @@ func (p *Params) dealtSecret(r ring, witness []int8) vector {
 	return secret
 }
 
+// firstShares returns x_0…x_(t-1), which fix the sharing. A dealer may choose all
+// but x_0 freely, and takes for each the negative of its mask, lo(P, r) + e2. That
+// looks uniform to all but its member, and makes C2 zero, so it need not be sent.
+func (p *Params) firstShares(r ring, recipients []triple, witness []int8) field.Matrix {
+	first, unused := r.Matrix(p.Threshold, p.width()), r.Vector(p.width())
+	copy(first.Row(0), p.dealtSecret(r, witness))
+	for i, w := range cutDealingWitness(p, witness).slices[:p.Threshold-1] {
+		x, brief := first.Row(i+1), r.another()
+		field.FromTrits(x, w.e2)
+		brief.addLoHi(x, unused, recipients[i], brief.ntt(brief.fromTrits(w.r)))
+		field.NegVec(x, x)
+		brief.Release()
+	}
+	return first
+}
+
 // dealingBody encodes b_i and encrypts row j - 1 of shares to member j. It
 // leaves room behind its result for the proof.
 func (j *Job) dealingBody(r ring, recipients []triple, witness []int8, shares field.Matrix) []byte {
@@ -136,12 +152,12 @@ func (j *Job) dealingBody(r ring, recipients []triple, witness []int8, shares fi
 	field.SubVec(keyPart, keyPart, r.product(j.a().forward, r.ntt(r.fromTrits(w.s))))
 	body := field.AppendPacked(make([]byte, 0, p.MaxDealingSize()), keyPart)
 	for i, key := range recipients {
-		body = j.appendSlice(body, key, w.slices[i], shares.Row(i))
+		body = j.appendSlice(body, i+1, key, w.slices[i], shares.Row(i))
 	}
 	return body
 }
 
-func (j *Job) appendSlice(body []byte, key triple, w sliceWitness[int8], x vector) []byte {
+func (j *Job) appendSlice(body []byte, member int, key triple, w sliceWitness[int8], x vector) []byte {
 	r := newRing(j.params.Profile)
 	defer r.Release()
 	elements := r.Vector(j.params.sliceLen())
@@ -155,5 +171,8 @@ func (j *Job) appendSlice(body []byte, key triple, w sliceWitness[int8], x vecto
 	r.addLoHi(s.c2, s.c3, key, mask)
 	field.AddVec(s.c2, s.c2, x)
 	field.ScaleAddVec(s.c3, x, shift)
-	return field.AppendPacked(body, elements)
+	if !j.params.isSentC2(member) {
+		copy(s.c2, s.c3)
+	}
+	return field.AppendPacked(body, elements[:j.params.dealtLen(member)])
 }

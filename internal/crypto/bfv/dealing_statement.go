@@ -58,11 +58,11 @@ func (j *Job) dealingStatement(r ring, dealer int, recipients []triple, body []b
 	}
 	eq := &dealingEquations{job: j, keyPart: keyPart, recipients: recipients, parity: parityWeights(r, p.Members, p.Threshold)}
 	for i, data := range parts.Slices {
-		s, err := p.unpackSlice(r, data)
-		if err != nil {
+		elements := r.Vector(p.sliceLen())
+		if err := p.unpackDealt(elements, i+1, data); err != nil {
 			return proof.Statement{}, err
 		}
-		eq.slices = append(eq.slices, s)
+		eq.slices = append(eq.slices, p.cutSlice(elements))
 		for _, poly := range recipients[i] {
 			transpose(poly)
 		}

@@ -26,15 +26,19 @@ func (c *committee) cheatAtDealing(dealer int, cheat dealingCheat) (dealing []by
 	if cheat.witness != nil {
 		cheat.witness(cutDealingWitness(p, witness))
 	}
-	secret := p.dealtSecret(r, witness)
-	if cheat.secret != nil {
-		cheat.secret(secret)
+	recipients := must(c.recipients(r, dealer, c.keys))
+	honest, first := p.firstShares(r, recipients, witness), r.Matrix(p.Threshold+cheat.degree, p.width())
+	random.Elements(first.Row(first.Rows - 1))
+	for j := range honest.Rows {
+		copy(first.Row(j), honest.Row(j))
 	}
-	shares := shamirShares(r, random, secret, p.Members, p.Threshold+cheat.degree)
+	if cheat.secret != nil {
+		cheat.secret(first.Row(0))
+	}
+	shares := extendShares(r, first, p.Members)
 	if cheat.shares != nil {
 		cheat.shares(shares)
 	}
-	recipients := must(c.recipients(r, dealer, c.keys))
 	body := c.dealingBody(r, recipients, witness, shares)
 	if cheat.body != nil {
 		body = cheat.body(body)
@@ -47,6 +51,7 @@ func TestBadDealingsAreRefused(t *testing.T) {
 	bothProfiles(t, func(t *testing.T, profile Profile) {
 		c := drawCommittee(testSpec(profile, 4, 3))
 		p, n := c.params, profile.Degree()
+		shortSlice := field.PackedLen(2*n + p.Slots)
 		type witness = dealingWitness[int8]
 		offByOne := func(member, entry int) dealingCheat {
 			return dealingCheat{shares: func(m field.Matrix) { m.Row(member - 1)[entry] = field.Add(m.Row(member - 1)[entry], 1) }}
@@ -64,13 +69,14 @@ func TestBadDealingsAreRefused(t *testing.T) {
 			flaws []string
 		}{
 			{"honest", dealingCheat{}, nil},
-			{"a key share off the polynomial", offByOne(1, 0), []string{"degree"}},
+			{"a key share off the polynomial", offByOne(3, 0), []string{"degree"}},
+			{"a share that is not its mask's negative", offByOne(1, 0), []string{"C3"}},
 			{"a smudging share off the polynomial", offByOne(4, p.width()-1), []string{"degree"}},
 			{"degree t", dealingCheat{degree: 1}, []string{"degree"}},
 			{"shares of another key", dealingCheat{secret: func(x vector) { x[1] = field.Add(x[1], 1) }}, []string{"degree"}},
 			{"a wrong b_i", flip(0), []string{"b_i"}},
-			{"a wrong C1", flip(profile.KeySize() + p.SliceSize()), []string{"C1"}},
-			{"a wrong C2", flip(2 * profile.KeySize()), []string{"C3", "degree"}},
+			{"a wrong C1", flip(profile.KeySize() + shortSlice), []string{"C1"}},
+			{"a wrong C2", flip(2*profile.KeySize() + 2*shortSlice), []string{"C3", "degree"}},
 			{"a wrong C3", flip(p.dealingBodySize() - 1), []string{"C3"}},
 			{"E = β", smudge(1, 1, 0), nil},
 			{"E = -β", smudge(-1, -1, 0), nil},

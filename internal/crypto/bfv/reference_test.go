@@ -193,15 +193,23 @@ func (c *committee) checkVoteTranspose(t *testing.T, v Voter, ciphertext *Cipher
 func (c *committee) dealingSystem(body []byte) system {
 	p := c.params
 	n, k := p.Profile.Degree(), p.Slots
-	keySize, sliceSize := 51*n/8, (51*(3*n+2*k)+7)/8
+	keySize := 51 * n / 8
 	return func(w ref) []equation {
 		s, e, smudging := w.next(n), w.next(n), w.nextWithin(k, int64(p.Beta))
 		x := []ref{slices.Concat(s, smudging)}
 		var firsts, thirds []equation
+		rest := body[keySize:]
 		for i, key := range c.keys {
 			r, e1, e2, e3 := w.next(n), w.next(n), w.next(n+k), w.next(n+k)
-			public := refOfBytes(body[keySize+i*sliceSize:][:sliceSize])
-			c1, c2, c3 := public.next(n), public.next(n+k), public.next(n+k)
+			sent := 2*n + k
+			if i+1 >= p.Threshold {
+				sent += n + k
+			}
+			size := (51*sent + 7) / 8
+			public := refOfBytes(rest[:size])
+			c1, c2, c3 := public[:n], make(ref, n+k), public[sent-n-k:]
+			copy(c2, public[n:sent-n-k])
+			rest = rest[size:]
 			lo, hi := loHi(refOfBytes(key.Bytes()), r, k)
 			x = append(x, c2.minus(lo).minus(e2))
 			firsts = append(firsts, equation{"C1", coefficientsOf(c.g()).times(r).plus(e1).minus(c1)})

@@ -2,21 +2,22 @@ package bfv
 
 import (
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
-	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
 )
 
-// shamirShares shares each entry of secret with a random polynomial of degree
-// threshold - 1. Row j - 1 of the result holds the values at j.
-func shamirShares(r ring, random *transcript.Stream, secret vector, members, threshold int) field.Matrix {
-	coefficients := r.Matrix(threshold, len(secret))
-	copy(coefficients.Row(0), secret)
-	for d := 1; d < threshold; d++ {
-		random.Elements(coefficients.Row(d))
+// extendShares takes the values of polynomials at 0, 1, …, one row for each, and
+// returns their values at 1…members. The polynomials have the least degree that fits.
+func extendShares(r ring, first field.Matrix, members int) field.Matrix {
+	points := make([]int, first.Rows)
+	for j := range points {
+		points[j] = j
 	}
-	shares, powers := r.Matrix(members, len(secret)), r.Vector(threshold)
+	shares := r.Matrix(members, first.Cols)
 	for j := 1; j <= members; j++ {
-		field.Powers(powers, field.Element(j))
-		field.Combine(shares.Row(j-1), powers, coefficients)
+		if j < first.Rows {
+			copy(shares.Row(j-1), first.Row(j))
+		} else {
+			field.Combine(shares.Row(j-1), lagrangeAt(j, points), first)
+		}
 	}
 	return shares
 }
@@ -40,14 +41,14 @@ func parityWeights(r ring, members, threshold int) field.Matrix {
 	return weights
 }
 
-// lagrangeAtZero returns the weights that take a polynomial's values at distinct points to its value at 0.
-func lagrangeAtZero(points []int) vector {
+// lagrangeAt returns the weights that take a polynomial's values at distinct points to its value at x.
+func lagrangeAt(x int, points []int) vector {
 	weights := make(vector, len(points))
 	for i, j := range points {
 		numerator, denominator := field.Element(1), field.Element(1)
 		for _, l := range points {
 			if l != j {
-				numerator = field.Mul(numerator, field.Element(l))
+				numerator = field.Mul(numerator, field.FromInt(int64(l-x)))
 				denominator = field.Mul(denominator, field.FromInt(int64(l-j)))
 			}
 		}

@@ -15,7 +15,7 @@ func (p Profile) KeySize() int { return field.PackedLen(p.Degree()) }
 // CiphertextSize is the exact size of a ciphertext.
 func (p *Params) CiphertextSize() int { return field.PackedLen(p.width()) }
 
-// SliceSize is the exact size of one member's slice.
+// SliceSize is the exact size of one member's summed slice.
 func (p *Params) SliceSize() int { return field.PackedLen(p.sliceLen()) }
 
 // ShareValueSize is the exact size of a share's value, and of a ciphertext's C0.
@@ -45,7 +45,13 @@ func (p *Params) MaxShareProofSize() int {
 }
 
 // dealingBodySize is the size of a dealing without its proof.
-func (p *Params) dealingBodySize() int { return p.Profile.KeySize() + p.Members*p.SliceSize() }
+func (p *Params) dealingBodySize() int {
+	size := p.Profile.KeySize()
+	for member := 1; member <= p.Members; member++ {
+		size += field.PackedLen(p.dealtLen(member))
+	}
+	return size
+}
 
 // width is N + k, the length of a polynomial followed by one entry for each slot.
 func (p *Params) width() int { return p.Profile.Degree() + p.Slots }

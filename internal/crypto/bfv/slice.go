@@ -27,6 +27,27 @@ func (p *Params) unpackSlice(r ring, data []byte) (slice, error) {
 	return p.cutSlice(v), err
 }
 
+// isSentC2 reports whether a dealing has the member's C2. That of the first t - 1 is zero.
+func (p *Params) isSentC2(member int) bool { return member >= p.Threshold }
+
+// dealtLen is the number of elements in the member's slice of one dealing.
+func (p *Params) dealtLen(member int) int {
+	if p.isSentC2(member) {
+		return p.sliceLen()
+	}
+	return p.sliceLen() - p.width()
+}
+
+// unpackDealt decodes the member's slice of one dealing into C1‖C2‖C3.
+func (p *Params) unpackDealt(dst vector, member int, data []byte) error {
+	err := unpack("a slice", dst[:p.dealtLen(member)], data)
+	if s := p.cutSlice(dst); !p.isSentC2(member) {
+		copy(s.c3, s.c2)
+		clear(s.c2)
+	}
+	return err
+}
+
 // SumSlices adds t verified dealings into one slice for each member. Entry 0
 // of the result is for member 1.
 func (p *Params) SumSlices(dealings [][]byte) ([][]byte, error) {
@@ -56,12 +77,21 @@ func (p *Params) SumSlice(dealings [][]byte, member int) ([]byte, error) {
 		}
 		terms[i] = parts.Slices[member-1]
 	}
-	return p.AddSlices(terms)
+	return p.AddSlices(member, terms)
 }
 
-// AddSlices adds up one member's slices of the dealings.
-func (p *Params) AddSlices(dealt [][]byte) ([]byte, error) {
-	return sumPacked(p.Profile, "a slice", p.sliceLen(), dealt)
+// AddSlices adds up one member's slices of the dealings. The sum always has its C2.
+func (p *Params) AddSlices(member int, dealt [][]byte) ([]byte, error) {
+	r := newRing(p.Profile)
+	defer r.Release()
+	sum, next := r.Vector(p.sliceLen()), r.Vector(p.sliceLen())
+	for _, data := range dealt {
+		if err := p.unpackDealt(next, member, data); err != nil {
+			return nil, err
+		}
+		field.AddVec(sum, sum, next)
+	}
+	return field.AppendPacked(nil, sum), nil
 }
 
 // A keyShare is a member's Shamir share of a job's secret key and smudging noise.

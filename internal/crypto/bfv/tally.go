@@ -46,7 +46,7 @@ func (p *Params) interpolate(c0 []byte, shares []MemberValue) ([]uint64, error) 
 	if err := unpack("the total's c0", sum, c0); err != nil {
 		return nil, err
 	}
-	for i, weight := range lagrangeAtZero(members) {
+	for i, weight := range lagrangeAt(0, members) {
 		if err := unpack("a share's value", value, shares[i].Value); err != nil {
 			return nil, err
 		}

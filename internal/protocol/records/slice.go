@@ -39,7 +39,7 @@ func ProvedSlice(params *bfv.Params, keyed *api.Keyed, member int, dealt []*api.
 		}
 		slices[i] = dealt[i].GetSlice()
 	}
-	sum, err := params.AddSlices(slices)
+	sum, err := params.AddSlices(member, slices)
 	return sum, Refusal(err)
 }
 
