@@ -4,7 +4,7 @@ TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 
-.PHONY: wasm build demo test lint generate clean
+.PHONY: wasm build demo test test-timing lint generate clean
 
 # The gateway embeds the voting page's WebAssembly.
 wasm:
@@ -26,6 +26,10 @@ test: wasm $(AXE)
 # The browser tests' accessibility scanner. Without npm, that scan is skipped.
 $(AXE): web/browsertest/package-lock.json
 	-if command -v npm >/dev/null; then cd web/browsertest && npm ci --ignore-scripts --no-audit --no-fund; fi
+
+# Looks for time that depends on a secret. It takes eight minutes and a quiet core.
+test-timing:
+	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
