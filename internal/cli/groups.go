@@ -14,7 +14,7 @@ func checkGroups(spec *api.JobSpec, voters roll.Roll) error {
 	for _, v := range voters {
 		if _, ok := v.GroupIn(spec.GetGroups()); !ok {
 			return withHint(usagef("%s is in none of the poll's groups", cmp.Or(v.Label(), "a voter")),
-				"give a --roll whose group column has one of: %s", plain(strings.Join(spec.GetGroups(), ", ")))
+				"give --group, or a roll whose group column has one of: %s", plain(strings.Join(spec.GetGroups(), ", ")))
 		}
 	}
 	return nil

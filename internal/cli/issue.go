@@ -19,6 +19,7 @@ type lateIssue struct {
 	issuer                issuer
 	source                rollSource
 	replace, registerPath string
+	group                 string
 	first                 uint32
 	hasFirst              bool
 }
@@ -42,11 +43,12 @@ Both read the poll's register, the file that "poll create" wrote beside the pass
 	flags.SortFlags = false
 	flags.StringVar(&l.replace, "replace", "", "the `voter` whose pass is lost: a number, or else an address, or the name of one who has none")
 	l.source.addFlags(flags)
+	flags.StringVar(&l.group, "group", "", "the `group` of the new voters, in a poll that has groups, unless their roll says")
 	flags.Uint32Var(&l.first, "first", 0, "the first voter `number`; those given out before are replaced (default the next free one)")
 	flags.StringVar(&l.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
 	l.issuer.addFlags(flags)
 	cmd.MarkFlagsOneRequired("replace", "voters", "roll", "first")
-	for _, other := range []string{"voters", "roll", "first"} {
+	for _, other := range []string{"voters", "roll", "first", "group"} {
 		cmd.MarkFlagsMutuallyExclusive("replace", other)
 	}
 	return pollCommandWith(cmd, func(ctx context.Context, s *session, c *client.Client, id uint64) error {
@@ -62,6 +64,9 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 	list, err := l.source.load()
 	if err != nil {
 		return err
+	}
+	for i, v := range list.Roll {
+		list.Roll[i].Group = cmp.Or(v.Group, l.group)
 	}
 	job, err := c.Job(ctx, id)
 	if err != nil {
