@@ -1,8 +1,9 @@
 package bfv
 
 import (
+	"cmp"
 	"fmt"
-	"math/big"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -81,8 +82,8 @@ func (s Spec) check() error {
 	return question.Check(s.Questions)
 }
 
-// admit gives each counter one slot, and then more to those with the least room
-// for noise, until there is enough to hide the key. It returns nil if the slots run out first.
+// admit gives each counter one slot, and then more to those with too little room
+// for the noise that hides the key. It returns nil if the slots run out first.
 func admit(spec Spec) *Params {
 	p, most := &Params{Spec: spec, size: question.SizeOf(spec.Questions...)}, spec.Profile.MaxSlots()
 	if spec.Groups >= most || p.size.Counters > most/p.blocks() {
@@ -97,32 +98,25 @@ func admit(spec Spec) *Params {
 		}
 	}
 	for p.Slots = p.blocks() * len(p.counters); p.Slots <= most && p.checkedLen() <= shortproof.MaxChecked; {
-		room := p.counters[0].room
-		for _, c := range p.counters {
-			room = min(room, c.room)
-		}
-		p.Beta = p.smudgingFor(room)
-		if p.hidesKey() {
+		if !p.widen() {
+			narrowest := slices.MinFunc(p.counters, func(a, b counter) int { return cmp.Compare(a.room, b.room) })
+			p.Beta = p.smudgingFor(narrowest.room)
 			return p
 		}
-		p.widen(room)
 	}
 	return nil
 }
 
-// widen gives another slot to each counter that has just this room.
-func (p *Params) widen(room uint64) {
-	var narrow, wide counter
+// widen gives another slot to each counter that has too little room, and reports whether
+// there was one. The specification widens only the narrowest at each turn. That
+// comes to the same, since more slots never lessen the room that is needed.
+func (p *Params) widen() (widened bool) {
 	for i, c := range p.counters {
-		if c.room != room {
-			continue
+		if !p.hidesKey(p.smudgingFor(c.room)) {
+			p.counters[i], p.Slots, widened = newCounter(c.most, c.slots+1), p.Slots+p.blocks(), true
 		}
-		if c != narrow { // Most counters are like the one before.
-			narrow, wide = c, newCounter(c.most, c.slots+1)
-		}
-		p.counters[i] = wide
-		p.Slots += p.blocks()
 	}
+	return widened
 }
 
 // smudgingFor gives each of t dealers an equal part of the room that the ballots' worst-case noise leaves.
@@ -133,11 +127,11 @@ func (p *Params) smudgingFor(room uint64) uint64 {
 }
 
 // hidesKey reports whether β² ≥ 4096·N·max(k, 16)·B².
-func (p *Params) hidesKey() bool {
-	ballots, beta := big.NewInt(int64(p.MaxBallots)), new(big.Int).SetUint64(p.Beta)
-	needed := big.NewInt(4096 * int64(p.Profile.Degree()) * int64(max(p.Slots, 16)))
-	needed.Mul(needed, ballots).Mul(needed, ballots)
-	return beta.Mul(beta, beta).Cmp(needed) >= 0
+func (p *Params) hidesKey(beta uint64) bool {
+	ballots := uint64(p.MaxBallots)
+	hi, lo := bits.Mul64(beta, beta)
+	neededHi, neededLo := bits.Mul64(4096*uint64(p.Profile.Degree())*uint64(max(p.Slots, 16)), ballots*ballots)
+	return hi > neededHi || (hi == neededHi && lo >= neededLo)
 }
 
 func (p *Params) blocks() int { return 1 + p.Groups }

@@ -1,8 +1,10 @@
 package bfv
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"strings"
@@ -61,6 +63,35 @@ func TestKnownParameters(t *testing.T) {
 		}
 		if c := must(p, err).counters[0]; p.Slots != row.slots || c.delta != row.delta || (c.slots > 1 && c.base != row.base) || p.Beta != row.beta {
 			t.Errorf("%+v: got %d slots like %+v, and β = %d", row, p.Slots, c, p.Beta)
+		}
+	}
+}
+
+// The specification's way: one more slot for the narrowest counters at each turn.
+func TestAdmissionFollowsTheSpecification(t *testing.T) {
+	upTo := func(bits int) uint64 { return 1 + rand.Uint64N(1<<(1+rand.IntN(bits))) }
+	for range 2000 {
+		spec := Spec{Standard, 32, 17 + rand.IntN(16), uint32(upTo(24)), upTo(30), 2 * rand.IntN(4), nil}
+		want := &Params{Spec: spec}
+		for range upTo(5) {
+			q := question.Question{Kind: question.Number, Options: 1, Max: int(upTo(20))}
+			spec.Questions, want.counters = append(spec.Questions, q), append(want.counters, newCounter(spec.MaxWeight*uint64(q.Max), 1))
+		}
+		for want.Slots = want.CountsLen(); want.Slots <= 256; {
+			least := slices.MinFunc(want.counters, func(a, b counter) int { return cmp.Compare(a.room, b.room) }).room
+			want.Beta = want.smudgingFor(least)
+			if want.hidesKey(want.Beta) {
+				break
+			}
+			for i, c := range want.counters {
+				if c.room == least {
+					want.counters[i], want.Slots = newCounter(c.most, c.slots+1), want.Slots+want.blocks()
+				}
+			}
+		}
+		got := admit(spec)
+		if (got == nil) != (want.Slots > 256) || (got != nil && (got.Beta != want.Beta || !slices.Equal(got.counters, want.counters))) {
+			t.Fatalf("%+v: got %+v, want %+v", spec, got, want)
 		}
 	}
 }
@@ -199,4 +230,17 @@ func TestInvalidCommittees(t *testing.T) {
 	}
 	_, err := c.changedJob(func(a *jobArguments) { a.members[2].KeyDigest = a.members[0].KeyDigest })
 	wantError(t, "a copied operator key", err, nil)
+}
+
+// BenchmarkRefusal is about the most work that a request can ask of a replica: many counters, all different.
+func BenchmarkRefusal(b *testing.B) {
+	spec := Spec{Standard, 32, 32, 1 << 20, 1 << 30, 0, nil}
+	for i := range 100 {
+		spec.Questions = append(spec.Questions, question.Question{Kind: question.Number, Options: 1, Max: 1000 + 9000*i})
+	}
+	for b.Loop() {
+		if _, err := NewParams(spec); err == nil {
+			b.Fatal("it fits")
+		}
+	}
 }

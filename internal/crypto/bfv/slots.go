@@ -31,6 +31,7 @@ func newCounter(most uint64, slots int) counter {
 		c.room = (c.delta - 1) / 2
 		return c
 	}
+	c.base = 1 << ((bits.Len64(most) + slots - 1) / slots)
 	for tooSmall := uint64(1); tooSmall+1 < c.base; {
 		middle := (tooSmall + c.base) / 2
 		if timesPower(1, middle, slots) > most {
