@@ -25,7 +25,7 @@ func TestGroupsAreWorkedOutAgain(t *testing.T) {
 			Closed:    &api.Closed{Withheld: test.withheld},
 			Final:     &api.Final{Turnout: test.said},
 		}
-		r := &recount{examination: &examination{record: record}, check: new(check), groups: api.Turnout{Groups: ballots, GroupWeights: weights}}
+		r := &recount{examination: &examination{record: record}, check: new(check), turnout: &api.Turnout{Groups: ballots, GroupWeights: weights}}
 		var got Fault
 		if !r.checkGroups() {
 			got = r.check.findings[0].Fault
