@@ -30,8 +30,9 @@ type questionResult struct {
 	Blank   *uint64  `json:"blank,omitempty"`
 	Winners []string `json:"winners,omitempty"`
 
-	rule   question.Question
-	weight uint64
+	rule    question.Question
+	outcome client.QuestionResult
+	weight  uint64
 }
 
 // An optionResult has only the figures that its kind of question gives.
@@ -52,7 +53,7 @@ type optionResult struct {
 func newQuestionResults(questions []questionView, outcomes []client.QuestionResult, weight uint64) (results []questionResult) {
 	for i, o := range outcomes {
 		q := questions[i]
-		result := questionResult{Text: q.Text, Kind: q.Kind, rule: q.rule, weight: weight}
+		result := questionResult{Text: q.Text, Kind: q.Kind, rule: q.rule, outcome: o, weight: weight}
 		for option := range q.Options {
 			result.Options = append(result.Options, newOptionResult(q, o, option))
 		}
@@ -114,7 +115,7 @@ func (q questionResult) writeText(w io.Writer) {
 	})
 	if q.Steps != nil {
 		fmt.Fprintln(w)
-		q.writeMatrix(w, q.Steps, func(o optionResult, step int) any { return o.Counts[step] })
+		q.writeMatrix(w, q.Steps, func(option, step int) any { return q.Options[option].Counts[step] })
 	}
 }
 
@@ -165,21 +166,21 @@ func (q questionResult) writeRanking(w io.Writer) {
 	for _, o := range q.Options {
 		names = append(names, fmt.Sprintf("%.12s", o.Option))
 	}
-	q.writeMatrix(w, names, func(o optionResult, other int) any {
-		if &o.Beats[0] == &q.Options[other].Beats[0] {
+	q.writeMatrix(w, names, func(option, other int) any {
+		if option == other {
 			return "-"
 		}
-		return o.Beats[other]
+		return q.Options[option].Beats[other]
 	})
 }
 
-func (q questionResult) writeMatrix(w io.Writer, columns []string, entry func(o optionResult, column int) any) {
+func (q questionResult) writeMatrix(w io.Writer, columns []string, entry func(option, column int) any) {
 	table(w, func(w io.Writer) {
 		fmt.Fprintf(w, "  \t%s\n", strings.Join(columns, "\t"))
-		for _, o := range q.Options {
+		for option, o := range q.Options {
 			fmt.Fprint(w, "  ", o.Option)
 			for column := range columns {
-				fmt.Fprint(w, "\t", entry(o, column))
+				fmt.Fprint(w, "\t", entry(option, column))
 			}
 			fmt.Fprintln(w)
 		}

@@ -42,7 +42,9 @@ word of the members that it names. To check it too, ballot by ballot, use
 		}
 		if asCSV {
 			s.warn(`the ballots were taken on the word of members %s; "quorumglass audit %d" checks them`, memberNumbers(result.Signers), id)
-			return newResultView(result).writeCSV(s.out)
+			v := newResultView(result)
+			v.writeShutOut(s.notes)
+			return v.writeCSV(s.out)
 		}
 		return s.print(newResultView(result))
 	})
@@ -73,6 +75,8 @@ type resultView struct {
 	Groups    []groupResult    `json:"groups,omitempty"`
 	Trusted   []string         `json:"trusted"`
 	Signers   []client.Signer  `json:"signers"`
+	// ShutOut is nil unless voters may have been shut out.
+	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
 
 	shares int
 }
@@ -81,6 +85,9 @@ func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
 	v.Trusted, v.Signers = result.Trusted, result.Signers
+	if result.ShutOut.Possible() {
+		v.ShutOut = &result.ShutOut
+	}
 	questions := newQuestionViews(result.Job.Spec())
 	v.Questions = newQuestionResults(questions, result.Questions, v.Weight)
 	for _, g := range result.Groups {
@@ -117,10 +124,25 @@ func (v resultView) writeText(w io.Writer) {
 	if v.Weight != uint64(v.Ballots) {
 		fmt.Fprintf(w, ", weighing %d", v.Weight)
 	}
-	fmt.Fprintf(w, ".\nChecked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
+	fmt.Fprintln(w, ".")
+	v.writeShutOut(w)
+	fmt.Fprintf(w, "Checked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
 	writeTrusted(w, v.Trusted)
 	writeSigners(w, "These members signed for the ballots:", v.Signers)
 	fmt.Fprintf(w, "To check those too: quorumglass audit %d\n", v.Poll)
+}
+
+// writeShutOut puts the margins beside the signs, so that a reader can tell whether the missing ballots could matter.
+func (v resultView) writeShutOut(w io.Writer) {
+	if v.ShutOut == nil {
+		return
+	}
+	writeShutOut(w, *v.ShutOut)
+	for _, q := range v.Questions {
+		if margin, ok := q.outcome.Margin(); ok {
+			fmt.Fprintf(w, "The narrowest margin between two options of %q is %d.\n", q.Text, margin)
+		}
+	}
 }
 
 func (v resultView) writeCSV(w io.Writer) error {

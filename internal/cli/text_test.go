@@ -32,6 +32,17 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 	}
 }
 
+func TestSignsOfShutOutVotersStandBesideTheMargin(t *testing.T) {
+	job := &api.Job{Requested: &api.Requested{Spec: &api.JobSpec{Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b"}, Min: 1, Max: 1}}}}}
+	for left, want := range map[uint64]bool{0: false, 12: true} {
+		var text strings.Builder
+		newResultView(&client.Result{Job: job, Questions: []client.QuestionResult{{Totals: []int64{11, 9}}}, ShutOut: client.ShutOut{LeftInLine: left}}).writeText(&text)
+		if strings.Contains(text.String(), "own counts: 12.") != want || strings.Contains(text.String(), `of "Which?" is 2.`) != want {
+			t.Errorf("with %d left in line:\n%s", left, &text)
+		}
+	}
+}
+
 func TestParseAnswer(t *testing.T) {
 	food := questionView{Options: []string{"Soup", "Fish, chips", "Salad"}}
 	numbers := questionView{Options: []string{"2", "4", "3", "None"}}

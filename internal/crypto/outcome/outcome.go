@@ -146,3 +146,22 @@ func sum(values []uint64) (total uint64) {
 	}
 	return total
 }
+
+// Margin returns the narrowest gap between two options: in a head-to-head contest
+// if there is Beats, and otherwise in their totals. There is none with only one option.
+func (o Question) Margin() (margin uint64, ok bool) {
+	var gaps []uint64
+	for a, x := range o.Totals {
+		for b, y := range o.Totals[:a] {
+			gap := uint64(max(x, y) - min(x, y))
+			if o.Beats != nil {
+				gap = max(o.Beats[a][b], o.Beats[b][a]) - min(o.Beats[a][b], o.Beats[b][a])
+			}
+			gaps = append(gaps, gap)
+		}
+	}
+	if gaps == nil {
+		return 0, false
+	}
+	return slices.Min(gaps), true
+}

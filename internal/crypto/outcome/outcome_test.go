@@ -95,6 +95,14 @@ func TestSchulzeBreaksACycle(t *testing.T) {
 	}
 }
 
+func TestMargin(t *testing.T) {
+	byTotals, _ := Question{Totals: []int64{40, -3, 4}}.Margin()
+	headToHead, _ := Question{Totals: []int64{5, 5}, Beats: [][]uint64{{0, 4}, {6, 0}}}.Margin()
+	if _, ok := (Question{Totals: []int64{1}}).Margin(); ok || byTotals != 7 || headToHead != 2 {
+		t.Errorf("got margins of %d and %d, and for one option %t", byTotals, headToHead, ok)
+	}
+}
+
 func TestCountsMustFit(t *testing.T) {
 	if _, err := Read(questiontest.EveryKind, []uint64{1}, 1); !errors.Is(err, ErrCounts) {
 		t.Errorf("got %v", err)
