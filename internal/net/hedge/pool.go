@@ -79,6 +79,12 @@ func Pin(ctx context.Context, i int) context.Context {
 	return context.WithValue(ctx, routeKey{}, route{server: uint64(i), pinned: true})
 }
 
+// Pinned reports whether calls with ctx go to only one server.
+func Pinned(ctx context.Context) bool {
+	r, _ := ctx.Value(routeKey{}).(route)
+	return r.pinned
+}
+
 // SetHome changes the server that is tried first.
 func (p *Pool) SetHome(i int) {
 	p.routing.Lock()

@@ -44,6 +44,8 @@ type Client struct {
 	clock      clock
 	surveys    surveys
 	refreshing atomic.Bool
+	// outage is set during a long one, and closed at its end.
+	outage atomic.Pointer[chan struct{}]
 }
 
 // Options are for a client that talks to the replicas themselves.
@@ -100,7 +102,7 @@ func (c *Client) connect(g *genesis.Genesis, servers []hedge.Server, hedgeAfter 
 		Probe:      c.probe,
 		HedgeAfter: hedgeAfter,
 	})
-	c.LedgerServiceClient = apiconnect.NewLedgerServiceClient(c.Pool, hedge.BaseURL, rpc.ClientOptions())
+	c.LedgerServiceClient = apiconnect.NewLedgerServiceClient(held{c}, hedge.BaseURL, rpc.ClientOptions())
 	return c
 }
 

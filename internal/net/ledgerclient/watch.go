@@ -34,20 +34,34 @@ const (
 // be repeated, but never as it was earlier. It returns when ctx ends, handle fails,
 // or the request is refused.
 func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handle func(*api.WatchJobsResponse) error) error {
-	return c.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, _ bool) error { return handle(response) })
+	each := func(response *api.WatchJobsResponse, _ bool) error { return handle(response) }
+	return c.run(ctx, &watch{client: c, request: proto.CloneOf(request), handle: each, ahead: map[uint64]uint64{}})
 }
 
-// WatchStreams is Watch, and also says which response is the first from a server.
-func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
-	w := &watch{client: c, request: proto.CloneOf(request), handle: handle, ahead: map[uint64]uint64{}}
+// Stand is Watch for a node's whole life, and a client may have only one. It takes
+// nothing over from one replica to the next, since that may be false. So each
+// stream begins again with the open jobs, and says which response is its first;
+// jobs that ended in between are not shown. No refusal ends it.
+func (c *Client) Stand(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
+	return c.run(ctx, &watch{client: c, request: proto.CloneOf(request), handle: handle, standing: true})
+}
+
+func (c *Client) run(ctx context.Context, w *watch) error {
 	// Whoever asks for frequent keepalives wants to know soon that an outage is over.
 	backoff, longest := minWatchBackoff, min(max(w.keepalive(), minWatchBackoff), maxWatchBackoff)
-	for attempt := 0; ; attempt++ {
+	for attempt, worked := 0, time.Now(); ; attempt++ {
 		// The best server first; but in an outage all are suspect, so take turns.
 		order := c.Pool.Order(ctx)
 		server := order[0]
 		if c.Pool.Down(server) == nil {
 			server = order[attempt%len(order)]
+		}
+		if w.standing {
+			w.request.AfterRevision, w.ahead = 0, map[uint64]uint64{}
+		}
+		if w.standing && time.Since(worked) > longOutage {
+			server = c.sitOut(ctx)
+			worked, backoff = time.Now(), minWatchBackoff
 		}
 		w.heard = false
 		if err := w.follow(ctx, server); err != nil {
@@ -57,8 +71,9 @@ func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest
 		if c.direct && longest < maxWatchBackoff {
 			c.Pool.Out() // its probes also make the connections that the next attempts need
 		}
-		if backoff = min(2*backoff, longest); w.heard {
-			backoff = minWatchBackoff
+		backoff = min(2*backoff, longest)
+		if w.heard {
+			backoff, worked = minWatchBackoff, time.Now()
 		}
 		select {
 		case <-ctx.Done():
@@ -70,10 +85,11 @@ func (c *Client) WatchStreams(ctx context.Context, request *api.WatchJobsRequest
 }
 
 type watch struct {
-	client  *Client
-	request *api.WatchJobsRequest
-	handle  func(*api.WatchJobsResponse, bool) error
-	heard   bool
+	client   *Client
+	request  *api.WatchJobsRequest
+	handle   func(*api.WatchJobsResponse, bool) error
+	standing bool
+	heard    bool
 	// ahead holds the revisions of the jobs that were shown beyond request.AfterRevision.
 	// Much news comes in parts, and only the last of them moves that on.
 	ahead map[uint64]uint64
@@ -102,7 +118,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 
 	stream, err := w.client.WatchJobs(ctx, w.request)
 	if err != nil {
-		return fatal(parent, err)
+		return w.fatal(parent, err)
 	}
 	defer stream.Close()
 	defer cancel() // first, or Close would wait to drain the stream
@@ -125,7 +141,7 @@ func (w *watch) follow(parent context.Context, server int) error {
 		}
 		spoke = w.timeSilence(ctx, cancel)
 	}
-	return fatal(parent, stream.Err())
+	return w.fatal(parent, stream.Err())
 }
 
 // timeSilence calls leave once a keepalive is too late, unless spoke is called first.
@@ -172,14 +188,14 @@ func (w *watch) dropOlder(response *api.WatchJobsResponse) {
 }
 
 // fatal returns nil for an error that trying again may cure.
-func fatal(ctx context.Context, err error) error {
+func (w *watch) fatal(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	// Only the server's own refusal is final: a stream that breaks in the middle
 	// of a message looks malformed to Connect.
 	refusal, named := rpc.Named(err)
-	if !named || refusal.Reason.Retryable() {
+	if w.standing || !named || refusal.Reason.Retryable() {
 		return nil
 	}
 	return refusal

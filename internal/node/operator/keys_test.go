@@ -2,6 +2,8 @@ package operator_test
 
 import (
 	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"io/fs"
 	"os"
@@ -59,6 +61,33 @@ func TestAPollOutlivesItsEpochKeys(t *testing.T) {
 	}
 }
 
+// The log frees an epoch on any valid anchor. Here that is one which the member cannot open.
+func TestAKeyStaysUnlessTheOpeningFitsTheLoggedAnchor(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, briefly, patience)
+	member := p.members[0]
+	n.restart(func(*devnet.Node) {
+		slices, err := n.ledger.GetSlices(n.ctx, &api.GetSlicesRequest{Job: p.id, Members: []uint32{1}})
+		n.check(err)
+		_, anchor, err := p.Crypto().Job.PrepareAnchoredShare(p.Crypto().Key.Digest(), 1, n.ring(member).Key(1).Secret, slices.Slices[0])
+		n.check(err)
+		set := &api.SetAnchor{Job: p.id, Hash: new(sha256.Sum256(anchor))[:]}
+		_, err = n.ledger.Write(n.ctx, n.identity(member), &api.Write{Action: &api.Write_SetAnchor{SetAnchor: set}}, anchor)
+		n.check(err)
+		*n.flags = []string{"--epoch", "1s"}
+	}, member)
+	p.vote(1, 2)
+	n.eventually("the member saw that it cannot do without the key", func() bool { return n.logged(member, "the anchor has another commitment") })
+	p.expectTally()
+	n.eventually("the key was erased", func() bool { return n.ring(member).Key(1) == nil })
+}
+
+func (n *network) identity(node *devnet.Node) ed25519.PrivateKey {
+	identity, err := keyfile.Read(filepath.Join(node.KeysDir, operator.IdentityFile))
+	n.check(err)
+	return identity
+}
+
 func TestAPollThatEndsUnseenLeavesNoSecret(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
 	p := n.open(2, 2, time.Hour, patience)
@@ -73,10 +102,7 @@ func TestALeavingOperatorGoesOnErasingKeys(t *testing.T) {
 	n := start(t, devnet.Config{}, 2, "--epoch", "1s")
 	p := n.open(2, 2, time.Hour, patience)
 	member := p.members[0]
-	identity, err := keyfile.Read(filepath.Join(member.KeysDir, operator.IdentityFile))
-	n.check(err)
-	_, err = n.ledger.Write(n.ctx, identity, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}, nil)
-	n.check(err)
+	n.check(n.client.Leave(n.ctx, n.identity(member)))
 	last := n.record(member).Key.Epoch
 	n.eventually("its last key was erased", func() bool { return n.ring(member).Epochs()[0] > last })
 

@@ -233,12 +233,6 @@ func (m *membership) heartbeat(ctx context.Context) error {
 		m.mendKeys()
 		m.saveHead()
 		sleep.For(ctx, wait)
-		// A ledger that has lost its history may never reach the watch's revision.
-		if !m.following() {
-			if err := m.checkLedger(ctx); err != nil {
-				return err
-			}
-		}
 	}
 	return ctx.Err()
 }

@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -144,19 +145,14 @@ func (n *node) run(ctx context.Context) error {
 	defer n.seats.stop()
 
 	group.Go(func() error { return n.links.run(ctx, certifier.handlers()) })
-	group.Go(func() error {
-		// Nothing is erased or dropped on the word of a ledger not yet checked.
-		if err := n.checkLedger(ctx); err != nil {
-			return err
-		}
-		if _, err := persist(ctx, func() (*api.GetStatusResponse, error) { return n.ledger.Status(ctx) }); ctx.Err() != nil {
-			return err
-		}
+	// Nothing is erased or dropped on the word of a ledger not yet checked.
+	checked := sync.OnceFunc(func() {
+		n.ledger.Status(ctx) // for the time; if it fails, the first write asks again
 		group.Go(func() error { return membership.run(ctx) })
 		group.Go(func() error { return membership.heartbeat(ctx) })
 		group.Go(func() error { return repairer.run(ctx) })
-		return n.watch(ctx)
 	})
+	group.Go(func() error { return n.watch(ctx, checked) })
 	err := group.Wait()
 	return cmp.Or(context.Cause(halted), err)
 }

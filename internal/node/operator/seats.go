@@ -74,6 +74,20 @@ func (s *seats) tell(job uint64, news seat.News, total []byte) {
 	}
 }
 
+// known returns the jobs that have a seat, or a secret in the keys folder.
+func (s *seats) known() map[uint64]bool {
+	jobs := make(map[uint64]bool)
+	for _, job := range s.keys.Polls() {
+		jobs[job] = true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for job := range s.drivers {
+		jobs[job] = true
+	}
+	return jobs
+}
+
 func (s *seats) drop(job uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

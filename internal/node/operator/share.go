@@ -185,14 +185,16 @@ func (w *worker) makeShare(ctx context.Context, task seat.Action, total *bfv.Cip
 		}
 		return err
 	}
-	prover := w.prover
+	// A plain share rests on no replica's word, so it is the one to try again with.
+	place, prover := w.placeIn(task.Job), w.prover
+	anchored := task.Anchor != nil && (task.Try == 0 || w.keys.Pinned(place) == nil)
 	switch {
-	case task.Anchor != nil && prover != nil:
+	case anchored && prover != nil:
 		err = w.compute(ctx, task, "share", func() error {
 			w.prover = nil
 			return finish(prover, nil)
 		})
-	case task.Anchor != nil && (w.opening != nil || w.keys.Keeps(w.placeIn(task.Job))):
+	case anchored && (w.opening != nil || w.keys.Keeps(place)):
 		err = w.loadOpening(ctx, task)
 		if err == nil {
 			err = w.compute(ctx, task, "share", func() error { return finish(w.crypto.ResumeShare(w.opening)) })

@@ -12,29 +12,41 @@ import (
 // paused replica can hide a new job from it.
 const watchKeepalive = 2500 * time.Millisecond
 
-// watch passes the news of this operator's jobs to their seats.
-func (n *node) watch(ctx context.Context) error {
-	// A watch begins with the open jobs. These may have ended while the operator was down.
-	for _, job := range n.keys.Polls() {
-		n.seats.tell(job, seat.News{}, nil)
-	}
+// watch passes the news of this operator's jobs to their seats. It calls checked
+// whenever a replica has begun a stream, and has proved its log.
+func (n *node) watch(ctx context.Context, checked func()) error {
 	request := &api.WatchJobsRequest{Operator: n.public, WithProof: true, WithTotal: true, KeepaliveMs: uint32(watchKeepalive.Milliseconds())}
-	return n.ledger.WatchStreams(ctx, request, func(response *api.WatchJobsResponse, first bool) error {
+	// unseen has the jobs that the present stream has yet to show open.
+	var unseen map[uint64]bool
+	return n.ledger.Stand(ctx, request, func(response *api.WatchJobsResponse, first bool) error {
 		// An honest replica can only lose its history by restarting, which ends its streams.
 		if first {
 			if err := n.checkLedger(ctx); err != nil {
 				return err
 			}
+			checked()
+			unseen = n.seats.known()
 		}
 		n.heard.Store(new(time.Now()))
 		for _, update := range response.Updates {
-			job := update.GetJob()
-			if job.MemberNumber(n.public) == 0 {
-				continue
+			delete(unseen, update.GetJob().GetId())
+			n.hear(update)
+		}
+		if response.Synced {
+			for job := range unseen {
+				n.seats.tell(job, seat.News{Missed: true}, nil)
 			}
-			proved, _ := n.prove(job.Id, update.Proof) // without one, the seat asks elsewhere
-			n.seats.tell(job.Id, seat.News{Heard: job, Proved: proved}, update.Total)
+			unseen = nil
 		}
 		return nil
 	})
+}
+
+func (n *node) hear(update *api.WatchJobsResponse_Update) {
+	job := update.GetJob()
+	if job.MemberNumber(n.public) == 0 {
+		return
+	}
+	proved, _ := n.prove(job.Id, update.Proof) // without one, the seat asks elsewhere
+	n.seats.tell(job.Id, seat.News{Heard: job, Proved: proved}, update.Total)
 }

@@ -52,12 +52,17 @@ func (s *State) freeIfUnused(identity []byte, epoch uint64) {
 			anchors = append(anchors, &api.Freed_Anchored{Job: j.record.Id, Hash: j.record.AnchorOf(member)})
 		}
 	}
-	for from := 0; from == 0 || from < len(anchors); from += anchorsPerLeaf {
-		s.log(&api.Event{Kind: &api.Event_Freed{Freed: &api.Freed{
-			TimeMs: s.step.now, Operator: identity, Epoch: epoch,
-			Anchors: slices.Clip(anchors[from:min(from+anchorsPerLeaf, len(anchors))]), AnchorsInAll: uint32(len(anchors)),
-		}}})
+	for _, freed := range freedLeaves(identity, epoch, anchors, s.step.now) {
+		s.log(&api.Event{Kind: &api.Event_Freed{Freed: freed}})
 	}
+}
+
+func freedLeaves(identity []byte, epoch uint64, anchors []*api.Freed_Anchored, now int64) (leaves []*api.Freed) {
+	for from := 0; from == 0 || from < len(anchors); from += anchorsPerLeaf {
+		part := slices.Clip(anchors[from:min(from+anchorsPerLeaf, len(anchors))])
+		leaves = append(leaves, &api.Freed{TimeMs: now, Operator: identity, Epoch: epoch, Anchors: part, AnchorsInAll: uint32(len(anchors))})
+	}
+	return leaves
 }
 
 func (s *State) planLoss(signer []byte, report *api.ReportLoss) (plan, error) {

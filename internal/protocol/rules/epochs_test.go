@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -72,5 +75,22 @@ func (w *world) checkEpochs(saved rules.Saved) {
 	}
 	for key, isNeeded := range needed {
 		w.require(isNeeded == (freed[key] == nil), "epoch %d of %s: needed is %v, and so is freed", key.epoch, nameOf([]byte(key.operator)), isNeeded)
+	}
+}
+
+func TestALongListOfAnchorsTakesSeveralLeaves(t *testing.T) {
+	anchors := make([]*api.Freed_Anchored, 2500)
+	for i := range anchors {
+		anchors[i] = &api.Freed_Anchored{Job: 1<<60 + uint64(i), Hash: hashOf(i)}
+	}
+	var joined []*api.Freed_Anchored
+	for _, leaf := range rules.FreedLeaves(keyOf("op1"), 1, anchors, 0) {
+		if proto.Size(leaf) > 60<<10 || int(leaf.AnchorsInAll) != len(anchors) {
+			t.Errorf("a leaf has %d bytes, and says that there are %d anchors", proto.Size(leaf), leaf.AnchorsInAll)
+		}
+		joined = append(joined, leaf.Anchors...)
+	}
+	if !slices.Equal(joined, anchors) {
+		t.Error("the leaves do not add up to the list")
 	}
 }

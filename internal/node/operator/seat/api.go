@@ -62,6 +62,8 @@ type News struct {
 	Heard *api.Job
 	// Proved was rebuilt from leaves under a cosigned checkpoint.
 	Proved *api.Job
+	// Missed says that the poll may have moved on unseen, as when a watch begins again.
+	Missed bool
 }
 
 // Done reports the end of a task. That of a cancelled one may be sent or not.

@@ -23,7 +23,7 @@ var start = time.UnixMilli(1_800_000_000_000)
 // keyed at 1s, closes at 1h, and has 20s to decrypt.
 //
 //	seat member=N [rtt=D]        a new seat, whose epoch key is in its folder
-//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [signed=…]
+//	news [heard=STAGE] [proved=STAGE] [dealings=…] [anchors=…] [shares=…] [lost=…] [signed=…] [missed]
 //	done KIND [err=REASON] [missing=N] [later] [and, for Fetch, as news]
 //	secrets [key] [opening] [over]
 //	wait until=TIME              ticks whenever the seat asks to be woken
@@ -145,6 +145,7 @@ func (s *scenario) done() seat.Done {
 
 func (s *scenario) news() seat.News {
 	news := seat.News{Heard: record(stageNamed(s.text("heard"))), Proved: record(stageNamed(s.text("proved")))}
+	news.Missed = s.directive.HasArg("missed")
 	if heard := news.Heard; heard != nil {
 		heard.Lost, heard.BatchesSigned = s.numbers("lost"), s.numbers("signed")
 		for _, member := range s.numbers("dealings") {

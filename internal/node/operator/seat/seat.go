@@ -99,6 +99,7 @@ func (s *Seat) Step(event Event, now time.Time) []Action {
 	switch event := event.(type) {
 	case News:
 		s.learn(event)
+		s.doubt = s.doubt || event.Missed
 	case Done:
 		s.finish(event)
 	}
@@ -155,7 +156,7 @@ func (s *Seat) run(t *task, wanted Kind) {
 		s.actions = append(s.actions, Action{Kind: Cancel, ID: t.id})
 		t.kind = 0
 	}
-	if wanted == 0 || !s.reached(t.notBefore) || (t == &s.work && s.doubt) {
+	if wanted == 0 || !s.reached(t.notBefore) || (t == &s.work && s.doubt && wanted != Forget) {
 		return
 	}
 	s.lastID++

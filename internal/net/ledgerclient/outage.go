@@ -1,0 +1,64 @@
+package ledgerclient
+
+// Every call and watch retries by itself, so that a short outage ends for it at
+// once. In a long one that is several connections a second from each of thousands
+// of operators. So a standing watch takes over the asking, and calls wait for it.
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// longOutage is well beyond an election, or a restart of every replica.
+const longOutage = 10 * time.Second
+
+// held is the pool behind a gate, which is shut during a long outage.
+type held struct{ client *Client }
+
+func (h held) Do(request *http.Request) (*http.Response, error) {
+	ctx := request.Context()
+	if over := h.client.outage.Load(); over != nil && !hedge.Pinned(ctx) {
+		select {
+		case <-*over:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return h.client.Pool.Do(request)
+}
+
+// sitOut returns a replica that is serving, once there is one or ctx ends. If none
+// is at first, it holds back all calls and asks one replica every second or two.
+func (c *Client) sitOut(ctx context.Context) (server int) {
+	for _, server := range c.Pool.Order(ctx) {
+		if c.serves(ctx, server) {
+			return server
+		}
+	}
+	over := make(chan struct{})
+	c.outage.Store(&over)
+	defer close(over)
+	defer c.outage.Store(nil)
+	for ; ; server = (server + 1) % c.Pool.Len() {
+		select {
+		case <-ctx.Done():
+			return server
+		case <-c.Pool.Back(): // a Check has found one
+			return c.Pool.Order(ctx)[0]
+		case <-time.After(c.Pool.Backoff(surveyPatience)):
+		}
+		if c.serves(ctx, server) {
+			return server
+		}
+	}
+}
+
+func (c *Client) serves(ctx context.Context, server int) bool {
+	ctx, cancel := context.WithTimeout(hedge.Pin(ctx, server), surveyPatience)
+	defer cancel()
+	status, _, _ := c.status(ctx)
+	return Serving(status)
+}
