@@ -105,3 +105,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledgerclient: one replica's reading moved the time by 90 days, and its word replaced the others' addresses. Tests: `TestTimeTakesKReplicas`, `TestAReportedAddressIsOnlyACandidate`.
 - gateway, rules: [any slowness before a close](sealing.md) turned away voters who had come in time. Tests: `TestWhoeverIsInLineAtTheCloseIsCounted`, and the workload `line`.
 - gateway: one follower's `TooLate` closed a lane. Test: `line.TestNoRefusalIsBelieved`.
+- operator: one replica could end an operator by refusing its watch, or blind it with a false revision. Test: `TestAStandingWatchTakesNothingFromAnEarlierStream`.
+- operator: every call and watch redialled a dead ledger by itself. Test: `TestADeadLedgerIsAskedSeldomAndFoundSoon`.

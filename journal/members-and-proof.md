@@ -25,6 +25,22 @@ clock here *and* a liar that echoes it go unnoticed by an operator. Gateways, wh
 
 **Heartbeats** go in turn to k replicas, not to all n: one of k is honest, and it saves connections.
 
+**A watch begins afresh at each replica.** It used to resume from the last revision, which one liar could set so high that no honest replica would show anything again. And any
+refusal that was not "try again" ended the operator. Now each stream sends the open polls again, and a seat that it does not mention reads its poll for itself.
+
+## A dead ledger
+
+The watch, the heartbeat, a check of the log and the pool's probes each retried by themselves. Now, ten seconds into an outage, the watch shuts a gate before all calls and alone asks one replica every second or two.
+Measured with 100 operators on two cores of a crowded machine, one run each, in µs of CPU a second for each operator:
+
+| | Ledger alive | Dead for 0 to 20 s | Dead for 30 to 50 s |
+|---|--:|--:|--:|
+| version 1 | 122 | 1,287 | 1,407 |
+| before the gate | 142 | 1,410 | 1,822 |
+| with it | 150 | 1,078 | 369 |
+
+What is left is mostly the cost of waking. A pause that went on growing would end that too, but operators would then be late for the first draws after the outage, and be blamed for them.
+
 ## Lost keys
 
 A member signs a batch only if it holds the pinned epoch key or the poll's opening, and they are on its disk at that moment.

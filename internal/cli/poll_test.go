@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -25,5 +26,28 @@ func TestWatchShowsALineOnlyOnce(t *testing.T) {
 	}
 	if len(shown) != 1 {
 		t.Errorf("%d polls are remembered, and one is open", len(shown))
+	}
+}
+
+func TestShowWarnsBeforeTooFewMembersCanDecrypt(t *testing.T) {
+	job := &api.Job{
+		Stage:     api.Stage_STAGE_VOTING,
+		Requested: &api.Requested{Spec: &api.JobSpec{Committee: 11, Threshold: 6}},
+		Drawn:     new(api.Drawn),
+	}
+	for range 11 {
+		job.Drawn.Committee = append(job.Drawn.Committee, &api.Member{Operator: make([]byte, 32)})
+	}
+	for lost, want := range map[int]string{
+		1: "10 of 11 can still decrypt; it takes 6",
+		3: "Warning: 3 members can no longer decrypt. The poll will fail if it loses 3 more members.",
+		6: "Warning: 6 members can no longer decrypt, which leaves too few.",
+	} {
+		job.Lost = []uint32{1, 2, 3, 4, 5, 6}[:lost]
+		var text strings.Builder
+		newPollView(job).writeText(&text)
+		if got := text.String(); !strings.Contains(got, want) || strings.Contains(got, "Warning") != (lost > 1) {
+			t.Errorf("with %d lost, want %q in:\n%s", lost, want, got)
+		}
 	}
 }

@@ -43,6 +43,10 @@ func (w *world) explore(t *testing.T) {
 		t.Errorf("%d members are shown to have answered, not %d", dealt, spec.Threshold)
 	}
 	page.inspect("live-poll")
+	page.await("main", fmt.Sprintf("%d can still decrypt", spec.Committee))
+	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Lost = []uint32{1} }))
+	page.await("main", "1 member can no longer decrypt")
+	line.set("GetJob", nil)
 	page.click("a.operator")
 	page.await("tbody", spec.Title)
 	page.await(".card", "Key epoch")
