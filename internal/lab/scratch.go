@@ -42,6 +42,15 @@ func newScratch(parent string, need uint64) (*scratch, error) {
 	return s, nil
 }
 
+// Scratch makes a folder for a trial that runs its own networks. It is removed even if the lab is killed.
+func Scratch(parent string, need uint64) (dir string, remove func() error, err error) {
+	s, err := newScratch(parent, need)
+	if err != nil {
+		return "", nil, err
+	}
+	return s.dir, s.remove, nil
+}
+
 func (s *scratch) remove() error {
 	s.pipe.Close()
 	if err := s.janitor.Wait(); err != nil {

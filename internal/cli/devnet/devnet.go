@@ -176,7 +176,7 @@ func place(config Config) ([]*Node, error) {
 	}
 	address := config.Address
 	if address == nil {
-		address = FreePorts(privateLoopback())
+		address = PrivatePorts()
 	}
 	for _, node := range nodes {
 		node.locate(config.Dir)

@@ -28,6 +28,9 @@ func FreePorts(host string, first int) func(*Node) (string, error) {
 	}
 }
 
+// PrivatePorts returns the default Config.Address.
+func PrivatePorts() func(*Node) (string, error) { return FreePorts(privateLoopback()) }
+
 // privateLoopback picks a place where networks started at the same moment, as
 // by parallel tests, will not race for ports. Only Linux answers all of 127/8.
 func privateLoopback() (host string, firstPort int) {

@@ -79,3 +79,22 @@ func writeReply(conn io.Writer, reply byte) error {
 	_, err := conn.Write([]byte{socksVersion, reply, 0, addressIPv4, 0, 0, 0, 0, 0, 0})
 	return err
 }
+
+// Connect serves a client's request for a proxy other than the relay. It dials
+// where route says, and returns that connection once the client has been told.
+func Connect(client net.Conn, route func(user, address string) (string, error)) (net.Conn, error) {
+	user, address, err := readRequest(client)
+	if err != nil {
+		return nil, err
+	}
+	var server net.Conn
+	address, err = route(user, address)
+	if err == nil {
+		server, err = net.Dial("tcp", address)
+	}
+	if err != nil {
+		return nil, errors.Join(err, writeReply(client, replyRefused))
+	}
+	writeReply(client, replyOK) // a failure shows in the next read
+	return server, nil
+}

@@ -1,0 +1,261 @@
+package liar
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A hoard keeps back one kind of the members' writes, until it is released.
+type hoard struct {
+	holds    func(*api.Write) bool
+	first    chan *api.SubmitRequest
+	released chan struct{}
+}
+
+func newHoard(holds func(*api.Write) bool) *hoard {
+	return &hoard{holds: holds, first: make(chan *api.SubmitRequest, 1), released: make(chan struct{})}
+}
+
+// keepBack has the liars hoard the writes that come to them.
+func (t *town) keepBack(hoards ...*hoard) (stop func()) {
+	return tell(&t.lies.toCallers, func(ctx context.Context, request any, _ func() (any, error)) error {
+		submit, _ := request.(*api.SubmitRequest)
+		w := opened(submit.GetWrite()).Write
+		for _, h := range hoards {
+			if h.holds(w) {
+				return h.keep(ctx, submit)
+			}
+		}
+		return nil
+	})
+}
+
+func (h *hoard) keep(ctx context.Context, submit *api.SubmitRequest) error {
+	select {
+	case h.first <- submit:
+	default:
+	}
+	select {
+	case <-h.released:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// take returns an honest member's write, which the honest replicas have attested.
+func (t *town) take(ctx context.Context, h *hoard, what string) (*rulespb.Write, []byte, error) {
+	var submit *api.SubmitRequest
+	select {
+	case submit = <-h.first:
+	case <-time.After(patience):
+		return nil, nil, fmt.Errorf("no member sent %s", what)
+	}
+	w := opened(submit.Write)
+	var err error
+	w.Attestations, err = t.askHonest(ctx, w.Signed, submit.Attachment)
+	if err == nil && len(w.Attestations) < len(t.honest()) {
+		err = fmt.Errorf("only %d honest replicas attest %s that is true", len(w.Attestations), what)
+	}
+	return w, submit.Attachment, err
+}
+
+// withLiars adds the liars' attestations of a write, as it now stands, to those that it has.
+func (t *town) withLiars(w *rulespb.Write, job *api.Job) ([]byte, error) {
+	honest := w.Attestations
+	err := t.attest(w, job, t.Liars)
+	w.Attestations = append(w.Attestations, honest...)
+	return encode(command(w)), err
+}
+
+// forgeKey attacks each kind of work of one poll, which must then give the right result.
+func (t *town) forgeKey(ctx context.Context) error {
+	id, err := t.nextJob(ctx)
+	if err != nil {
+		return err
+	}
+	dealings := newHoard(func(w *api.Write) bool { return w.GetDeal().GetJob() == id })
+	anchors := newHoard(func(w *api.Write) bool { return w.GetSetAnchor().GetJob() == id })
+	shares := newHoard(func(w *api.Write) bool { return w.GetGiveShare().GetJob() == id })
+	t.switchboard.herd(devnet.Operator)
+	defer t.keepBack(dealings, anchors, shares)()
+	if _, err := t.request(ctx, shortPoll); err != nil {
+		return err
+	}
+	if err := t.forgeDealings(ctx, id, dealings); err != nil {
+		return err
+	}
+	poll, err := t.client.Open(ctx, id)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(t.vote(ctx, poll, 0, 0), t.vote(ctx, poll, 1, 0), t.vote(ctx, poll, 2, 1)); err != nil {
+		return err
+	}
+	if err := t.forgeAnchor(ctx, poll.Job, anchors); err != nil {
+		return err
+	}
+	if err := t.forgeShare(ctx, id, shares); err != nil {
+		return err
+	}
+	return t.expectResult(ctx, "  the poll then gives its voters' result", id, 2, 1)
+}
+
+func (t *town) expectResult(ctx context.Context, what string, id uint64, counts ...uint64) error {
+	if _, err := t.job(ctx, id, api.Stage_STAGE_COMPLETE); err != nil {
+		return err
+	}
+	report, err := audit.Live(ctx, t.client, id, audit.Options{})
+	if err != nil {
+		return err
+	}
+	t.Expect(report.Established && slices.Equal(report.Counts, counts), what, "%v; the full audit says %s %v", report.Counts, report.Verdict, report.Findings)
+	return nil
+}
+
+// ownDealing is a dealing with a true proof, whose secret its maker knows, in a member's name.
+func (t *town) ownDealing(ctx context.Context, job *api.Job, member int, key ed25519.PrivateKey) (*rulespb.Write, []byte, error) {
+	network, err := records.NewNetwork(t.Genesis)
+	if err != nil {
+		return nil, nil, err
+	}
+	var keys []*bfv.OperatorKey
+	for _, m := range job.Drawn.Committee {
+		data, err := t.client.Blob(ctx, m.Key.Hash)
+		key, parseErr := bfv.ParseOperatorKey(network.Profile, data)
+		if err := errors.Join(err, parseErr); err != nil {
+			return nil, nil, err
+		}
+		keys = append(keys, key)
+	}
+	crypto, err := network.Job(job)
+	if err != nil {
+		return nil, nil, err
+	}
+	dealing, err := crypto.Deal(member, keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	w := t.write(job.Drawn.Committee[member-1].Operator, key, &api.Write{Action: &api.Write_Deal{Deal: &api.Deal{Job: job.Id, Hash: hashOf(dealing)}}})
+	parts, err := crypto.Params().SplitDealing(dealing)
+	w.KeyPart, w.SlicesHash = parts.KeyPart, hashOf(records.SliceHashes(parts.Slices))
+	return w, dealing, err
+}
+
+func (t *town) forgeDealings(ctx context.Context, id uint64, dealings *hoard) error {
+	defer close(dealings.released)
+	honest, dealing, err := t.take(ctx, dealings, "a dealing")
+	if err != nil {
+		return err
+	}
+	job, err := t.job(ctx, id, api.Stage_STAGE_KEYGEN)
+	if err != nil {
+		return err
+	}
+	own, ownDealing, err := t.ownDealing(ctx, job, job.MemberNumber(honest.Signer), t.replicaKeys[0])
+	if err != nil {
+		return err
+	}
+	if err := t.expectUnattested(ctx, "A: a dealing of the liar's, in a member's name", own, ownDealing, job); err != nil {
+		return err
+	}
+	params, err := records.Params(t.long.Crypto().Job.Params().Profile, job.Spec())
+	parts, splitErr := params.SplitDealing(dealing)
+	if err := errors.Join(err, splitErr); err != nil {
+		return err
+	}
+	attested := honest.Attestations
+	honest.KeyPart, honest.SlicesHash = own.KeyPart, hashOf(records.SliceHashes(parts.Slices))
+	swappedPart, err1 := t.withLiars(honest, job)
+	honest.KeyPart, honest.SlicesHash, honest.Attestations = parts.KeyPart, own.SlicesHash, attested
+	swappedSlices, err2 := t.withLiars(honest, job)
+	t.expectRefused(ctx, "a true dealing with the liar's key part", badSignature, swappedPart)
+	t.expectRefused(ctx, "a true dealing with the liar's slices", badSignature, swappedSlices)
+	return errors.Join(err1, err2)
+}
+
+// expectUnattested asks the honest replicas to attest a forgery, and then commits it with whatever it has.
+func (t *town) expectUnattested(ctx context.Context, what string, w *rulespb.Write, blob []byte, job *api.Job) error {
+	given, err := t.askHonest(ctx, w.Signed, blob)
+	if err != nil {
+		return err
+	}
+	w.Attestations = append(w.Attestations, given...)
+	forgery, err := t.withLiars(w, job)
+	if err != nil {
+		return err
+	}
+	t.expectRefused(ctx, what, badSignature, forgery)
+	t.Expect(len(given) == 0, "  no honest replica attests it", "%d of %d did", len(given), len(t.honest()))
+	return nil
+}
+
+// forgeAnchor has a member sign another commitment, with the attestations of its true one.
+func (t *town) forgeAnchor(ctx context.Context, job *api.Job, anchors *hoard) error {
+	defer close(anchors.released)
+	honest, anchor, err := t.take(ctx, anchors, "an anchor")
+	if err != nil {
+		return err
+	}
+	anchor = slices.Clone(anchor)
+	anchor[0] ^= 1
+	swapped := t.signedBy(t.keys[string(honest.Signer)], &api.Write{Action: &api.Write_SetAnchor{SetAnchor: &api.SetAnchor{Job: job.Id, Hash: hashOf(anchor)}}})
+	swapped.Attestations = honest.Attestations
+	return t.expectUnattested(ctx, "an anchor's commitment is swapped, with its member's help", swapped, anchor, job)
+}
+
+// forgeShare has a member sign another value, with the proof and attestations of its true one.
+func (t *town) forgeShare(ctx context.Context, id uint64, shares *hoard) error {
+	defer close(shares.released)
+	honest, proof, err := t.take(ctx, shares, "a share")
+	if err != nil {
+		return err
+	}
+	job, err := t.job(ctx, id, api.Stage_STAGE_DECRYPTING)
+	if err != nil {
+		return err
+	}
+	honest.Write.GetGiveShare().Value[0] ^= 1
+	swapped := t.signedBy(t.keys[string(honest.Signer)], honest.Write)
+	swapped.Attestations = honest.Attestations
+	return t.expectUnattested(ctx, "a share's value is swapped, with its member's help", swapped, proof, job)
+}
+
+// dealTheKey is the control of the forged dealings: k replicas can swap a key part.
+func (t *town) dealTheKey(ctx context.Context) error {
+	dealings := newHoard(func(w *api.Write) bool { return w.GetDeal() != nil })
+	t.switchboard.herd(devnet.Operator)
+	defer t.keepBack(dealings)()
+	id, err := t.request(ctx, longPoll)
+	if err != nil {
+		return err
+	}
+	honest, _, err := t.take(ctx, dealings, "a dealing")
+	if err != nil {
+		return err
+	}
+	job, err := t.job(ctx, id, api.Stage_STAGE_KEYGEN)
+	if err != nil {
+		return err
+	}
+	honest.KeyPart, honest.SlicesHash = make([]byte, t.long.Crypto().Job.Params().Profile.KeySize()), hashOf(nil)
+	if err := t.attest(honest, job, t.Genesis.Attesters()); err != nil {
+		return err
+	}
+	t.expectTaken(ctx, "a swapped key part, attested by k", command(honest), func() (bool, error) {
+		job, err := t.job(ctx, id, api.Stage_STAGE_KEYGEN)
+		return len(job.GetDealings()) > 0, err
+	})
+	return nil
+}

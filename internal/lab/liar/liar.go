@@ -1,0 +1,155 @@
+// Package liar is the trial of a dishonest replica. The liars are stock processes
+// behind masks that the lab controls, so the product has no switch for lying.
+//
+// Each attack is a finding: it must have reached the nodes that it was aimed at,
+// and they must have refused it. A control then gives the same attack the
+// signatures that it lacked, and must get through. That shows that the attack was
+// well made, and that nothing but its defence stood in the way.
+package liar
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+)
+
+// A Cast says who lies. The liars are the first replicas, and the first of them acts.
+type Cast struct {
+	Liars, Replicas, Signers int
+	// Leading has it take the lead, and otherwise it follows an honest leader.
+	Leading bool
+}
+
+// Casts are those of the whole trial.
+var Casts = []Cast{{1, 3, 2, true}, {1, 3, 2, false}, {2, 5, 4, true}, {2, 5, 4, false}}
+
+func (c Cast) String() string {
+	place := "following"
+	if c.Leading {
+		place = "leading"
+	}
+	return fmt.Sprintf("%d of %d %s", c.Liars, c.Replicas, place)
+}
+
+// canFork reports whether the liars are as many as two quorums must share.
+func (c Cast) canFork() bool { return c.Liars >= 2*c.Signers-c.Replicas }
+
+// Config is what all the casts have in common.
+type Config struct {
+	// Binary is the product, and Dir takes the nodes' folders and logs.
+	Binary, Dir string
+	Profile     string
+	// Members is the number of operators. All are on every committee, and a majority is its threshold.
+	Members int
+	// Only, if not empty, names the acts to play.
+	Only []string
+}
+
+// An act is a group of attacks. Its error means that it could not be staged.
+type act struct {
+	name string
+	play func(*town, context.Context) error
+	// leaders means that only a liar that leads can make these attacks.
+	leaders bool
+}
+
+// acts are in order. From the judgement on, they leave the network unfit for use.
+var acts = []act{
+	{"commands", (*town).forgeCommands, false},
+	{"key", (*town).forgeKey, false},
+	{"slices", (*town).forgeSlices, false},
+	{"polls", (*town).inventPolls, false},
+	{"erasure", (*town).orderErasure, false},
+	{"voters", (*town).foolVoters, false},
+	{"refusals", (*town).refuseFalsely, false},
+	{"seal", (*town).sealEarly, false},
+	{"censorship", (*town).dropBatches, true},
+	{"time", (*town).stampTheFuture, true},
+	{"snapshot", (*town).poisonSnapshot, true},
+	{"judgement", (*town).judge, false},
+	{"controls", (*town).addWhatWasLacking, false},
+	{"split", (*town).splitHistories, true},
+	{"last-controls", (*town).lastControls, false},
+}
+
+// Acts returns the names that Config.Only takes.
+func Acts() (names []string) {
+	for _, a := range acts {
+		names = append(names, a.name)
+	}
+	return names
+}
+
+// Run plays one cast on a network of its own, and adds what it finds.
+func Run(ctx context.Context, cast Cast, config Config, findings *trial.Trial) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t, err := newTown(ctx, cast, config, findings)
+	if err != nil {
+		return err
+	}
+	defer t.Stop()
+	if err := t.Start(ctx); err != nil {
+		return err
+	}
+	if err := t.openLongPoll(ctx); err != nil {
+		return err
+	}
+	for _, a := range acts {
+		if (a.leaders && !cast.Leading) || (len(config.Only) > 0 && !slices.Contains(config.Only, a.name)) {
+			continue
+		}
+		_, _, err := t.takePlace(ctx)
+		if err == nil {
+			err = a.play(t, ctx)
+		}
+		t.switchboard.herd()
+		if err != nil {
+			findings.Expect(false, "the act "+a.name, "could not be staged: %v", err)
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// lastControls leave no operator fit to serve.
+func (t *town) lastControls(ctx context.Context) error {
+	t.markAway(ctx)
+	return t.closeWithAQuorum(ctx)
+}
+
+// judge looks at what all the attacks together have left.
+func (t *town) judge(ctx context.Context) error {
+	var crashed []string
+	for _, node := range t.Nodes() {
+		if node.Pid() == 0 {
+			crashed = append(crashed, node.Name)
+		}
+	}
+	t.Expect(len(crashed) == 0, "every node still runs", "stopped: [%s]", strings.Join(crashed, " "))
+
+	loot, err := t.client.Balance(ctx, t.thief())
+	if err != nil {
+		return err
+	}
+	t.Expect(loot == 0, "no money moved wrongly", "the thief holds %d", loot)
+
+	report, err := audit.Log(ctx, t.client, nil)
+	if err != nil {
+		return err
+	}
+	t.Expect(len(report.Findings) == 0, "the log holds nothing unsigned", "%d events, %d signatures, findings: %v", report.Events, report.Signatures, report.Findings)
+
+	job, err := t.job(ctx, t.long.Job.Id, api.Stage_STAGE_VOTING)
+	if err != nil {
+		return err
+	}
+	open := job.Stage == api.Stage_STAGE_VOTING && len(job.Shares) == 0 && job.Turnout.GetBallots() == t.longBallots
+	t.Expect(open, "the poll that was attacked is as its voters left it", "%s, with %d ballots of %d, and %d shares", job.Stage.Name(), job.Turnout.GetBallots(), t.longBallots, len(job.Shares))
+	return nil
+}
