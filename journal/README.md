@@ -20,6 +20,7 @@ before this repository and is not in it.
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |
 | [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |
 | [blobs](blobs.md) | keeping bulky data out of the log |
+| [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |
 | [ledger-node](ledger-node.md) | where a replica's work goes |
 
 | Operators, gateways and clients | |
@@ -59,6 +60,7 @@ before this repository and is not in it.
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
 | [adversary](adversary.md) | attacking the system from the lab |
+| [lying-replica](lying-replica.md) | a replica that lies, from the lab, and what got through |
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |

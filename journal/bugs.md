@@ -107,3 +107,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: one follower's `TooLate` closed a lane. Test: `line.TestNoRefusalIsBelieved`.
 - operator: one replica could end an operator by refusing its watch, or blind it with a false revision. Test: `TestAStandingWatchTakesNothingFromAnEarlierStream`.
 - operator: every call and watch redialled a dead ledger by itself. Test: `TestADeadLedgerIsAskedSeldomAndFoundSoon`.
+- ledger: any replica could commit writes, batches, beacons and away lists in anybody's name. Tests: `TestForgedCommandsAreRefusedAndChangeNothing`, `dishonest-replica`.
+- ledger: a command that could not be read, or that was stamped with a later edition, stopped every replica, so the documented rolling upgrade took the ledger down. Tests: the same, and `FuzzApply`.
+- ledger: a pushed blob was stored under whatever hash its sender named, in place of the true one. The push no longer carries a hash. Found on paper.
+- records: anybody could sign for a key of small order. Test: `TestNobodySignsForAKeyOfSmallOrder`.
+- gateway: one replica could make a transfer and tell its author that it was refused, so that they paid again. Test: `dishonest-replica --acts authors`, which had 4 of 7 transfers so refused.

@@ -66,6 +66,7 @@ var acts = []act{
 	{"polls", (*town).inventPolls, false},
 	{"erasure", (*town).orderErasure, false},
 	{"voters", (*town).foolVoters, false},
+	{"authors", (*town).misleadAuthors, false},
 	{"refusals", (*town).refuseFalsely, false},
 	{"seal", (*town).sealEarly, false},
 	{"censorship", (*town).dropBatches, true},

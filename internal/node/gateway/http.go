@@ -39,6 +39,8 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
 	getJob := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure, g.getJob, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
 	mux.Handle(apiconnect.LedgerServiceGetJobProcedure, atOnce(maxRelaying, "calls", getJob))
+	submit := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceSubmitProcedure, g.relayWrite, rpc.HandlerOptions())
+	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, atOnce(maxRelaying, "calls", submit))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
 	mux.Handle("/", web.Handler())
