@@ -938,7 +938,9 @@ type GetJobRequest struct {
 	WithSerials bool                   `protobuf:"varint,5,opt,name=with_serials,json=withSerials,proto3" json:"with_serials,omitempty"`
 	// If set, any record of at least this stage will do, so a replica that has
 	// one answers without asking a quorum.
-	AtLeast       Stage `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,enum=quorumglass.v1.Stage" json:"at_least,omitempty"`
+	AtLeast Stage `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,enum=quorumglass.v1.Stage" json:"at_least,omitempty"`
+	// The answer is then always up to date.
+	WithKeepers   bool `protobuf:"varint,40,opt,name=with_keepers,json=withKeepers,proto3" json:"with_keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1015,6 +1017,13 @@ func (x *GetJobRequest) GetAtLeast() Stage {
 	return Stage_STAGE_UNSPECIFIED
 }
 
+func (x *GetJobRequest) GetWithKeepers() bool {
+	if x != nil {
+		return x.WithKeepers
+	}
+	return false
+}
+
 type GetJobResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1027,7 +1036,9 @@ type GetJobResponse struct {
 	// Bit s%8 of byte s/8 is set if serial s has voted. It goes with the retention.
 	Serials []byte `protobuf:"bytes,5,opt,name=serials,proto3" json:"serials,omitempty"`
 	// With the proof: what gateways have logged of the ballots that they left in line.
-	Notes         *LogProof `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
+	Notes *LogProof `protobuf:"bytes,9,opt,name=notes,proto3" json:"notes,omitempty"`
+	// Who has been entrusted with the ballots. There are none until a member leaves.
+	Keepers       []*Keeper `protobuf:"bytes,40,rep,name=keepers,proto3" json:"keepers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1115,13 @@ func (x *GetJobResponse) GetNotes() *LogProof {
 	return nil
 }
 
+func (x *GetJobResponse) GetKeepers() []*Keeper {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
 type ListJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Jobs come newest first, from below this id; zero starts at the newest.
@@ -1115,7 +1133,9 @@ type ListJobsRequest struct {
 	Requester []byte `protobuf:"bytes,5,opt,name=requester,proto3" json:"requester,omitempty"`
 	// Give only each job's id, stage, deadline, turnout, title, number of voters
 	// and closing time, and when and why it ended: a twentieth of the bytes.
-	Brief         bool `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`
+	// With an operator: the jobs whose ballots it has been entrusted with instead.
+	Entrusted     bool `protobuf:"varint,40,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1188,6 +1208,13 @@ func (x *ListJobsRequest) GetRequester() []byte {
 func (x *ListJobsRequest) GetBrief() bool {
 	if x != nil {
 		return x.Brief
+	}
+	return false
+}
+
+func (x *ListJobsRequest) GetEntrusted() bool {
+	if x != nil {
+		return x.Entrusted
 	}
 	return false
 }
@@ -2428,7 +2455,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"c\n" +
 	"\x15ListOperatorsResponse\x126\n" +
 	"\toperators\x18\x01 \x03(\v2\x18.quorumglass.v1.OperatorR\toperators\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xcd\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\xf0\x01\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2437,21 +2464,24 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"with_total\x18\x04 \x01(\bR\twithTotal\x12!\n" +
 	"\fwith_serials\x18\x05 \x01(\bR\vwithSerials\x120\n" +
-	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\"\xd9\x01\n" +
+	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\x12!\n" +
+	"\fwith_keepers\x18( \x01(\bR\vwithKeepers\"\x8b\x02\n" +
 	"\x0eGetJobResponse\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
-	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\"\xac\x01\n" +
+	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
+	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\xca\x01\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
 	"\topen_only\x18\x03 \x01(\bR\bopenOnly\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\fR\boperator\x12\x1c\n" +
 	"\trequester\x18\x05 \x01(\fR\trequester\x12\x14\n" +
-	"\x05brief\x18\x06 \x01(\bR\x05brief\"O\n" +
+	"\x05brief\x18\x06 \x01(\bR\x05brief\x12\x1c\n" +
+	"\tentrusted\x18( \x01(\bR\tentrusted\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe0\x01\n" +
@@ -2613,9 +2643,10 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*Operator)(nil),                  // 44: quorumglass.v1.Operator
 	(Stage)(0),                        // 45: quorumglass.v1.Stage
 	(*Job)(nil),                       // 46: quorumglass.v1.Job
-	(*Batch)(nil),                     // 47: quorumglass.v1.Batch
-	(*Receipt)(nil),                   // 48: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 49: quorumglass.v1.Release
+	(*Keeper)(nil),                    // 47: quorumglass.v1.Keeper
+	(*Batch)(nil),                     // 48: quorumglass.v1.Batch
+	(*Receipt)(nil),                   // 49: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 50: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	39, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
@@ -2632,59 +2663,60 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	46, // 11: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
 	42, // 12: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
 	42, // 13: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	46, // 14: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	38, // 15: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	43, // 16: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	45, // 17: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	47, // 18: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	42, // 19: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 20: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	32, // 21: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	42, // 22: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 23: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	46, // 24: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	42, // 25: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 26: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 27: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 28: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 29: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 30: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	12, // 31: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	14, // 32: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	16, // 33: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	18, // 34: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	20, // 35: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	22, // 36: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	24, // 37: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	26, // 38: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 39: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	28, // 40: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	30, // 41: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	33, // 42: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	35, // 43: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 44: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 45: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 46: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 47: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 48: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	13, // 49: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	15, // 50: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	17, // 51: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	19, // 52: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	21, // 53: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	23, // 54: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	25, // 55: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	27, // 56: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 57: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	29, // 58: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	31, // 59: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	34, // 60: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	36, // 61: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	44, // [44:62] is the sub-list for method output_type
-	26, // [26:44] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	47, // 14: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	46, // 15: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	38, // 16: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	43, // 17: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	45, // 18: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	48, // 19: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	42, // 20: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	49, // 21: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	32, // 22: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	42, // 23: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 24: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	46, // 25: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	42, // 26: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 27: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 28: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 29: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 30: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 31: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	12, // 32: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	14, // 33: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	16, // 34: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	18, // 35: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	20, // 36: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	22, // 37: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	24, // 38: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	26, // 39: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 40: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	28, // 41: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	30, // 42: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	33, // 43: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	35, // 44: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 45: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 46: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 47: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 48: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 49: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	13, // 50: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	15, // 51: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	17, // 52: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	19, // 53: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	21, // 54: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	23, // 55: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	25, // 56: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	27, // 57: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 58: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	29, // 59: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	31, // 60: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	34, // 61: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	36, // 62: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }

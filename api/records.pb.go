@@ -2602,6 +2602,8 @@ type Event struct {
 	//	*Event_Freed
 	//	*Event_Transferred
 	//	*Event_Operator
+	//	*Event_Custody
+	//	*Event_Relieved
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
 	// The writes behind this leaf. docs/formats.md says which kind of leaf has which.
 	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
@@ -2788,6 +2790,24 @@ func (x *Event) GetOperator() *Operator {
 	return nil
 }
 
+func (x *Event) GetCustody() *Custody {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Custody); ok {
+			return x.Custody
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRelieved() *Relieved {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Relieved); ok {
+			return x.Relieved
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetSigned() []*Signed {
 	if x != nil {
 		return x.Signed
@@ -2860,6 +2880,14 @@ type Event_Operator struct {
 	Operator *Operator `protobuf:"bytes,10,opt,name=operator,proto3,oneof"`
 }
 
+type Event_Custody struct {
+	Custody *Custody `protobuf:"bytes,40,opt,name=custody,proto3,oneof"`
+}
+
+type Event_Relieved struct {
+	Relieved *Relieved `protobuf:"bytes,41,opt,name=relieved,proto3,oneof"`
+}
+
 func (*Event_Requested) isEvent_Kind() {}
 
 func (*Event_Drawn) isEvent_Kind() {}
@@ -2889,6 +2917,10 @@ func (*Event_Freed) isEvent_Kind() {}
 func (*Event_Transferred) isEvent_Kind() {}
 
 func (*Event_Operator) isEvent_Kind() {}
+
+func (*Event_Custody) isEvent_Kind() {}
+
+func (*Event_Relieved) isEvent_Kind() {}
 
 // Signed is a signed write, less the network's id and what its leaf already says.
 type Signed struct {
@@ -3045,13 +3077,17 @@ type Operator struct {
 	Stake    uint64                 `protobuf:"varint,3,opt,name=stake,proto3" json:"stake,omitempty"`
 	Key      *EpochKey              `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Away     bool                   `protobuf:"varint,5,opt,name=away,proto3" json:"away,omitempty"`
-	// A leaving operator is in no new registry. Once no job can name it, it has
-	// left, and its stake is back in its account.
+	// A leaving operator is in no new registry. Once no job can name it, and it
+	// keeps no ballots, it has left, and its stake is back in its account.
 	Leaving    bool   `protobuf:"varint,6,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Left       bool   `protobuf:"varint,7,opt,name=left,proto3" json:"left,omitempty"`
 	Earned     uint64 `protobuf:"varint,8,opt,name=earned,proto3" json:"earned,omitempty"`
 	Committees uint64 `protobuf:"varint,9,opt,name=committees,proto3" json:"committees,omitempty"`
 	OpenJobs   uint32 `protobuf:"varint,10,opt,name=open_jobs,json=openJobs,proto3" json:"open_jobs,omitempty"`
+	// Until when it may have ballots of final jobs to keep; zero once it has handed them over.
+	KeepsUntilMs int64 `protobuf:"varint,40,opt,name=keeps_until_ms,json=keepsUntilMs,proto3" json:"keeps_until_ms,omitempty"`
+	// How often it has been entrusted with a job's ballots.
+	Entrusted uint64 `protobuf:"varint,41,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	// The write that brought the key, which each draw copies into its leaf.
 	KeySigned *Signed `protobuf:"bytes,30,opt,name=key_signed,json=keySigned,proto3" json:"key_signed,omitempty"`
 	// When it registered, or last came back from being away.
@@ -3153,6 +3189,20 @@ func (x *Operator) GetOpenJobs() uint32 {
 	return 0
 }
 
+func (x *Operator) GetKeepsUntilMs() int64 {
+	if x != nil {
+		return x.KeepsUntilMs
+	}
+	return 0
+}
+
+func (x *Operator) GetEntrusted() uint64 {
+	if x != nil {
+		return x.Entrusted
+	}
+	return 0
+}
+
 func (x *Operator) GetKeySigned() *Signed {
 	if x != nil {
 		return x.KeySigned
@@ -3163,6 +3213,191 @@ func (x *Operator) GetKeySigned() *Signed {
 func (x *Operator) GetPresentSinceMs() int64 {
 	if x != nil {
 		return x.PresentSinceMs
+	}
+	return 0
+}
+
+// Keeper is an operator that was asked to keep one seat's piece of every batch of a final job.
+type Keeper struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Seat     uint32                 `protobuf:"varint,1,opt,name=seat,proto3" json:"seat,omitempty"`
+	Operator []byte                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	// The leaver whose seat it was given. Empty if the seat is its own.
+	From []byte `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// It has said that it has them all.
+	Whole         bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keeper) Reset() {
+	*x = Keeper{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keeper) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keeper) ProtoMessage() {}
+
+func (x *Keeper) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
+func (*Keeper) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Keeper) GetSeat() uint32 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Keeper) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *Keeper) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Keeper) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+// Custody records an Entrust, or with no from a Keep. Not every one changes the job's keepers.
+type Custody struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	Keeper        []byte                 `protobuf:"bytes,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Custody) Reset() {
+	*x = Custody{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Custody) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Custody) ProtoMessage() {}
+
+func (x *Custody) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Custody.ProtoReflect.Descriptor instead.
+func (*Custody) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Custody) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Custody) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
+func (x *Custody) GetKeeper() []byte {
+	if x != nil {
+		return x.Keeper
+	}
+	return nil
+}
+
+// Relieved records a HandedOver.
+type Relieved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	KeepsUntilMs  int64                  `protobuf:"varint,2,opt,name=keeps_until_ms,json=keepsUntilMs,proto3" json:"keeps_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relieved) Reset() {
+	*x = Relieved{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relieved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relieved) ProtoMessage() {}
+
+func (x *Relieved) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
+func (*Relieved) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Relieved) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *Relieved) GetKeepsUntilMs() int64 {
+	if x != nil {
+		return x.KeepsUntilMs
 	}
 	return 0
 }
@@ -3178,7 +3413,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3425,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3438,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -3232,7 +3467,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3479,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3492,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -3289,7 +3524,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3301,7 +3536,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3314,7 +3549,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -3356,7 +3591,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3368,7 +3603,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3420,7 +3655,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3432,7 +3667,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3728,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3740,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3780,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3792,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3597,7 +3832,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3844,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3887,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3664,7 +3899,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3912,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -3932,7 +4167,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xe2\x06\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xcf\a\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -3951,7 +4186,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x05freed\x18\x1a \x01(\v2\x15.quorumglass.v1.FreedH\x00R\x05freed\x12?\n" +
 	"\vtransferred\x18\t \x01(\v2\x1b.quorumglass.v1.TransferredH\x00R\vtransferred\x126\n" +
 	"\boperator\x18\n" +
-	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperator\x12.\n" +
+	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperator\x123\n" +
+	"\acustody\x18( \x01(\v2\x17.quorumglass.v1.CustodyH\x00R\acustody\x126\n" +
+	"\brelieved\x18) \x01(\v2\x18.quorumglass.v1.RelievedH\x00R\brelieved\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signedB\x06\n" +
 	"\x04kind\"\x8b\x01\n" +
 	"\x06Signed\x12\x14\n" +
@@ -3965,7 +4202,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xe0\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xa4\x03\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -3978,10 +4215,24 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"committees\x18\t \x01(\x04R\n" +
 	"committees\x12\x1b\n" +
 	"\topen_jobs\x18\n" +
-	" \x01(\rR\bopenJobs\x125\n" +
+	" \x01(\rR\bopenJobs\x12$\n" +
+	"\x0ekeeps_until_ms\x18( \x01(\x03R\fkeepsUntilMs\x12\x1c\n" +
+	"\tentrusted\x18) \x01(\x04R\tentrusted\x125\n" +
 	"\n" +
 	"key_signed\x18\x1e \x01(\v2\x16.quorumglass.v1.SignedR\tkeySigned\x12(\n" +
-	"\x10present_since_ms\x18\x1f \x01(\x03R\x0epresentSinceMs\"1\n" +
+	"\x10present_since_ms\x18\x1f \x01(\x03R\x0epresentSinceMs\"b\n" +
+	"\x06Keeper\x12\x12\n" +
+	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\fR\x04from\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\"G\n" +
+	"\aCustody\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\fR\x04from\x12\x16\n" +
+	"\x06keeper\x18\x03 \x01(\fR\x06keeper\"L\n" +
+	"\bRelieved\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\fR\boperator\x12$\n" +
+	"\x0ekeeps_until_ms\x18\x02 \x01(\x03R\fkeepsUntilMs\"1\n" +
 	"\aLogHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\"\xa7\x01\n" +
@@ -4031,7 +4282,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -4070,15 +4321,18 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Signed)(nil),                // 34: quorumglass.v1.Signed
 	(*Transferred)(nil),           // 35: quorumglass.v1.Transferred
 	(*Operator)(nil),              // 36: quorumglass.v1.Operator
-	(*LogHead)(nil),               // 37: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 38: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 39: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 40: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 41: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 42: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 43: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 44: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 45: quorumglass.v1.LogProof.Leaf
+	(*Keeper)(nil),                // 37: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 38: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 39: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 40: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 41: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 42: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 43: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 44: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 45: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 46: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 47: quorumglass.v1.Payment.Payout
+	(*LogProof_Leaf)(nil),         // 48: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -4101,24 +4355,24 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	2,  // 17: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
 	6,  // 18: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
 	5,  // 19: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	40, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	43, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
 	11, // 21: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
 	12, // 22: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
 	13, // 23: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
 	14, // 24: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	41, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	42, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	44, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	45, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
 	17, // 27: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
 	21, // 28: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
 	22, // 29: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
 	23, // 30: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
 	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	43, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	46, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
 	1,  // 33: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
 	30, // 34: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
 	16, // 35: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
 	4,  // 36: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	44, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	47, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
 	8,  // 38: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
 	10, // 39: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
 	15, // 40: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
@@ -4134,16 +4388,18 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	29, // 50: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
 	35, // 51: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
 	36, // 52: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	34, // 53: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	13, // 54: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	34, // 55: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	45, // 56: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	38, // 57: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	38, // 53: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	39, // 54: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	34, // 55: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	13, // 56: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	34, // 57: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	48, // 58: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	41, // 59: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -4167,6 +4423,8 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Freed)(nil),
 		(*Event_Transferred)(nil),
 		(*Event_Operator)(nil),
+		(*Event_Custody)(nil),
+		(*Event_Relieved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4174,7 +4432,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

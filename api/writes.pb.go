@@ -110,6 +110,9 @@ type Write struct {
 	//	*Write_Revoke
 	//	*Write_Enlarge
 	//	*Write_CountLine
+	//	*Write_Entrust
+	//	*Write_Keep
+	//	*Write_HandedOver
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +311,33 @@ func (x *Write) GetCountLine() *CountLine {
 	return nil
 }
 
+func (x *Write) GetEntrust() *Entrust {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Entrust); ok {
+			return x.Entrust
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetKeep() *Keep {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Keep); ok {
+			return x.Keep
+		}
+	}
+	return nil
+}
+
+func (x *Write) GetHandedOver() *HandedOver {
+	if x != nil {
+		if x, ok := x.Action.(*Write_HandedOver); ok {
+			return x.HandedOver
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -372,6 +402,18 @@ type Write_CountLine struct {
 	CountLine *CountLine `protobuf:"bytes,17,opt,name=count_line,json=countLine,proto3,oneof"`
 }
 
+type Write_Entrust struct {
+	Entrust *Entrust `protobuf:"bytes,40,opt,name=entrust,proto3,oneof"`
+}
+
+type Write_Keep struct {
+	Keep *Keep `protobuf:"bytes,41,opt,name=keep,proto3,oneof"`
+}
+
+type Write_HandedOver struct {
+	HandedOver *HandedOver `protobuf:"bytes,42,opt,name=handed_over,json=handedOver,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -401,6 +443,12 @@ func (*Write_Revoke) isWrite_Action() {}
 func (*Write_Enlarge) isWrite_Action() {}
 
 func (*Write_CountLine) isWrite_Action() {}
+
+func (*Write_Entrust) isWrite_Action() {}
+
+func (*Write_Keep) isWrite_Action() {}
+
+func (*Write_HandedOver) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -590,6 +638,151 @@ func (*Leave) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{5}
 }
 
+// Entrust is a leaver's request that another operator keep a piece of every batch of
+// a final job. A member keeps its own seat's, and an outsider is given the leaver's seat.
+type Entrust struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Keeper        []byte                 `protobuf:"bytes,2,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entrust) Reset() {
+	*x = Entrust{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entrust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entrust) ProtoMessage() {}
+
+func (x *Entrust) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entrust.ProtoReflect.Descriptor instead.
+func (*Entrust) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Entrust) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Entrust) GetKeeper() []byte {
+	if x != nil {
+		return x.Keeper
+	}
+	return nil
+}
+
+// Keep is a keeper's word that it now has all those pieces.
+type Keep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Keep) Reset() {
+	*x = Keep{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Keep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Keep) ProtoMessage() {}
+
+func (x *Keep) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Keep.ProtoReflect.Descriptor instead.
+func (*Keep) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Keep) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+// HandedOver is a leaver's word that each of its jobs has a threshold of keepers that stay.
+type HandedOver struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As its record had it when it looked.
+	KeepsUntilMs  int64 `protobuf:"varint,1,opt,name=keeps_until_ms,json=keepsUntilMs,proto3" json:"keeps_until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedOver) Reset() {
+	*x = HandedOver{}
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedOver) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedOver) ProtoMessage() {}
+
+func (x *HandedOver) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedOver.ProtoReflect.Descriptor instead.
+func (*HandedOver) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HandedOver) GetKeepsUntilMs() int64 {
+	if x != nil {
+		return x.KeepsUntilMs
+	}
+	return 0
+}
+
 type Cancel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -599,7 +792,7 @@ type Cancel struct {
 
 func (x *Cancel) Reset() {
 	*x = Cancel{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +804,7 @@ func (x *Cancel) String() string {
 func (*Cancel) ProtoMessage() {}
 
 func (x *Cancel) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[6]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +817,7 @@ func (x *Cancel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cancel.ProtoReflect.Descriptor instead.
 func (*Cancel) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{6}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cancel) GetJob() uint64 {
@@ -646,7 +839,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +851,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[7]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +864,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{7}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Revoke) GetJob() uint64 {
@@ -700,7 +893,7 @@ type Enlarge struct {
 
 func (x *Enlarge) Reset() {
 	*x = Enlarge{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +905,7 @@ func (x *Enlarge) String() string {
 func (*Enlarge) ProtoMessage() {}
 
 func (x *Enlarge) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[8]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +918,7 @@ func (x *Enlarge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Enlarge.ProtoReflect.Descriptor instead.
 func (*Enlarge) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{8}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Enlarge) GetJob() uint64 {
@@ -754,7 +947,7 @@ type CountLine struct {
 
 func (x *CountLine) Reset() {
 	*x = CountLine{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +959,7 @@ func (x *CountLine) String() string {
 func (*CountLine) ProtoMessage() {}
 
 func (x *CountLine) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[9]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +972,7 @@ func (x *CountLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountLine.ProtoReflect.Descriptor instead.
 func (*CountLine) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{9}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CountLine) GetJob() uint64 {
@@ -807,7 +1000,7 @@ type Deal struct {
 
 func (x *Deal) Reset() {
 	*x = Deal{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1012,7 @@ func (x *Deal) String() string {
 func (*Deal) ProtoMessage() {}
 
 func (x *Deal) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[10]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1025,7 @@ func (x *Deal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deal.ProtoReflect.Descriptor instead.
 func (*Deal) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Deal) GetJob() uint64 {
@@ -860,7 +1053,7 @@ type SetAnchor struct {
 
 func (x *SetAnchor) Reset() {
 	*x = SetAnchor{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1065,7 @@ func (x *SetAnchor) String() string {
 func (*SetAnchor) ProtoMessage() {}
 
 func (x *SetAnchor) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[11]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1078,7 @@ func (x *SetAnchor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAnchor.ProtoReflect.Descriptor instead.
 func (*SetAnchor) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetAnchor) GetJob() uint64 {
@@ -913,7 +1106,7 @@ type ReportLoss struct {
 
 func (x *ReportLoss) Reset() {
 	*x = ReportLoss{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1118,7 @@ func (x *ReportLoss) String() string {
 func (*ReportLoss) ProtoMessage() {}
 
 func (x *ReportLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[12]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1131,7 @@ func (x *ReportLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoss.ProtoReflect.Descriptor instead.
 func (*ReportLoss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportLoss) GetJob() uint64 {
@@ -962,7 +1155,7 @@ type GiveShare struct {
 
 func (x *GiveShare) Reset() {
 	*x = GiveShare{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1167,7 @@ func (x *GiveShare) String() string {
 func (*GiveShare) ProtoMessage() {}
 
 func (x *GiveShare) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[13]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1180,7 @@ func (x *GiveShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveShare.ProtoReflect.Descriptor instead.
 func (*GiveShare) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GiveShare) GetJob() uint64 {
@@ -1030,7 +1223,7 @@ type Publish struct {
 
 func (x *Publish) Reset() {
 	*x = Publish{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1235,7 @@ func (x *Publish) String() string {
 func (*Publish) ProtoMessage() {}
 
 func (x *Publish) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[14]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1248,7 @@ func (x *Publish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publish.ProtoReflect.Descriptor instead.
 func (*Publish) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Publish) GetJob() uint64 {
@@ -1082,7 +1275,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1287,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[15]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1300,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{15}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
 }
 
 // Outcome is what an accepted write did.
@@ -1119,14 +1312,17 @@ type Outcome struct {
 	Final        *Final `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
 	AlreadyFinal bool   `protobuf:"varint,3,opt,name=already_final,json=alreadyFinal,proto3" json:"already_final,omitempty"`
 	// For a Transfer: the place of its event in the log.
-	Leaf          uint64 `protobuf:"varint,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	Leaf uint64 `protobuf:"varint,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	// For a Heartbeat: these two of the operator's record, as hints that it has work.
+	Leaving       bool   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Entrusted     uint64 `protobuf:"varint,41,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1334,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_writes_proto_msgTypes[16]
+	mi := &file_quorumglass_v1_writes_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1347,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{16}
+	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Outcome) GetJob() uint64 {
@@ -1182,6 +1378,20 @@ func (x *Outcome) GetLeaf() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Outcome) GetEntrusted() uint64 {
+	if x != nil {
+		return x.Entrusted
+	}
+	return 0
+}
+
 var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_writes_proto_rawDesc = "" +
@@ -1190,7 +1400,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\x8e\a\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xae\b\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -1215,7 +1425,11 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x06revoke\x18\x0f \x01(\v2\x16.quorumglass.v1.RevokeH\x00R\x06revoke\x123\n" +
 	"\aenlarge\x18\x10 \x01(\v2\x17.quorumglass.v1.EnlargeH\x00R\aenlarge\x12:\n" +
 	"\n" +
-	"count_line\x18\x11 \x01(\v2\x19.quorumglass.v1.CountLineH\x00R\tcountLineB\b\n" +
+	"count_line\x18\x11 \x01(\v2\x19.quorumglass.v1.CountLineH\x00R\tcountLine\x123\n" +
+	"\aentrust\x18( \x01(\v2\x17.quorumglass.v1.EntrustH\x00R\aentrust\x12*\n" +
+	"\x04keep\x18) \x01(\v2\x14.quorumglass.v1.KeepH\x00R\x04keep\x12=\n" +
+	"\vhanded_over\x18* \x01(\v2\x1a.quorumglass.v1.HandedOverH\x00R\n" +
+	"handedOverB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -1225,7 +1439,15 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"4\n" +
 	"\x06Rotate\x12*\n" +
 	"\x03key\x18\x01 \x01(\v2\x18.quorumglass.v1.EpochKeyR\x03key\"\a\n" +
-	"\x05Leave\"\x1a\n" +
+	"\x05Leave\"3\n" +
+	"\aEntrust\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06keeper\x18\x02 \x01(\fR\x06keeper\"\x18\n" +
+	"\x04Keep\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"2\n" +
+	"\n" +
+	"HandedOver\x12$\n" +
+	"\x0ekeeps_until_ms\x18\x01 \x01(\x03R\fkeepsUntilMs\"\x1a\n" +
 	"\x06Cancel\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
 	"\x06Revoke\x12\x10\n" +
@@ -1256,12 +1478,14 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\v\n" +
-	"\tHeartbeat\"\x81\x01\n" +
+	"\tHeartbeat\"\xb9\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05final\x18\x02 \x01(\v2\x15.quorumglass.v1.FinalR\x05final\x12#\n" +
 	"\ralready_final\x18\x03 \x01(\bR\falreadyFinal\x12\x12\n" +
-	"\x04leaf\x18\x04 \x01(\x04R\x04leafB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x04leaf\x18\x04 \x01(\x04R\x04leaf\x12\x18\n" +
+	"\aleaving\x18( \x01(\bR\aleaving\x12\x1c\n" +
+	"\tentrusted\x18) \x01(\x04R\tentrustedB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_writes_proto_rawDescOnce sync.Once
@@ -1275,7 +1499,7 @@ func file_quorumglass_v1_writes_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_writes_proto_rawDescData
 }
 
-var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_quorumglass_v1_writes_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*SignedWrite)(nil), // 0: quorumglass.v1.SignedWrite
 	(*Write)(nil),       // 1: quorumglass.v1.Write
@@ -1283,45 +1507,51 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*Register)(nil),    // 3: quorumglass.v1.Register
 	(*Rotate)(nil),      // 4: quorumglass.v1.Rotate
 	(*Leave)(nil),       // 5: quorumglass.v1.Leave
-	(*Cancel)(nil),      // 6: quorumglass.v1.Cancel
-	(*Revoke)(nil),      // 7: quorumglass.v1.Revoke
-	(*Enlarge)(nil),     // 8: quorumglass.v1.Enlarge
-	(*CountLine)(nil),   // 9: quorumglass.v1.CountLine
-	(*Deal)(nil),        // 10: quorumglass.v1.Deal
-	(*SetAnchor)(nil),   // 11: quorumglass.v1.SetAnchor
-	(*ReportLoss)(nil),  // 12: quorumglass.v1.ReportLoss
-	(*GiveShare)(nil),   // 13: quorumglass.v1.GiveShare
-	(*Publish)(nil),     // 14: quorumglass.v1.Publish
-	(*Heartbeat)(nil),   // 15: quorumglass.v1.Heartbeat
-	(*Outcome)(nil),     // 16: quorumglass.v1.Outcome
-	(*JobSpec)(nil),     // 17: quorumglass.v1.JobSpec
-	(*EpochKey)(nil),    // 18: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 19: quorumglass.v1.Final
+	(*Entrust)(nil),     // 6: quorumglass.v1.Entrust
+	(*Keep)(nil),        // 7: quorumglass.v1.Keep
+	(*HandedOver)(nil),  // 8: quorumglass.v1.HandedOver
+	(*Cancel)(nil),      // 9: quorumglass.v1.Cancel
+	(*Revoke)(nil),      // 10: quorumglass.v1.Revoke
+	(*Enlarge)(nil),     // 11: quorumglass.v1.Enlarge
+	(*CountLine)(nil),   // 12: quorumglass.v1.CountLine
+	(*Deal)(nil),        // 13: quorumglass.v1.Deal
+	(*SetAnchor)(nil),   // 14: quorumglass.v1.SetAnchor
+	(*ReportLoss)(nil),  // 15: quorumglass.v1.ReportLoss
+	(*GiveShare)(nil),   // 16: quorumglass.v1.GiveShare
+	(*Publish)(nil),     // 17: quorumglass.v1.Publish
+	(*Heartbeat)(nil),   // 18: quorumglass.v1.Heartbeat
+	(*Outcome)(nil),     // 19: quorumglass.v1.Outcome
+	(*JobSpec)(nil),     // 20: quorumglass.v1.JobSpec
+	(*EpochKey)(nil),    // 21: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 22: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
 	3,  // 1: quorumglass.v1.Write.register:type_name -> quorumglass.v1.Register
 	4,  // 2: quorumglass.v1.Write.rotate:type_name -> quorumglass.v1.Rotate
 	5,  // 3: quorumglass.v1.Write.leave:type_name -> quorumglass.v1.Leave
-	17, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
-	6,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
-	10, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
-	13, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
-	14, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
-	15, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
-	11, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
-	12, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
-	7,  // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
-	8,  // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
-	9,  // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
-	18, // 15: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	18, // 16: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	19, // 17: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 4: quorumglass.v1.Write.request:type_name -> quorumglass.v1.JobSpec
+	9,  // 5: quorumglass.v1.Write.cancel:type_name -> quorumglass.v1.Cancel
+	13, // 6: quorumglass.v1.Write.deal:type_name -> quorumglass.v1.Deal
+	16, // 7: quorumglass.v1.Write.give_share:type_name -> quorumglass.v1.GiveShare
+	17, // 8: quorumglass.v1.Write.publish:type_name -> quorumglass.v1.Publish
+	18, // 9: quorumglass.v1.Write.heartbeat:type_name -> quorumglass.v1.Heartbeat
+	14, // 10: quorumglass.v1.Write.set_anchor:type_name -> quorumglass.v1.SetAnchor
+	15, // 11: quorumglass.v1.Write.report_loss:type_name -> quorumglass.v1.ReportLoss
+	10, // 12: quorumglass.v1.Write.revoke:type_name -> quorumglass.v1.Revoke
+	11, // 13: quorumglass.v1.Write.enlarge:type_name -> quorumglass.v1.Enlarge
+	12, // 14: quorumglass.v1.Write.count_line:type_name -> quorumglass.v1.CountLine
+	6,  // 15: quorumglass.v1.Write.entrust:type_name -> quorumglass.v1.Entrust
+	7,  // 16: quorumglass.v1.Write.keep:type_name -> quorumglass.v1.Keep
+	8,  // 17: quorumglass.v1.Write.handed_over:type_name -> quorumglass.v1.HandedOver
+	21, // 18: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	21, // 19: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	22, // 20: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1346,6 +1576,9 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Revoke)(nil),
 		(*Write_Enlarge)(nil),
 		(*Write_CountLine)(nil),
+		(*Write_Entrust)(nil),
+		(*Write_Keep)(nil),
+		(*Write_HandedOver)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1353,7 +1586,7 @@ func file_quorumglass_v1_writes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_writes_proto_rawDesc), len(file_quorumglass_v1_writes_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

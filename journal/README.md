@@ -32,6 +32,7 @@ before this repository and is not in it.
 | [members-dial-out](members-dial-out.md) | streams from operators to gateways; who works out the root of the pieces |
 | [the-rule-on-receipts](the-rule-on-receipts.md) | a change of promise: whoever is in line at the close is counted |
 | [sealing](sealing.md) | the close stops voters, not batches; the lane as a core |
+| [handing-over](handing-over.md) | keeping ballots when their members leave; what an operator scrubs |
 | [owed-receipts](owed-receipts.md) | two ways in which ballots that were owed a receipt were lost |
 | [gateway-batches](gateway-batches.md) | how a gateway batches ballots and chooses members |
 | [failover](failover.md) | one retry loop under every client |

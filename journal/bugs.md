@@ -112,3 +112,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledger: a pushed blob was stored under whatever hash its sender named, in place of the true one. The push no longer carries a hash. Found on paper.
 - records: anybody could sign for a key of small order. Test: `TestNobodySignsForAKeyOfSmallOrder`.
 - gateway: one replica could make a transfer and tell its author that it was refused, so that they paid again. Test: `dishonest-replica --acts authors`, which had 4 of 7 transfers so refused.
+- operator, rules: members that left exited when their last poll ended, and five of eleven took a quarter of its ballots with them. [Now](handing-over.md) they hand over first. Test: `TestFiveOfElevenLeaveAndThreeMoreDisksAreLost`.
+- piecestore: with its file deleted or cut under it, a running operator went on writing to the old one and signing; with its folder deleted, it never stored again. Found by reading. Test: `TestEveryDamageToADataFolderIsMended`.
+- operator: it dropped a poll's pieces on one replica's word that the poll had ended, or that a batch was never accepted. Found by reading. No test has a replica tell that lie.
+- piecestore: two flips in one header made it look like a later version's, and the poll's file could never be opened again. Found by `TestEveryDamageToADataFolderIsMended`. Test: `TestDamageIsNotTakenForALaterVersion`.

@@ -25,6 +25,19 @@ connection round makes all four impossible. [docs/streams.md](../docs/streams.md
 - **The quota is for each serial and gateway.** It was 24 batches a serial, which a stranger could use up, forcing honest gateways to send ballots one by one.
   Now it is 12 for each of the poll's gateways, and nobody else's batch is stored at all.
 
+## What it costs
+
+On a crowded machine, so take the ratios and not the figures. An operator's CPU is from the kernel's scheduler, averaged over 20 processes and 20 s; an operator on no poll took 150 to 170 µs a second.
+
+| A member, in µs a second | 2 gateways | 8 gateways |
+|---|--:|--:|
+| on an open poll, 30 s after its last work | 300 | 320 |
+| in the minute before the close, pinging | 430 | 630 |
+| keeping pieces afterwards | 135 | 138 |
+
+So idle streams cost nothing that shows, and the 1,600 members of a rush ping for about 0.4 of a core with two gateways, against operators on no poll. One process holding both ends of 5,000 streams took
+49 KB for each and 1.6 ms a second in all while they were idle, 1.2 ms to open one, and 51 µs for a ping and its pong. A whole `rush`, and 5,000 processes, were not run for this.
+
 ## The root of the pieces
 
 Pieces carried no proof, so a reader tried subsets, and that capped the number needed at three: a signer kept a third of each ballot however large t was.

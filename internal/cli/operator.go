@@ -28,7 +28,7 @@ type operatorView struct {
 var statusMeanings = map[string]string{
 	"present": "it can be drawn",
 	"away":    "the ledger has not heard from it lately; is it running?",
-	"leaving": "keep it running until its open polls have ended",
+	"leaving": "keep it running until its open polls have ended and it has handed its ballots over",
 	"left":    "its stake is back in its account, and it may be stopped",
 }
 
@@ -77,7 +77,7 @@ func withOperatorTools(node *cobra.Command) *cobra.Command {
 	})
 	leave := networkCommand(&cobra.Command{
 		Use:   "leave",
-		Short: "Stop being drawn, and get the stake back once all open polls have ended",
+		Short: "Stop being drawn, and get the stake back once its polls have ended and its ballots are handed over",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, s *session, c *client.Client, _ []string) error {
 		useIdentity(s)

@@ -73,7 +73,7 @@ func awaitPieces(ctx context.Context, scene *lab.Scene, job *api.Job, all []*api
 			if !slices.Contains(members, node) {
 				continue
 			}
-			err := until(ctx, node.Name+" has its pieces", func() (bool, error) { return holds(node, job.GetId(), id) })
+			err := until(ctx, node.Name+" has its pieces", func() (bool, error) { return hasPiece(node, job.GetId(), id) })
 			if err != nil {
 				return pieces, err
 			}
@@ -83,8 +83,8 @@ func awaitPieces(ctx context.Context, scene *lab.Scene, job *api.Job, all []*api
 	return pieces, nil
 }
 
-// holds looks in a copy of an operator's data folder, since opening a store may change it.
-func holds(node *faults.Node, job uint64, batch piecestore.BatchID) (bool, error) {
+// hasPiece looks in a copy of an operator's data folder, since opening a store may change it.
+func hasPiece(node *faults.Node, job uint64, batch piecestore.BatchID) (bool, error) {
 	folders, _ := filepath.Glob(filepath.Join(node.DataDir, "pieces-*"))
 	dir, err := os.MkdirTemp("", "pieces")
 	if err != nil {

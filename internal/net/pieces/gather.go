@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
@@ -39,14 +40,14 @@ func CanCode(job *api.Job) bool {
 }
 
 // Gather rebuilds the ballots of a certificate that the caller trusts, in the
-// order of its entries. It asks as few operators as it can: the signers first, and
-// then the rest of the committee, who may have taken over from them.
+// order of its entries. It asks as few operators as it can: the signers and
+// keepers first, and then whoever else may have taken over from them.
 //
 // It fails with the reason Gone if the ballots could not be rebuilt even with
 // the operators that did not answer, and otherwise with Unavailable.
-func (r *Gatherer) Gather(ctx context.Context, job *api.Job, certificate *api.Certificate, fetch Fetch) ([][]byte, error) {
+func (r *Gatherer) Gather(ctx context.Context, job *api.Job, keepers records.Keepers, certificate *api.Certificate, fetch Fetch) ([][]byte, error) {
 	members, threshold := len(job.Drawn.Committee), int(job.Spec().Threshold)
-	sources := r.askingOrder(job, certificate)
+	sources := r.askingOrder(job, keepers, certificate)
 	needed, held, unreachable := Needed(threshold), map[int][]byte{}, 0
 	ask := func(ctx context.Context, i int) ([]byte, error) {
 		r.doubted.Store(string(sources[i].operator), true) // until it gives a true piece
@@ -96,17 +97,26 @@ type source struct {
 
 // askingOrder lists those who should have a piece, and then the rest. Low seats
 // go first, because their pieces need no decoding.
-func (r *Gatherer) askingOrder(job *api.Job, certificate *api.Certificate) []source {
+func (r *Gatherer) askingOrder(job *api.Job, keepers records.Keepers, certificate *api.Certificate) []source {
 	var likely, doubted, others []source
-	for i, member := range job.Drawn.Committee {
-		s := source{member.GetOperator(), i + 1}
-		switch _, isDoubted := r.doubted.Load(string(s.operator)); {
-		case !Signed(certificate, s.seat):
-			others = append(others, s)
+	add := func(operator []byte, seat int, shouldHave bool) {
+		switch _, isDoubted := r.doubted.Load(string(operator)); {
+		case len(operator) == 0:
+		case !shouldHave:
+			others = append(others, source{operator, seat})
 		case isDoubted:
-			doubted = append(doubted, s)
+			doubted = append(doubted, source{operator, seat})
 		default:
-			likely = append(likely, s)
+			likely = append(likely, source{operator, seat})
+		}
+	}
+	for i, member := range job.Drawn.Committee {
+		seat, keeper := i+1, keepers.At(i+1)
+		add(keepers.Holder(job, seat), seat, keeper.GetWhole() || (len(keeper.GetFrom()) == 0 && Signed(certificate, seat)))
+		// A seat's earlier holders are there until it has been handed over.
+		add(keeper.GetFrom(), seat, !keeper.GetWhole())
+		if len(keeper.GetFrom()) > 0 && !bytes.Equal(keeper.From, member.GetOperator()) {
+			add(member.GetOperator(), seat, false)
 		}
 	}
 	return slices.Concat(likely, doubted, others)

@@ -53,7 +53,7 @@ func (f fixture) piece(seat int) []byte {
 }
 
 func (f fixture) gather(r *Gatherer, fetch func(ctx context.Context, seat int) ([]byte, error)) ([][]byte, error) {
-	return r.Gather(context.Background(), f.job, f.certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
+	return r.Gather(context.Background(), f.job, nil, f.certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
 		return fetch(ctx, int(operator[0]))
 	})
 }

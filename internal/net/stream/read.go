@@ -35,6 +35,10 @@ type Handler func(ctx context.Context, call *Call) error
 // Handlers are the methods that one end serves. A call of any other ends the stream.
 type Handlers map[Method]Handler
 
+// HoldCalls makes Serve stop reading at the other end's first call, until release
+// is closed. So a peer that may be a stranger costs no more than its connection.
+func (s *Stream) HoldCalls(release <-chan struct{}) { s.release = release }
+
 // Serve reads the stream until it ends, waits for the handlers, and returns why it ended.
 func (s *Stream) Serve(handlers Handlers) error {
 	var running sync.WaitGroup
@@ -140,6 +144,13 @@ func borrow(length int) (buffer *[]byte, pool *sync.Pool) {
 func (s *Stream) readCall(h header, handler Handler, running *sync.WaitGroup) error {
 	if handler == nil {
 		return fmt.Errorf("stream: this end does not serve method %d", h.method)
+	}
+	if s.release != nil {
+		select {
+		case <-s.release:
+		case <-s.ctx.Done():
+			return errClosed
+		}
 	}
 	ctx, err := s.admit(h)
 	if err != nil {

@@ -35,8 +35,9 @@ type Stream struct {
 	tls  *tls.Conn
 	wire *wire
 
-	ctx context.Context
-	end context.CancelCauseFunc
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	release <-chan struct{}
 	// room is what is left of the windows for this end's calls.
 	room [methods]*semaphore.Weighted
 	// A pong is owed for any number of pings, and a ping that has yet to leave need not be repeated.

@@ -40,10 +40,11 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 		return nil, err
 	}
 	n.presence.Hear(w.Signer, time.Now())
-	if outcome != nil {
-		return outcome, nil
+	if outcome == nil {
+		return n.commit(ctx, w)
 	}
-	return n.commit(ctx, w)
+	op, err := n.state.Operator(ctx, w.Signer)
+	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted()}, err
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is

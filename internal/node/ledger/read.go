@@ -108,8 +108,17 @@ func (n *node) jobAtLeast(ctx context.Context, id uint64, stage api.Stage) (*api
 }
 
 func (n *node) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	if request.WithKeepers {
+		if err := n.barrier(ctx); err != nil {
+			return nil, err
+		}
+		request.AtLeast = api.Stage_STAGE_DRAWING // any record is up to date now
+	}
 	record, err := n.jobAtLeast(ctx, request.Id, request.AtLeast)
 	response := &api.GetJobResponse{Job: record}
+	if err == nil && request.WithKeepers {
+		response.Keepers, err = n.state.Keepers(request.Id)
+	}
 	if err == nil && request.WithProof {
 		response.Proof, err = n.proveJob(ctx, record)
 	}

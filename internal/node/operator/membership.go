@@ -216,7 +216,7 @@ func (m *membership) nextKey(ctx context.Context, registered uint64) (*keyring.K
 }
 
 // heartbeat keeps the operator in the draw, and does the chores that share its pace.
-func (m *membership) heartbeat(ctx context.Context) error {
+func (m *membership) heartbeat(ctx context.Context, heard func(*api.Outcome)) error {
 	select {
 	case <-m.pulse:
 	case <-ctx.Done():
@@ -226,7 +226,8 @@ func (m *membership) heartbeat(ctx context.Context) error {
 	replicas := m.config.Genesis.Attesters()
 	interval := time.Duration(m.config.Genesis.AwayAfterMs) * time.Millisecond / time.Duration(max(replicas, 2)+1)
 	for beat, wait := 0, between(0, interval); ctx.Err() == nil; beat, wait = beat+1, interval {
-		_, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
+		outcome, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
+		heard(outcome)
 		if err != nil {
 			m.lookSoon() // it may have left
 		}

@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	openJobs, epochKeys, tasks, missingPieces prometheus.Gauge
-	links, failingLinks                       prometheus.Gauge
+	links, failingLinks, handingOver          prometheus.Gauge
 	ballots, storedBytes, publishes, repaired prometheus.Counter
 	refusals, failures                        *prometheus.CounterVec
 	work                                      *prometheus.HistogramVec
@@ -32,6 +32,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		missingPieces: gauge("missing_pieces", "Pieces that this operator should hold and could not rebuild."),
 		links:         gauge("links", "Gateways that this operator wants a stream to."),
 		failingLinks:  gauge("failing_links", "Those of them that it cannot reach."),
+		handingOver:   gauge("handing_over", "Jobs whose ballots this operator must hand over before it has left."),
 		ballots:       counter("certified_ballots_total", "Ballots in the batches that this operator signed."),
 		storedBytes:   counter("stored_bytes_total", "Bytes of pieces written to the data folder."),
 		publishes:     counter("publishes_total", "Results offered to the ledger, as combiner or backup."),

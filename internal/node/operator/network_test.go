@@ -33,7 +33,7 @@ const briefly = 30 * time.Second
 
 func TestMain(m *testing.M) {
 	// These tests mostly wait for polls to close, so overlap them even on two cores.
-	flag.Set("test.parallel", "10")
+	flag.Set("test.parallel", "16")
 	os.Exit(m.Run())
 }
 

@@ -149,7 +149,16 @@ func (n *node) run(ctx context.Context) error {
 	checked := sync.OnceFunc(func() {
 		n.ledger.Status(ctx) // for the time; if it fails, the first write asks again
 		group.Go(func() error { return membership.run(ctx) })
-		group.Go(func() error { return membership.heartbeat(ctx) })
+		leaver := newLeaver(n)
+		group.Go(func() error { return leaver.run(ctx) })
+		group.Go(func() error {
+			return membership.heartbeat(ctx, func(outcome *api.Outcome) {
+				repairer.heard(outcome)
+				if outcome.GetLeaving() {
+					sleep.Wake(leaver.wake)
+				}
+			})
+		})
 		group.Go(func() error { return repairer.run(ctx) })
 	})
 	group.Go(func() error { return n.watch(ctx, checked) })

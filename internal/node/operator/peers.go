@@ -1,12 +1,14 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // peers knows which other operators can no longer be counted on to keep pieces.
@@ -21,29 +23,28 @@ type peers struct {
 type sighting struct {
 	at        time.Time
 	awaySince time.Time // zero if present
-	leaving   bool
+	left      bool
 }
 
 func newPeers(n *node) *peers {
 	return &peers{node: n, started: time.Now(), sightings: make(map[string]sighting)}
 }
 
-// absent lists the members who signed some of a job's batches and are leaving,
-// or have been away for two rounds in a row.
-func (p *peers) absent(ctx context.Context, job *api.Job) ([]int, error) {
+// absent returns the seats of a job whose holders have left, or have been away for
+// two rounds in a row. One that is leaving sees to its own hand-over.
+func (p *peers) absent(ctx context.Context, job *api.Job, keepers records.Keepers) (absent seatSet, err error) {
 	// Nobody stands in before the first round. That keeps these reads out of
 	// the way when a whole network starts, or a member hurries to repair itself.
 	if time.Since(p.started) < p.config.RepairEvery/2 {
-		return nil, nil
+		return 0, nil
 	}
-	var absent []int
-	for i, member := range job.Drawn.GetCommittee() {
-		seen, err := p.look(ctx, member.Operator)
+	for seat := 1; seat <= len(job.Drawn.Committee); seat++ {
+		seen, err := p.look(ctx, keepers.Holder(job, seat))
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		if seen.leaving || !seen.awaySince.IsZero() && seen.at.After(seen.awaySince) {
-			absent = append(absent, i+1)
+		if seen.left || (!seen.awaySince.IsZero() && seen.at.After(seen.awaySince)) {
+			absent = absent.with(seat)
 		}
 	}
 	return absent, nil
@@ -62,11 +63,9 @@ func (p *peers) look(ctx context.Context, identity []byte) (sighting, error) {
 		return sighting{}, err
 	}
 	peer := response.GetOperator()
-	seen := sighting{at: time.Now(), leaving: peer.GetLeaving() || peer.GetLeft()}
+	seen := sighting{at: time.Now(), left: peer.GetLeft()}
 	if peer.GetAway() {
-		if seen.awaySince = last.awaySince; seen.awaySince.IsZero() {
-			seen.awaySince = seen.at
-		}
+		seen.awaySince = cmp.Or(last.awaySince, seen.at)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -36,6 +37,9 @@ type repairer struct {
 	// reading paces the scrubbing of all jobs together.
 	reading *rate.Limiter
 	wake    chan struct{}
+	// bequests receives when the count of entrusted jobs has changed.
+	bequests  chan struct{}
+	entrusted atomic.Uint64
 
 	mu   sync.Mutex
 	jobs map[uint64]*keptJob
@@ -50,7 +54,10 @@ type keptJob struct {
 }
 
 func newRepairer(n *node) *repairer {
-	return &repairer{node: n, peers: newPeers(n), reading: rate.NewLimiter(scrubRate, scrubRate), wake: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob)}
+	return &repairer{
+		node: n, peers: newPeers(n), reading: rate.NewLimiter(scrubRate, scrubRate),
+		wake: make(chan struct{}, 1), bequests: make(chan struct{}, 1), jobs: make(map[uint64]*keptJob),
+	}
 }
 
 func (r *repairer) jobChanged(job *api.Job) {
@@ -90,14 +97,7 @@ func (r *repairer) plan(job uint64, within time.Duration) {
 func (r *repairer) run(ctx context.Context) error {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	// The watch reports every job from now on, so the ledger is asked for the
-	// earlier ones only once.
-	for pause := minRepairRetry; r.discover(ctx) != nil; pause = min(2*pause, r.config.RepairEvery) {
-		r.metrics.failures.WithLabelValues("Repair").Inc()
-		if err := sleep.For(ctx, pause); err != nil {
-			return err
-		}
-	}
+	checks.Go(func() { r.discoverAll(ctx) })
 	for {
 		ready, next := r.take()
 		for job, last := range ready {
@@ -112,35 +112,48 @@ func (r *repairer) run(ctx context.Context) error {
 	}
 }
 
+// heard takes the hints in the answer to a heartbeat.
+func (r *repairer) heard(outcome *api.Outcome) {
+	// A replica that lags gives a lower count, and one that lies may give any.
+	if count := outcome.GetEntrusted(); count != 0 && r.entrusted.Swap(count) != count {
+		sleep.Wake(r.bequests)
+	}
+}
+
+// discoverAll asks for earlier jobs only once, since the watch reports those from
+// now on. It asks for the entrusted ones whenever there may be more.
+func (r *repairer) discoverAll(ctx context.Context) {
+	for entrusted := false; ; entrusted = true {
+		for pause := minRepairRetry; r.discover(ctx, entrusted) != nil; pause = min(2*pause, r.config.RepairEvery) {
+			if sleep.For(ctx, pause) != nil {
+				return
+			}
+			r.metrics.failures.WithLabelValues("Repair").Inc()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.bequests:
+		}
+	}
+}
+
 // discover plans a check of each job that this operator has pieces of, or should have.
-func (r *repairer) discover(ctx context.Context) error {
-	stored, err := r.store.Jobs()
-	if err != nil {
-		return r.diskFailure(0, err)
-	}
-	for _, job := range stored {
-		r.plan(job, 0)
-	}
-	// A job that was requested before this can no longer be within its retention.
-	horizon := longestJob + r.config.Genesis.Retention()
-	request := &api.ListJobsRequest{Operator: r.public, Limit: jobsPerPage}
-	for {
-		page, err := persist(ctx, func() (*api.ListJobsResponse, error) { return r.ledger.ListJobs(ctx, request) })
+func (r *repairer) discover(ctx context.Context, entrusted bool) error {
+	if !entrusted {
+		stored, err := r.store.Jobs()
 		if err != nil {
-			return err
+			return r.diskFailure(0, err)
 		}
-		for _, job := range page.Jobs {
-			if r.until(job.Requested.GetTimeMs()) < -horizon {
-				return nil
-			}
-			if r.retentionLeft(job) > 0 {
-				r.plan(job.Id, 0)
-			}
-		}
-		if request.Before = page.Next; page.Next == 0 {
-			return nil
+		for _, job := range stored {
+			r.plan(job, 0)
 		}
 	}
+	jobs, err := r.retainedJobs(ctx, entrusted)
+	for _, job := range jobs {
+		r.plan(job.Id, 0)
+	}
+	return err
 }
 
 // take marks the jobs that are due as busy, the newest first, and says how long

@@ -1,48 +1,71 @@
 package operator
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
-	"github.com/quorumglass/quorumglass/internal/net/stream"
-	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-const (
-	// longestJob bounds the time from a request to its final state.
-	longestJob = records.MaxDuration + 2*records.MaxWindow
-	// parallelRebuilds is how many of one job's batches are gathered at once.
-	parallelRebuilds = 8
-	batchesPerPage   = 500
-	// rebuildTimeout outlasts a gateway's own wait for silent members.
-	rebuildTimeout = time.Minute
-)
+// longestJob bounds the time from a request to its final state.
+const longestJob = records.MaxDuration + 2*records.MaxWindow
 
 // findings are what one check of a job leaves for the next.
 type findings struct {
 	done        bool // nothing is kept, or ever will be
 	checkWithin time.Duration
 	missing     int
-	looked      bool
+	checks      int
 
-	// All that should be here was here and sound at the time scrubbed, with so
-	// many batches, these members absent, and a file of this size.
+	// At the time scrubbed, all that duty asked for was here and sound, in a file of this size.
 	scrubbed time.Time
-	batches  uint32
-	final    bool
-	absent   []int
+	duty     duty
 	size     int64
+}
+
+// A duty says which of a job's pieces an operator should hold. It rests on one
+// replica's word, which is enough to add pieces and never to drop them.
+type duty struct {
+	seat, members int
+	batches       uint32
+	final         bool
+	// These are sets of seats: those that keep a piece of every batch, and those whose holders are absent.
+	entrusted, absent seatSet
+}
+
+type seatSet uint64
+
+func (s seatSet) has(seat int) bool     { return s>>seat&1 == 1 }
+func (s seatSet) with(seat int) seatSet { return s | 1<<seat }
+
+// covers reports whether the operator should hold a piece of a batch. Its signers
+// and the entrusted do. For each of them that is absent, down to the number of
+// signers, another member stands in. The first to stand in differs from batch to
+// batch, which spreads the bytes.
+func (d duty) covers(batch *api.Batch) bool {
+	var standIns []int
+	vacancies := len(batch.GetCertificate().GetSignatures())
+	for i := range d.members {
+		seat := (int(batch.Number)+i)%d.members + 1
+		keeps := d.entrusted.has(seat) || pieces.Signed(batch.Certificate, seat)
+		switch {
+		case keeps && seat == d.seat:
+			return true
+		case d.absent.has(seat):
+		case keeps:
+			vacancies--
+		default:
+			standIns = append(standIns, seat)
+		}
+	}
+	return slices.Contains(standIns[:max(0, min(vacancies, len(standIns)))], d.seat)
 }
 
 // retentionLeft returns how much longer a job's pieces must be kept.
@@ -50,160 +73,110 @@ func (n *node) retentionLeft(job *api.Job) time.Duration {
 	if !job.Stage.Final() {
 		return math.MaxInt64
 	}
-	return n.until(job.Final.GetTimeMs() + n.config.Genesis.RetentionMs)
+	return n.untilPassed(job.Final.GetTimeMs() + n.config.Genesis.RetentionMs)
+}
+
+func (n *node) hasNothingToKeep(job *api.Job) bool {
+	return n.retentionLeft(job) <= 0 || (job.Stage.Final() && job.Final.GetTurnout().GetBatches() == 0)
 }
 
 // tend brings a job's file to what it should be: it rebuilds what is missing,
 // and drops what was never accepted or has outlived its retention.
 func (r *repairer) tend(ctx context.Context, id uint64, last findings) (findings, error) {
-	response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id})
+	// Replicas take turns, so that none can hide a batch for good.
+	ctx = r.ledger.Elsewhere(ctx, last.checks%r.config.Genesis.Attesters())
+	last.checks++
+	response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithKeepers: true})
 	if err != nil {
 		return last, err
 	}
-	job := response.GetJob()
-	found := findings{looked: true, checkWithin: r.retentionLeft(job), batches: job.Turnout.GetBatches(), final: job.Stage.Final()}
-	if found.checkWithin <= 0 {
-		// Deleting cannot be undone, so the time is not left to an estimate.
-		status, err := r.ledger.Status(ctx)
-		if err != nil || !ledgerclient.Serving(status) || status.TimeMs < job.Final.GetTimeMs()+r.config.Genesis.RetentionMs {
-			last.checkWithin = minRepairRetry
-			return last, err
-		}
+	job, keepers := response.GetJob(), records.Keepers(response.GetKeepers())
+	if job.GetId() != id || !pieces.CanCode(job) {
+		return last, errors.New("the ledger shows no committee for this job")
 	}
-	if found.checkWithin <= 0 || found.final && found.batches == 0 {
-		return findings{done: true}, r.store.Remove(id)
+	if r.hasNothingToKeep(job) {
+		return r.drop(ctx, id, last)
 	}
-	if !last.looked && !found.final {
+	found := findings{checks: last.checks, checkWithin: r.retentionLeft(job)}
+	if last.checks == 1 && !job.Stage.Final() {
 		// A batch that was signed just before the disk was lost may yet be accepted.
 		found.checkWithin = settleDelay
 	}
-
-	if found.absent, err = r.peers.absent(ctx, job); err != nil {
+	found.duty, err = r.dutyOf(ctx, job, keepers)
+	if err != nil {
 		return last, err
 	}
-	unchanged := found.batches == last.batches && found.final == last.final &&
-		slices.Equal(found.absent, last.absent) && r.store.Size(id) == last.size
-	if unchanged && time.Since(last.scrubbed) < roundsPerScrub*r.config.RepairEvery {
+
+	keeper := keepers.At(found.duty.seat)
+	awaited := r.public.Equal(ed25519.PublicKey(keeper.GetOperator())) && !keeper.Whole
+	unchanged := found.duty == last.duty && r.store.Size(id) == last.size
+	if unchanged && !awaited && time.Since(last.scrubbed) < roundsPerScrub*r.config.RepairEvery {
 		last.checkWithin = found.checkWithin
 		return last, nil
 	}
-	if found.missing, err = r.scrub(ctx, job, found.absent); err == nil && found.missing == 0 {
-		found.scrubbed, found.size = time.Now(), r.store.Size(id)
+	found.missing, err = r.scrub(ctx, job, found.duty, awaited)
+	if err != nil || found.missing > 0 {
+		return found, err
+	}
+	found.scrubbed, found.size = time.Now(), r.store.Size(id)
+	if awaited {
+		_, err = r.write(ctx, &api.Write{Action: &api.Write_Keep{Keep: &api.Keep{Job: id}}}, nil)
+	}
+	if api.ReasonOf(err) == api.Reason_REASON_DUPLICATE {
+		err = nil
 	}
 	return found, err
 }
 
-// scrub reads every piece that this member should hold, rebuilds those that
-// fail, and returns how many it could not. Pieces that are gone for good are
-// no error: trying again soon would not help.
-func (r *repairer) scrub(ctx context.Context, job *api.Job, absent []int) (missing int, err error) {
-	if job.Stage.Final() {
-		r.store.Forget(job.Id)
+// drop removes a job's pieces, if the log and this machine's own clock agree that it may.
+func (r *repairer) drop(ctx context.Context, id uint64, last findings) (findings, error) {
+	proved, err := r.provedJob(ctx, id)
+	if err != nil {
+		return last, err
 	}
-	member, accepted := job.MemberNumber(r.public), make(map[piecestore.BatchID]bool)
-	var failed atomic.Int64
-	var rebuilds errgroup.Group
-	rebuilds.SetLimit(parallelRebuilds)
-
-	err = r.eachBatch(ctx, job, func(batch *api.Batch, piece piecestore.Piece) {
-		accepted[piece.Batch] = true
-		if !slices.Contains(keepers(batch, len(job.Drawn.Committee), absent), member) || r.isSound(ctx, job, member, batch, piece.Batch) {
-			return
-		}
-		rebuilds.Go(func() error {
-			err := r.rebuild(ctx, job, member, batch, piece)
-			if err != nil {
-				failed.Add(1)
-			}
-			if api.ReasonOf(err) == api.Reason_REASON_GONE {
-				return nil
-			}
-			return err
-		})
-	})
-	rebuildErr := rebuilds.Wait()
-	if missing = int(failed.Load()); missing > 0 && rebuildErr == nil {
-		r.log.Error("too few members have pieces to rebuild some batches from", "job", job.Id, "batches", missing)
+	if !r.hasNothingToKeep(proved) {
+		return last, errors.New("a replica says that this job's ballots may go, and the log does not show it")
 	}
-	if err == nil && job.Stage.Final() && len(accepted) == int(job.Turnout.GetBatches()) {
-		err = r.store.Prune(job.Id, func(batch piecestore.BatchID) bool { return accepted[batch] })
-	}
-	return missing, errors.Join(err, rebuildErr)
+	return findings{done: true}, r.store.Remove(id)
 }
 
-// eachBatch visits a job's accepted batches, each with a piece that lacks only its data.
-func (r *repairer) eachBatch(ctx context.Context, job *api.Job, visit func(*api.Batch, piecestore.Piece)) error {
-	for from := uint32(0); from < job.Turnout.GetBatches(); {
-		page, err := r.ledger.ListBatches(ctx, &api.ListBatchesRequest{Job: job.Id, From: from, Limit: batchesPerPage})
+func (r *repairer) dutyOf(ctx context.Context, job *api.Job, keepers records.Keepers) (d duty, err error) {
+	d = duty{members: len(job.Drawn.Committee), batches: job.Turnout.GetBatches(), final: job.Stage.Final()}
+	d.seat = keepers.SeatOf(job, r.public)
+	for seat := 1; seat <= d.members; seat++ {
+		if keepers.At(seat) != nil {
+			d.entrusted = d.entrusted.with(seat)
+		}
+	}
+	if d.seat == 0 {
+		// It has given its seat away, and what it has is still of use to the heir.
+		return d, nil
+	}
+	d.absent, err = r.peers.absent(ctx, job, keepers)
+	return d, err
+}
+
+// retainedJobs lists the jobs within their retention that this operator sat on, or else was entrusted with.
+func (n *node) retainedJobs(ctx context.Context, entrusted bool) (jobs []*api.Job, err error) {
+	// A job that was requested before this can no longer be within its retention.
+	horizon := longestJob + n.config.Genesis.Retention()
+	request := &api.ListJobsRequest{Operator: n.public, Entrusted: entrusted, Limit: jobsPerPage}
+	for {
+		page, err := persist(ctx, func() (*api.ListJobsResponse, error) { return n.ledger.ListJobs(ctx, request) })
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if len(page.Batches) == 0 {
-			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger lists only %d of the job's batches", from)
-		}
-		for _, batch := range page.Batches {
-			statement, err := records.Batch(job, batch.Certificate)
-			if err != nil {
-				return err
+		for _, job := range page.Jobs {
+			if n.until(job.Requested.GetTimeMs()) < -horizon {
+				return jobs, nil
 			}
-			piece := piecestore.Piece{Batch: statement.ID(), Accepted: true}
-			for _, entry := range statement.Entries {
-				piece.Serials = append(piece.Serials, entry.Serial)
+			if pieces.CanCode(job) && n.retentionLeft(job) > 0 {
+				jobs = append(jobs, job)
 			}
-			visit(batch, piece)
-			from++
 		}
-	}
-	return nil
-}
-
-// keepers returns the members who should hold a piece of a batch: its signers,
-// and for each signer that is absent, a stand-in from the rest. The first to
-// stand in differs from batch to batch, which spreads the bytes.
-func keepers(batch *api.Batch, members int, absent []int) []int {
-	var keeping, others []int
-	vacancies := 0
-	for i := range members {
-		member := (int(batch.Number)+i)%members + 1
-		switch away := slices.Contains(absent, member); {
-		case pieces.Signed(batch.Certificate, member):
-			if keeping = append(keeping, member); away {
-				vacancies++
-			}
-		case !away:
-			others = append(others, member)
+		if page.Next == 0 || page.Next >= cmp.Or(request.Before, math.MaxUint64) {
+			return jobs, nil
 		}
+		request.Before = page.Next
 	}
-	return append(keeping, others[:min(vacancies, len(others))]...)
-}
-
-// isSound reads a piece, and checks it against its batch's root.
-func (r *repairer) isSound(ctx context.Context, job *api.Job, seat int, batch *api.Batch, id piecestore.BatchID) bool {
-	sound, size := false, 0
-	r.store.Read(job.Id, id, func(piece []byte) {
-		sound, size = pieces.Check(batch.Certificate.PiecesRoot, len(job.Drawn.Committee), seat, piece), len(piece)
-	})
-	r.reading.WaitN(ctx, size) // fails only with ctx, and then so does all that follows
-	return sound
-}
-
-// rebuild has a gateway make a piece from those of the others.
-func (r *repairer) rebuild(ctx context.Context, job *api.Job, seat int, batch *api.Batch, piece piecestore.Piece) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
-	defer cancel()
-	gateways := r.links.homes()
-	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
-		gateways = r.links.homes()
-	}
-	request := &api.RebuildRequest{Job: job.Id, Batch: batch.Number, Seat: uint32(seat)}
-	piece.Data, err = stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool {
-		return pieces.Check(batch.Certificate.PiecesRoot, len(job.Drawn.Committee), seat, reply)
-	})
-	if err == nil {
-		err = r.keep(job.Id, piece)
-	}
-	if err == nil {
-		r.metrics.repaired.Inc()
-	}
-	return err
 }

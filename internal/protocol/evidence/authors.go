@@ -73,6 +73,11 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 	case *api.Event_Lost:
 		report := &api.Write{Action: &api.Write_ReportLoss{ReportLoss: &api.ReportLoss{Job: id}}}
 		return []deed{memberDeed(job, kind.Lost.GetMember(), "report of a lost key", report)}
+	case *api.Event_Custody:
+		return []deed{custodyDeed(kind.Custody)}
+	case *api.Event_Relieved:
+		handed := &api.Write{Action: &api.Write_HandedOver{HandedOver: &api.HandedOver{KeepsUntilMs: kind.Relieved.GetKeepsUntilMs()}}}
+		return []deed{{what: "the end of the hand-over", author: kind.Relieved.GetOperator(), write: handed}}
 	case *api.Event_Enlarged:
 		enlarge := &api.Enlarge{Job: id, RollSize: kind.Enlarged.GetRollSize()}
 		return []deed{{what: "the larger roll", author: registrar, write: &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}}}}
@@ -86,6 +91,14 @@ func deedsOf(job *api.Job, event *api.Event) (deeds []deed) {
 		return []deed{{what: "the gateway's count", author: gateway, write: &api.Write{Action: &api.Write_CountLine{CountLine: count}}}}
 	}
 	return deeds
+}
+
+func custodyDeed(c *api.Custody) deed {
+	if len(c.GetFrom()) == 0 {
+		return deed{what: "the keeper's word", author: c.GetKeeper(), write: &api.Write{Action: &api.Write_Keep{Keep: &api.Keep{Job: c.GetJob()}}}}
+	}
+	entrust := &api.Entrust{Job: c.GetJob(), Keeper: c.GetKeeper()}
+	return deed{what: "the hand-over", author: c.GetFrom(), write: &api.Write{Action: &api.Write_Entrust{Entrust: entrust}}}
 }
 
 func finalDeeds(job *api.Job, id uint64, final *api.Final) (deeds []deed) {

@@ -49,6 +49,10 @@ func describeEvent(event *api.Event) string {
 		return describeFreed(kind.Freed)
 	case *api.Event_Lost:
 		return fmt.Sprintf("member %d can no longer decrypt", kind.Lost.Member)
+	case *api.Event_Custody:
+		return fmt.Sprintf("custody of job %d from %q to %s", kind.Custody.Job, nameOf(kind.Custody.From), nameOf(kind.Custody.Keeper))
+	case *api.Event_Relieved:
+		return nameOf(kind.Relieved.Operator) + " has handed over"
 	case *api.Event_Requested:
 		return "requested by " + nameOf(kind.Requested.Requester)
 	case *api.Event_Drawn:

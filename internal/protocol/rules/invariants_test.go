@@ -239,7 +239,7 @@ func (w *world) checkOperators(saved rules.Saved) {
 			registry := w.disk.rows[row{"registry", string(j.Requested.RegistryHash)}]
 			drawable = drawable || j.Drawn == nil && bytes.Contains([]byte(registry), op.Identity)
 		}
-		needed := seats > 0 || drawable
+		needed := seats > 0 || drawable || op.KeepsUntilMs > w.now.UnixMilli()
 		w.require(seats == op.OpenJobs, "%s is on %d open jobs, not %d", name, seats, op.OpenJobs)
 		w.require(!op.Left || !needed, "%s left though a job can name it", name)
 		if held := w.state.Operator(op.Identity); op.Left {

@@ -60,6 +60,9 @@ func (s *State) settle(record *api.Job) *api.Payment {
 	for _, member := range record.GetDrawn().GetCommittee() {
 		op := copyOperator(s.Operator(member.Operator))
 		op.OpenJobs--
+		if record.Turnout.GetBatches() > 0 {
+			op.KeepsUntilMs = s.step.now + s.genesis.RetentionMs
+		}
 		if len(unpaid) > 0 && key(unpaid[0].Account) == key(op.Identity) {
 			s.credit(op.Identity, unpaid[0].Amount)
 			op.Earned += unpaid[0].Amount

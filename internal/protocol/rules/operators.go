@@ -2,6 +2,7 @@ package rules
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -43,6 +44,8 @@ func copyOperator(op *api.Operator) *api.Operator {
 		Committees: op.Committees,
 		OpenJobs:   op.OpenJobs,
 
+		KeepsUntilMs:   op.KeepsUntilMs,
+		Entrusted:      op.Entrusted,
 		KeySigned:      op.KeySigned,
 		PresentSinceMs: op.PresentSinceMs,
 	}
@@ -166,17 +169,22 @@ func (s *State) planLeave(identity []byte, former *api.Operator) (plan, error) {
 	}), nil
 }
 
-// releaseLeavers lets go the leaving operators that no job can name any more.
+// releaseLeavers lets go the leaving operators that no job can name any more, and
+// whose ballots have been handed over or have outlived their retention.
 func (s *State) releaseLeavers() {
-	if !s.step.mayDepart {
+	if !s.step.mayDepart && s.step.now < s.roster.nextExpiryMs {
 		return
 	}
-	s.step.mayDepart = false
+	s.step.mayDepart, s.roster.nextExpiryMs = false, math.MaxInt64
 	for _, identity := range distinct(slices.Collect(maps.Keys(s.roster.idleLeavers))) {
+		old := s.operators[identity]
+		if old.KeepsUntilMs > s.step.now {
+			s.roster.nextExpiryMs = min(s.roster.nextExpiryMs, old.KeepsUntilMs)
+			continue
+		}
 		if s.mayBeDrawn(identity) {
 			continue
 		}
-		old := s.operators[identity]
 		s.credit(old.Identity, old.Stake)
 		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
 		s.amend(old, func(op *api.Operator) { op.Stake, op.Away, op.Leaving, op.Left = 0, false, false, true })

@@ -23,6 +23,8 @@ type roster struct {
 
 	// idleLeavers are leaving and sit on no committee.
 	idleLeavers map[key]struct{}
+	// Before nextExpiryMs, none of them is freed by the end of a retention.
+	nextExpiryMs int64
 }
 
 type frozenRegistry struct {

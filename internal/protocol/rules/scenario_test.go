@@ -81,6 +81,13 @@ func (s *scenario) command() *rulespb.Command {
 		return s.rotate(op, s.number("epoch", 0))
 	case "leave":
 		return s.leave(op)
+	case "entrust":
+		return s.write(keyOf(op), &api.Write{Action: &api.Write_Entrust{Entrust: &api.Entrust{Job: id, Keeper: keyOf(s.text("to", ""))}}})
+	case "keep":
+		return s.write(keyOf(op), &api.Write{Action: &api.Write_Keep{Keep: &api.Keep{Job: id}}})
+	case "handed-over":
+		until := s.state.Operator(keyOf(op)).GetKeepsUntilMs() - int64(s.number("stale_ms", 0))
+		return s.write(keyOf(op), &api.Write{Action: &api.Write_HandedOver{HandedOver: &api.HandedOver{KeepsUntilMs: until}}})
 	case "heartbeat":
 		return s.heartbeat(op)
 	case "away":

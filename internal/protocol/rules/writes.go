@@ -130,6 +130,10 @@ func (s *State) planAction(w *rulespb.Write, former *api.Operator, now int64) (p
 		return s.planRotate(w, action.Rotate)
 	case *api.Write_Leave:
 		return s.planLeave(signer, former)
+	case *api.Write_Entrust, *api.Write_Keep:
+		return s.planCustody(CustodyOf(w))
+	case *api.Write_HandedOver:
+		return s.planHandedOver(signer, action.HandedOver)
 	case *api.Write_Request:
 		return s.planRequest(signer, action.Request, now)
 	}

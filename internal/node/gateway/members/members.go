@@ -51,10 +51,17 @@ type Hub struct {
 
 // A guest is one connection.
 type guest struct {
-	conn   net.Conn
-	stream *stream.Stream // nil until it has said hello
+	net.Conn
+	dismiss context.CancelFunc
+	stream  *stream.Stream // nil until it has said hello
 	// admitted is closed when it leaves the lobby for good.
 	admitted chan struct{}
+}
+
+// Close ends all that is being done for the guest.
+func (g *guest) Close() error {
+	g.dismiss()
+	return nil
 }
 
 // New returns a hub that has no streams until it is told to Serve.
@@ -83,9 +90,11 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.
 			slog.Warn("cannot take an operator's connection", "err", err)
 			sleep.For(ctx, retryPause)
 		default:
-			g := &guest{conn: conn, admitted: make(chan struct{})}
+			ctx, dismiss := context.WithCancel(ctx)
+			context.AfterFunc(ctx, func() { conn.Close() })
+			g := &guest{Conn: conn, dismiss: dismiss, admitted: make(chan struct{})}
 			h.mu.Lock()
-			h.lobby.enter(conn)
+			h.lobby.enter(g)
 			h.mu.Unlock()
 			guests.Go(func() { h.host(ctx, g, handlers) })
 		}
@@ -93,21 +102,21 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.
 }
 
 func (h *Hub) host(ctx context.Context, g *guest, handlers stream.Handlers) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { g.conn.Close() })
+	defer g.Close()
 	defer h.part(g)
 
-	s, dialled, err := h.acceptor.Accept(g.conn)
+	s, dialled, err := h.acceptor.Accept(g.Conn)
 	if err != nil || (h.config.Address != "" && dialled != h.config.Address) {
-		slog.Debug("turned a connection away", "from", g.conn.RemoteAddr(), "dialled", dialled, "err", err)
+		slog.Debug("turned a connection away", "from", g.RemoteAddr(), "dialled", dialled, "err", err)
 		return
 	}
 	h.join(g, s)
 	if h.config.Known != nil {
 		go h.lookUp(ctx, g)
 	}
-	s.Serve(g.onceAdmitted(handlers))
+	context.AfterFunc(ctx, s.Close)
+	s.HoldCalls(g.admitted)
+	s.Serve(handlers)
 }
 
 func (h *Hub) join(g *guest, s *stream.Stream) {
@@ -123,7 +132,7 @@ func (h *Hub) join(g *guest, s *stream.Stream) {
 func (h *Hub) part(g *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lobby.leave(g.conn)
+	h.lobby.leave(g)
 	if g.stream != nil && h.guests[string(g.stream.Peer())] == g {
 		delete(h.guests, string(g.stream.Peer()))
 		h.config.Changed(g.stream.Peer(), false)
@@ -157,24 +166,9 @@ func (h *Hub) admit(g *guest) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.lobby.leave(g.conn) {
+	if h.lobby.leave(g) {
 		close(g.admitted)
 	}
-}
-
-func (g *guest) onceAdmitted(handlers stream.Handlers) stream.Handlers {
-	guarded := stream.Handlers{}
-	for method, handler := range handlers {
-		guarded[method] = func(ctx context.Context, call *stream.Call) error {
-			select {
-			case <-g.admitted:
-				return handler(ctx, call)
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-	}
-	return guarded
 }
 
 // Stream returns the stream of an operator that the ledger names, or fails with the reason Unavailable.

@@ -119,7 +119,7 @@ func (r *Reader) gather(ctx context.Context, id uint64, number uint32) (*api.Job
 		return nil, nil, err
 	}
 	digest := batch.ID()
-	ballots, err := r.gatherer.Gather(ctx, job, certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
+	ballots, err := r.gatherer.Gather(ctx, job, found.Keepers, certificate, func(ctx context.Context, operator []byte) ([]byte, error) {
 		return r.piece(ctx, &api.GetPieceRequest{Job: id, BatchDigest: digest[:], Operator: operator})
 	})
 	return job, ballots, err
@@ -129,7 +129,7 @@ func (r *Reader) job(ctx context.Context, id uint64) (*api.GetJobResponse, error
 	return r.jobs.Get(ctx, jobKey{id, time.Now().Unix()}, func() (*api.GetJobResponse, int, error) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherTimeout) // others may be waiting too
 		defer cancel()
-		response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_VOTING})
+		response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithKeepers: true})
 		if err == nil && !pieces.CanCode(response.GetJob()) {
 			err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger shows no committee for poll %d", id)
 		}

@@ -158,6 +158,8 @@ func brief(record *api.Job) *api.Job {
 func jobIndexRange(request *api.ListJobsRequest) (from, to []byte) {
 	index, name := jobs, []byte(nil)
 	switch {
+	case request.Entrusted && len(request.Operator) > 0:
+		index, name = byKeeper, request.Operator
 	case request.OpenOnly:
 		index = openJobs
 	case len(request.Operator) > 0:
@@ -176,7 +178,7 @@ func listed(record *api.Job, request *api.ListJobsRequest) bool {
 	switch {
 	case request.OpenOnly && record.Stage.Final():
 		return false
-	case len(request.Operator) > 0 && record.MemberNumber(request.Operator) == 0:
+	case len(request.Operator) > 0 && !request.Entrusted && record.MemberNumber(request.Operator) == 0:
 		return false
 	default:
 		return len(request.Requester) == 0 || slices.Equal(record.Requested.Requester, request.Requester)

@@ -37,6 +37,8 @@ const (
 	retained     table = 'x' // → the first key of finalJobs whose bulky data is still kept
 	references   table = 'u' // hash of a blob or registry → its references, kept at zero too
 	byOperator   table = 'm' // identity, job →
+	keepers      table = 'k' // job → an api.GetJobResponse with only its keepers
+	byKeeper     table = 'e' // identity, job →
 	byRequester  table = 'q' // account, job →
 	batchLeaves  table = 'b' // job, batch number → leaf index
 	operatorLeaf table = 'p' // identity → the index of its latest leaf

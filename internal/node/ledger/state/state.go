@@ -118,6 +118,7 @@ func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
 		}
 	}
 	w.saveChanges(changes)
+	w.saveKeepers(results)
 	last := steps[len(steps)-1]
 	w.set(revision.at(), appendNumbers(nil, last.Revision, uint64(last.Time.UnixMilli())))
 	s.retention.expire(w, last.Time)
@@ -191,6 +192,9 @@ func (s *State) Check(ctx context.Context, command *rulespb.Command, now time.Ti
 	case <-visible:
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+	if custody := rules.CustodyOf(command.GetWrite()); custody != nil && outcome == nil && err == nil {
+		return nil, s.checkCustody(custody)
 	}
 	if empty, ok := errors.AsType[*rules.EmptyAccountError](err); ok {
 		if stored, err := s.get(accounts.key(empty.Account)); stored != nil || err != nil {

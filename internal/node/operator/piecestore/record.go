@@ -92,21 +92,24 @@ func ofAnotherVersion(data []byte) bool {
 // at which the last one ends. What lies beyond is a torn tail.
 func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
 	buffer := make([]byte, maxHeaderSize)
+	// Nothing of ours is ever written after a later version's record, so what has ours after it is damage.
+	foreign := false
 	for offset := int64(0); offset < size; {
 		n, err := r.ReadAt(buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
-		if offset == end && ofAnotherVersion(buffer[:n]) {
-			return 0, errVersion
-		}
+		foreign = foreign || (offset == end && ofAnotherVersion(buffer[:n]))
 		h, ok := decodeHeader(buffer[:n])
 		if next := offset + h.size() + int64(h.length); ok && next <= size {
 			visit(offset, h)
-			offset, end = next, next
+			offset, end, foreign = next, next, false
 		} else if offset, err = findMagic(r, offset+1, size); err != nil {
 			return 0, err
 		}
+	}
+	if foreign {
+		return 0, errVersion
 	}
 	return end, nil
 }

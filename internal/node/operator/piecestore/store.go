@@ -150,13 +150,27 @@ func (s *Store) Read(job uint64, batch BatchID, use func(piece []byte)) {
 	}
 }
 
+// WorthPruning reports whether Prune would do anything.
+func (s *Store) WorthPruning(job uint64, keep func(BatchID) bool) (worth bool) {
+	s.use(job, 0, func(j *jobFile) error {
+		_, size := j.file.kept(keep)
+		worth = j.file.worthCuttingTo(size)
+		return nil
+	})
+	return worth
+}
+
+func (f *file) worthCuttingTo(size int64) bool {
+	waste := f.end - size
+	return size == 0 || (waste > 0 && (size <= smallFile || waste >= size/worthRewriting))
+}
+
 // Prune drops the pieces of a job that keep does not want. It leaves a little
 // waste in a large file, rather than write all the rest again.
 func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
 	err := s.use(job, 0, func(j *jobFile) error {
 		places, size := j.file.kept(keep)
-		waste := j.file.end - size
-		if size > 0 && (waste == 0 || size > smallFile && waste < size/worthRewriting) {
+		if !j.file.worthCuttingTo(size) {
 			return nil
 		}
 		defer j.close()

@@ -232,3 +232,16 @@ func TestARecordOfALaterVersionIsLeftAlone(t *testing.T) {
 		}
 	}
 }
+
+// Two flips once made a header look like a later version's, and the file could never be opened again.
+func TestDamageIsNotTakenForALaterVersion(t *testing.T) {
+	contents, _ := threePieces(t)
+	contents[len(magic)-1] ^= 2
+	contents[40] ^= 2
+	s := open(t, t.TempDir())
+	os.WriteFile(s.path(job), contents, 0o600)
+	put(t, s, piece(0))
+	if got := held(t, s, 3); len(got) != 3 {
+		t.Errorf("holds %v", got)
+	}
+}

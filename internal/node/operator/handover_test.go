@@ -1,0 +1,127 @@
+package operator_test
+
+import (
+	"crypto/ed25519"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// Operators hear that they have work from their heartbeats, which this makes frequent.
+var quickHeartbeats = []string{"--away-after", "9s"}
+
+func (n *network) askToLeave(nodes ...*devnet.Node) {
+	for _, node := range nodes {
+		identity, err := keyfile.Read(filepath.Join(node.KeysDir, operator.IdentityFile))
+		n.check(err)
+		n.check(n.client.Leave(n.ctx, identity))
+	}
+}
+
+// seeOff waits for operators to exit by themselves, and destroys each one's disk as it does.
+func (n *network) seeOff(nodes ...*devnet.Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		n.expectExit(node, "wait status 0x0)")
+		n.check(os.RemoveAll(node.DataDir))
+		balance, err := n.client.Balance(n.ctx, ed25519.PublicKey(node.Identity))
+		if n.check(err); balance < node.Stake {
+			n.t.Errorf("%s has left with %d of its stake of %d", node.Name, balance, node.Stake)
+		}
+	}
+}
+
+// wholeKeepers returns the running operators that have said that they have a piece of every batch.
+func (p *testPoll) wholeKeepers() (nodes []*devnet.Node) {
+	response, err := p.ledger.GetJob(p.ctx, &api.GetJobRequest{Id: p.id, WithKeepers: true})
+	p.check(err)
+	for _, keeper := range response.Keepers {
+		if node := p.Operator(keeper.Operator); keeper.Whole && node.Pid() != 0 {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Five members once left when their poll ended, and took a quarter of its ballots with them.
+func TestFiveOfElevenLeaveAndThreeMoreDisksAreLost(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 11)
+	p := n.open(11, 6, briefly, patience)
+	p.vote(9, 5)
+	n.askToLeave(p.members[:5]...)
+	p.expectTally()
+	n.seeOff(p.members[:5]...)
+
+	for _, node := range p.members[5:8] {
+		node.Kill()
+	}
+	p.expectBallots()
+}
+
+func TestAWholeCommitteeLeavesAndThenItsHeirs(t *testing.T) {
+	n := start(t, devnet.Config{Gateways: 3, FoundFlags: quickHeartbeats}, 15)
+	p := n.open(7, 6, briefly, patience)
+	p.vote(4, 3)
+	p.expectTally()
+	n.askToLeave(p.members...)
+	n.seeOff(p.members...)
+
+	// An heir is repaired like a member, and hands over like one.
+	heirs := p.wholeKeepers()
+	n.restart(n.wipe, heirs[2:5]...)
+	n.askToLeave(heirs[:2]...)
+	for _, node := range heirs[2:5] {
+		n.eventually(node.Name+" had its pieces again", func() bool { return p.hasAllPieces(node) })
+	}
+	n.seeOff(heirs[:2]...)
+
+	keepers := p.wholeKeepers()
+	if len(keepers) < 6 {
+		t.Fatalf("only %d keepers are left", len(keepers))
+	}
+	for _, node := range keepers[3:] {
+		node.Kill()
+	}
+	p.expectBallots()
+}
+
+func TestALeaverWaitsForAnHeirThatWorks(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 3)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+	leaver := p.members[0]
+	outsider := n.Operators[slices.IndexFunc(n.Operators, func(node *devnet.Node) bool { return !slices.Contains(p.members, node) })]
+	outsider.Kill()
+	n.askToLeave(leaver)
+	n.eventually("the other member had all its pieces", func() bool { return len(p.wholeKeepers()) == 1 })
+	n.eventually("the outsider was away", func() bool { return n.record(outsider).Away })
+	if record := n.record(leaver); record.Left || record.Stake == 0 || leaver.Pid() == 0 {
+		t.Fatal("it was let go with nobody to take its place")
+	}
+
+	n.check(outsider.Start())
+	n.seeOff(leaver)
+	p.members[1].Kill()
+	p.expectBallots()
+}
+
+func TestWithNoHeirALeaverStaysUntilTheRetentionEnds(t *testing.T) {
+	const retention = 10 * time.Second
+	n := start(t, devnet.Config{Retention: retention, FoundFlags: quickHeartbeats}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	n.askToLeave(p.members[0])
+	p.expectTally()
+	n.seeOff(p.members[0])
+	if early := time.Until(time.UnixMilli(p.job().Final.TimeMs).Add(retention)); early > 0 {
+		t.Errorf("it left %v early", early)
+	}
+}
