@@ -87,12 +87,16 @@ func drawSpec(spec bfv.Spec) *election {
 
 func newElection(profile bfv.Profile, n, t int, questions []question.Question) *election {
 	e := drawElection(profile, n, t, questions)
+	e.deal()
+	return e
+}
+
+func (e *election) deal() {
 	var dealings [][]byte
-	for dealer := 1; dealer <= t; dealer++ {
+	for dealer := 1; dealer <= e.Job.Params().Threshold; dealer++ {
 		dealings = append(dealings, must(e.Job.Deal(dealer, e.keys)))
 	}
 	e.accept(dealings)
-	return e
 }
 
 func toyElection() *election { return newElection(bfv.Toy, 5, 3, testQuestions) }
