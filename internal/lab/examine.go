@@ -154,7 +154,7 @@ func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 	}
 }
 
-// auditShare audits this player's share of the polls: a million ballots are 53 GB.
+// auditShare audits this player's share of the polls: a million ballots are 34 GB.
 func (p *player) auditShare(ctx context.Context, polls []*plan.Poll) {
 	p.Progress("auditing every ballot")
 	forEach(polls, auditsAtOnce, func(poll *plan.Poll) {
