@@ -4,13 +4,13 @@ TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 
-.PHONY: wasm build demo test test-timing lint generate clean
+.PHONY: pages build demo test test-timing lint generate clean
 
-# The gateway embeds the voting page's WebAssembly.
-wasm:
-	go run ./web/build
+# The gateway embeds web/built. That is checked in, and a test holds it to its sources.
+pages:
+	go generate ./web
 
-build: wasm
+build: pages
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 demo: build
@@ -18,7 +18,7 @@ demo: build
 
 # The lab's tests play faults against the clock, so no other package runs beside them.
 # go test hides the skips of a package that passes, so the last line repeats them.
-test: wasm $(AXE)
+test: $(AXE)
 	go test -timeout 30m $$(go list ./... | grep -v /$(LAB))
 	go test -timeout 30m ./$(LAB)
 	@go test -v -count=1 -run '^TestTools$$' ./web/browsertest | grep -o 'SKIPPED.*' || true
@@ -34,7 +34,6 @@ test-timing:
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }
 	go vet ./...
-	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(TOOL) staticcheck ./...
 	$(TOOL) buf lint
 
@@ -43,4 +42,4 @@ generate:
 	go generate ./...
 
 clean:
-	rm -rf bin web/built/*.gz web/module/engine.wasm web/module/wasm_exec.js
+	rm -rf bin

@@ -1,7 +1,6 @@
 // Package api holds the messages of Quorumglass's network protocol, generated
 // from proto/quorumglass/v1, and the few methods that make them pleasant in Go.
-// The services are in package apiconnect. This package does no networking, so
-// that it can go into the voting page's WebAssembly.
+// The services are in package apiconnect. This package does no networking.
 package api
 
 import (

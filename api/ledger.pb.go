@@ -1135,7 +1135,9 @@ type ListJobsRequest struct {
 	// and closing time, and when and why it ended: a twentieth of the bytes.
 	Brief bool `protobuf:"varint,6,opt,name=brief,proto3" json:"brief,omitempty"`
 	// With an operator: the jobs whose ballots it has been entrusted with instead.
-	Entrusted     bool `protobuf:"varint,40,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
+	Entrusted bool `protobuf:"varint,40,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
+	// Leave out the jobs that ask to be unlisted.
+	ListedOnly    bool `protobuf:"varint,20,opt,name=listed_only,json=listedOnly,proto3" json:"listed_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1217,13 @@ func (x *ListJobsRequest) GetBrief() bool {
 func (x *ListJobsRequest) GetEntrusted() bool {
 	if x != nil {
 		return x.Entrusted
+	}
+	return false
+}
+
+func (x *ListJobsRequest) GetListedOnly() bool {
+	if x != nil {
+		return x.ListedOnly
 	}
 	return false
 }
@@ -2473,7 +2482,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05total\x18\x04 \x01(\fR\x05total\x12\x18\n" +
 	"\aserials\x18\x05 \x01(\fR\aserials\x12.\n" +
 	"\x05notes\x18\t \x01(\v2\x18.quorumglass.v1.LogProofR\x05notes\x120\n" +
-	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\xca\x01\n" +
+	"\akeepers\x18( \x03(\v2\x16.quorumglass.v1.KeeperR\akeepers\"\xeb\x01\n" +
 	"\x0fListJobsRequest\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
@@ -2481,7 +2490,9 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\boperator\x18\x04 \x01(\fR\boperator\x12\x1c\n" +
 	"\trequester\x18\x05 \x01(\fR\trequester\x12\x14\n" +
 	"\x05brief\x18\x06 \x01(\bR\x05brief\x12\x1c\n" +
-	"\tentrusted\x18( \x01(\bR\tentrusted\"O\n" +
+	"\tentrusted\x18( \x01(\bR\tentrusted\x12\x1f\n" +
+	"\vlisted_only\x18\x14 \x01(\bR\n" +
+	"listedOnly\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe0\x01\n" +

@@ -1,130 +1,119 @@
-// Package web serves the voting page, the explorer, and the JavaScript module
-// that both are built on, from inside the binary.
+// Package web serves the voting page and the explorer from inside the binary.
 //
-// The pages and the module are served as they are written. The one thing to
-// build is the module's WebAssembly: "make build" does so with ./build.
+// Their sources are in pages and module. What is served is in built, which is
+// checked in, so that "go build" needs no other step.
 package web
 
+//go:generate go run ./build
+
 import (
-	"bytes"
-	"compress/gzip"
 	"crypto/sha256"
 	"embed"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"path"
-	"strconv"
 	"strings"
 	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
-//go:embed pages module/*.js module/*.d.ts built/*
+//go:embed built pages/*/index.html pages/words/*.json pages/common/icon.svg
 var embedded embed.FS
 
-const packedEngine = "built/engine.wasm.gz"
+// StaticPath is where [Static] must be mounted.
+const StaticPath = "/static/"
 
-// securityPolicy allows nothing from elsewhere, nothing inline, and no string
-// to become markup or script.
-const securityPolicy = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; " +
-	"connect-src 'self'; style-src 'self'; font-src 'self'; img-src 'self'; " +
-	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; " +
-	"require-trusted-types-for 'script'; trusted-types quorumglass-worker"
+// securityPolicy allows no script from elsewhere, nothing inline but the page's own style,
+// and no string to become markup or script. A poll's gateways may be anywhere.
+const securityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'; connect-src *; img-src data:; " +
+	"base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types quorumglass-worker"
 
-const notBuilt = `This gateway was built without its web pages. Build it with "make build", which compiles their WebAssembly first.`
-
-// contentTypes does not depend on the machine's own table, as package mime would.
-var contentTypes = map[string]string{
-	".css":   "text/css; charset=utf-8",
-	".html":  "text/html; charset=utf-8",
-	".js":    "text/javascript; charset=utf-8",
-	".svg":   "image/svg+xml",
-	".ts":    "text/plain; charset=utf-8",
-	".txt":   "text/plain; charset=utf-8",
-	".wasm":  "application/wasm",
-	".woff2": "font/woff2",
-}
-
-// Handler serves the pages. It reads no file until that file is asked for.
-func Handler() http.Handler { return newHandler(embedded) }
-
-func newHandler(files fs.FS) http.Handler {
-	if _, err := fs.Stat(files, packedEngine); err != nil {
-		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			http.Error(w, notBuilt, http.StatusNotImplemented)
-		})
-	}
+// Handler serves the pages of a network, given its genesis without the accounts. It
+// prepares no file until one is asked for.
+func Handler(briefGenesis []byte) http.Handler {
 	mux := http.NewServeMux()
-	for _, folder := range []string{"pages", "module"} {
-		fs.WalkDir(files, folder, func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && !entry.IsDir() && path.Ext(name) != ".html" {
-				mux.Handle("GET /"+name, serveFile(files, name))
-			}
-			return err
-		})
-	}
-	mux.Handle("GET /module/engine.wasm", serveFile(files, packedEngine))
-	mux.Handle("GET /vote", serveFile(files, "pages/vote/index.html"))
-	explorer := serveFile(files, "pages/explorer/index.html")
+	mux.Handle("GET "+StaticPath, Static())
+	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", map[string]string{"genesis": string(briefGenesis)}) }))
+	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/operators", "/operators/{identity}", "/network"} {
 		mux.Handle("GET "+pattern, explorer)
 	}
 	return mux
 }
 
-// A packedFile is a file in gzip, which is how nearly every client takes it.
-type packedFile struct {
-	data []byte
-	tag  string
+// ServePreview serves the voting page for a poll that is only a draft, whose questions must be
+// valid. It casts nothing, and may be framed by its own site, which must also serve [Static].
+func ServePreview(w http.ResponseWriter, r *http.Request, spec *api.JobSpec) {
+	encoded, err := protojson.Marshal(spec)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	page("vote", "'self'", map[string]json.RawMessage{"preview": encoded}).ServeHTTP(w, r)
 }
 
-func pack(files fs.FS, name string) (packedFile, error) {
-	data, err := fs.ReadFile(files, name)
-	if path.Ext(name) != ".gz" {
-		var packed bytes.Buffer
-		writer := gzip.NewWriter(&packed)
-		writer.Write(data) // a buffer cannot fail
-		writer.Close()
-		data = packed.Bytes()
-	}
-	return packedFile{data, fmt.Sprintf(`W/"%x"`, sha256.Sum256(data))}, err
+// Static serves the pages' scripts and words. Their folder is named by the hash of
+// them all, so they may be cached for good, and can name each other plainly.
+func Static() http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { static().ServeHTTP(w, r) })
 }
 
-func serveFile(files fs.FS, name string) http.HandlerFunc {
-	load := sync.OnceValues(func() (packedFile, error) { return pack(files, name) })
-	return func(w http.ResponseWriter, r *http.Request) {
-		file, err := load()
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusInternalServerError)
-			return
-		}
-		header := w.Header()
-		header.Set("Content-Type", contentTypes[path.Ext(strings.TrimSuffix(name, ".gz"))])
-		header.Set("Content-Security-Policy", securityPolicy)
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Referrer-Policy", "no-referrer")
-		header.Set("Cross-Origin-Opener-Policy", "same-origin")
-		// Asking each time costs a round trip, and means that an upgrade takes effect at once.
-		header.Set("Cache-Control", "no-cache")
-		header.Set("ETag", file.tag)
-		header.Set("Vary", "Accept-Encoding")
-		file.send(w, r)
-	}
+type staticFiles struct {
+	*http.ServeMux
+	folder string
 }
 
-// send ignores errors in writing: they mean that the client has gone.
-func (f packedFile) send(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case strings.Contains(r.Header.Get("If-None-Match"), f.tag):
-		w.WriteHeader(http.StatusNotModified)
-	case strings.Contains(r.Header.Get("Accept-Encoding"), "gzip"):
-		w.Header().Set("Content-Encoding", "gzip")
-		w.Header().Set("Content-Length", strconv.Itoa(len(f.data)))
-		w.Write(f.data)
-	default:
-		if plain, err := gzip.NewReader(bytes.NewReader(f.data)); err == nil {
-			io.Copy(w, plain)
-		}
+var static = sync.OnceValue(func() staticFiles {
+	scripts, _ := fs.Glob(embedded, "built/*.js") // the patterns are valid
+	words, _ := fs.Glob(embedded, "pages/words/*.json")
+	names := append(scripts, words...)
+	hash := sha256.New()
+	for _, name := range names {
+		fmt.Fprintf(hash, "%s %x\n", name, sha256.Sum256(read(name)))
 	}
+	files := staticFiles{http.NewServeMux(), fmt.Sprintf("%s%x/", StaticPath, hash.Sum(nil)[:8])}
+	for _, name := range names {
+		files.Handle(files.folder+path.Base(name), lazily(func() *file {
+			return newFile(read(name), path.Ext(name), "public, max-age=31536000, immutable", securityPolicy)
+		}))
+	}
+	return files
+})
+
+// page puts a page's style, icon and given data into its HTML, since each request costs a slow phone seconds.
+func page(name, framers string, given any) *file {
+	style := read("built/" + name + ".css")
+	styleHash := sha256.Sum256(style)
+	data, err := json.Marshal(given) // which escapes "<"
+	if err != nil {
+		panic(err) // it is only ever text and JSON
+	}
+	html := strings.NewReplacer(
+		"{static}", static().folder,
+		"{icon}", "data:image/svg+xml;base64,"+base64.StdEncoding.EncodeToString(read("pages/common/icon.svg")),
+		"{style}", string(style),
+		"{given}", string(data),
+	).Replace(string(read("pages/" + name + "/index.html")))
+	policy := fmt.Sprintf("%s; style-src 'sha256-%s'; frame-ancestors %s", securityPolicy, base64.StdEncoding.EncodeToString(styleHash[:]), framers)
+	// Asking each time means that an upgrade takes effect at once.
+	return newFile([]byte(html), ".html", "no-cache", policy)
+}
+
+func read(name string) []byte {
+	data, err := embedded.ReadFile(name)
+	if err != nil {
+		panic(err) // a test reads every one
+	}
+	return data
+}
+
+func lazily(prepare func() *file) http.HandlerFunc {
+	once := sync.OnceValue(prepare)
+	return func(w http.ResponseWriter, r *http.Request) { once().ServeHTTP(w, r) }
 }

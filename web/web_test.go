@@ -1,29 +1,21 @@
 package web
 
 import (
-	"bytes"
 	"compress/gzip"
+	"encoding/json"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
-	"testing/fstest"
-)
 
-func builtFiles(t *testing.T) fs.FS {
-	engine, err := pack(fstest.MapFS{"engine": {Data: []byte("wasm")}}, "engine")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return fstest.MapFS{
-		packedEngine:            {Data: engine.data},
-		"pages/vote/index.html": {Data: []byte("page")},
-		"pages/vote/main.js":    {Data: []byte("script")},
-	}
-}
+	"github.com/quorumglass/quorumglass/api"
+)
 
 func get(handler http.Handler, target string, header http.Header) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequest(http.MethodGet, target, nil), httptest.NewRecorder()
@@ -32,44 +24,68 @@ func get(handler http.Handler, target string, header http.Header) *httptest.Resp
 	return response
 }
 
-func TestEncodingsAndRevalidation(t *testing.T) {
-	handler := newHandler(builtFiles(t))
-	for target, want := range map[string]string{"/vote": "page", "/pages/vote/main.js": "script", "/module/engine.wasm": "wasm"} {
+func TestEncodingsAndCaching(t *testing.T) {
+	handler, folder := Handler([]byte("{}")), static().folder
+	for target, caching := range map[string]string{
+		"/vote": "no-cache", "/": "no-cache", folder + "vote.js": "immutable", folder + "worker.js": "immutable", folder + "ar.json": "immutable",
+	} {
 		plain := get(handler, target, nil)
-		if plain.Body.String() != want || plain.Header().Get("Content-Security-Policy") != securityPolicy {
-			t.Errorf("%s: got %q with %v", target, plain.Body, plain.Header())
+		header := plain.Header()
+		if !strings.Contains(header.Get("Cache-Control"), caching) || !strings.HasPrefix(header.Get("Content-Security-Policy"), securityPolicy) || header.Get("Content-Type") == "" {
+			t.Errorf("%s: got %v", target, header)
 		}
-		packed := get(handler, target, http.Header{"Accept-Encoding": {"gzip, br"}})
-		reader, err := gzip.NewReader(packed.Body)
+		reader, err := gzip.NewReader(get(handler, target, http.Header{"Accept-Encoding": {"gzip, br"}}).Body)
 		if err != nil {
 			t.Fatalf("%s: %v", target, err)
 		}
-		if got, _ := io.ReadAll(reader); !bytes.Equal(got, []byte(want)) {
-			t.Errorf("%s: got %q in gzip", target, got)
+		if got, _ := io.ReadAll(reader); string(got) != plain.Body.String() {
+			t.Errorf("%s is another file in gzip", target)
 		}
-		if again := get(handler, target, http.Header{"If-None-Match": {plain.Header().Get("ETag")}}); again.Code != http.StatusNotModified {
+		if again := get(handler, target, http.Header{"If-None-Match": {header.Get("ETag")}}); again.Code != http.StatusNotModified {
 			t.Errorf("%s: asking again gave status %d", target, again.Code)
 		}
 	}
-	for _, target := range []string{"/pages/", "/built/engine.wasm.gz", "/polls/1/2"} {
+	// Another build's name must not be cached with this build's file.
+	for _, target := range []string{folder, StaticPath + "0123456789abcdef/vote.js", "/built/vote.js", "/polls/1/2"} {
 		if response := get(handler, target, nil); response.Code != http.StatusNotFound {
 			t.Errorf("%s: got status %d", target, response.Code)
 		}
 	}
 }
 
-func TestUnbuiltSaysWhatToDo(t *testing.T) {
-	response := get(newHandler(fstest.MapFS{}), "/vote", nil)
-	if response.Code != http.StatusNotImplemented || !strings.Contains(response.Body.String(), "make build") {
-		t.Errorf("got status %d and %q", response.Code, response.Body)
+func TestGivenDataCannotBecomeMarkup(t *testing.T) {
+	const markup = "</script><img>"
+	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ServePreview(w, r, &api.JobSpec{Title: markup}) })
+	for _, handler := range []http.Handler{Handler([]byte(markup)), preview} {
+		if body := get(handler, "/vote", nil).Body.String(); strings.Contains(body, "<img>") || !strings.Contains(body, `\u003cimg`) {
+			t.Errorf("got %s", body)
+		}
 	}
 }
 
-func TestEveryFileHasAContentType(t *testing.T) {
-	fs.WalkDir(embedded, ".", func(name string, entry fs.DirEntry, err error) error {
-		if !entry.IsDir() && path.Dir(name) != "built" && contentTypes[path.Ext(name)] == "" {
-			t.Errorf("%s has no content type", name)
+func TestEveryLanguageSaysEverything(t *testing.T) {
+	wordsIn := func(name string) (words map[string]string) {
+		if err := json.Unmarshal(read(name), &words); err != nil {
+			t.Fatalf("%s: %v", name, err)
 		}
-		return err
-	})
+		return words
+	}
+	blanks := func(sentence string) []string {
+		return slices.Sorted(slices.Values(regexp.MustCompile(`\{\w*\}`).FindAllString(sentence, -1)))
+	}
+	english := wordsIn("pages/words/en.json")
+	names, _ := fs.Glob(embedded, "pages/words/*.json")
+	for _, name := range names {
+		same := func(a, b string) bool { return slices.Equal(blanks(a), blanks(b)) }
+		words := wordsIn(name)
+		if maps.EqualFunc(words, english, same) {
+			continue
+		}
+		t.Errorf("%s has %d sentences, and English %d", path.Base(name), len(words), len(english))
+		for key, original := range english {
+			if _, ok := words[key]; !ok || !same(words[key], original) {
+				t.Errorf("%s lacks %q, with %v in it", path.Base(name), key, blanks(original))
+			}
+		}
+	}
 }

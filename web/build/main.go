@@ -1,93 +1,82 @@
-// Command build compiles the WebAssembly that package web embeds and the
-// JavaScript module runs. With the same Go release, it writes the same bytes on
-// every machine.
+// Command build bundles web/pages and web/module into web/built, which the gateway
+// embeds. Run it with "go generate ./web". It writes the same bytes on every machine.
 package main
 
 import (
 	"bytes"
-	"compress/gzip"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
+
+	esbuild "github.com/evanw/esbuild/pkg/api"
 )
 
-const webPackage = "github.com/quorumglass/quorumglass/web"
+// bundles names each file that is made of a source and all that it imports.
+// A page's style has the name of its HTML, into which it goes.
+var bundles = []esbuild.EntryPoint{
+	{OutputPath: "vote", InputPath: "pages/vote/main.js"},
+	{OutputPath: "vote", InputPath: "pages/vote/vote.css"},
+	{OutputPath: "worker", InputPath: "module/worker.js"},
+	{OutputPath: "explorer", InputPath: "pages/explorer/main.js"},
+	{OutputPath: "explorer", InputPath: "pages/explorer/explorer.css"},
+}
 
-// notInlined are large packages in which a ballot spends little time. Without
-// inlining they compress better, and every voter downloads them.
-var notInlined = []string{
-	"google.golang.org/...", "encoding/json", "reflect", "fmt", "math/big", "time", "os", "syscall", "compress/...",
+// oldestBrowsers have all that the voting page uses: modules in workers, and Object.hasOwn.
+var oldestBrowsers = []esbuild.Engine{
+	{Name: esbuild.EngineChrome, Version: "93"},
+	{Name: esbuild.EngineSafari, Version: "15.4"},
+	{Name: esbuild.EngineFirefox, Version: "114"},
 }
 
 func main() {
-	if err := build(); err != nil {
-		fmt.Fprintln(os.Stderr, "building the WebAssembly:", err)
+	if err := build("."); err != nil {
+		fmt.Fprintln(os.Stderr, "bundling the pages:", err)
 		os.Exit(1)
 	}
 }
 
-func build() error {
-	web, err := goCommand("list", "-find", "-f", "{{.Dir}}", webPackage)
+func build(web string) error {
+	files, err := bundle(web)
 	if err != nil {
 		return err
 	}
-	goRoot, err := goCommand("env", "GOROOT")
-	if err != nil {
-		return err
-	}
-	scratch, err := os.MkdirTemp(web, ".build-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(scratch)
-
-	compiled := filepath.Join(scratch, "compiled")
-	args := []string{"build", "-trimpath", "-buildvcs=false", "-ldflags=-s -w", "-o", compiled}
-	for _, pattern := range notInlined {
-		args = append(args, "-gcflags="+pattern+"=-l")
-	}
-	if _, err := goCommand(append(args, webPackage+"/wasm")...); err != nil {
-		return err
-	}
-	wasm, err := os.ReadFile(compiled)
-	if err != nil {
-		return err
-	}
-	// The glue must come from the same Go release as the compiler.
-	glue, err := os.ReadFile(filepath.Join(goRoot, "lib", "wasm", "wasm_exec.js"))
-	if err != nil {
-		return err
-	}
-	// Renaming keeps a build that runs meanwhile from embedding half a file.
-	install := func(name string, data []byte) error {
-		temporary := filepath.Join(scratch, "next")
-		if err := os.WriteFile(temporary, data, 0o644); err != nil {
-			return err
+	for name, data := range files {
+		path := filepath.Join(web, "built", name)
+		old, _ := os.ReadFile(path) // one that is missing differs too
+		if !bytes.Equal(old, data) {
+			err = errors.Join(err, os.WriteFile(path, data, 0o644))
 		}
-		return os.Rename(temporary, filepath.Join(web, name))
 	}
-	return errors.Join(
-		install("module/wasm_exec.js", glue),
-		install("module/engine.wasm", wasm),
-		install("built/engine.wasm.gz", compress(wasm)),
-	)
+	return err
 }
 
-func goCommand(args ...string) (string, error) {
-	command := exec.Command("go", args...)
-	command.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
-	command.Stderr = os.Stderr
-	output, err := command.Output()
-	return strings.TrimSpace(string(output)), err
-}
-
-func compress(data []byte) []byte {
-	var packed bytes.Buffer
-	writer, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // the level is valid
-	writer.Write(data)                                              // a buffer cannot fail
-	writer.Close()
-	return packed.Bytes()
+// bundle returns what belongs in web/built, by name.
+func bundle(web string) (map[string][]byte, error) {
+	folder, err := filepath.Abs(web)
+	if err != nil {
+		return nil, err
+	}
+	result := esbuild.Build(esbuild.BuildOptions{
+		AbsWorkingDir:       folder,
+		EntryPointsAdvanced: bundles,
+		Outdir:              "built",
+		Bundle:              true,
+		Format:              esbuild.FormatESModule,
+		Engines:             oldestBrowsers,
+		Charset:             esbuild.CharsetUTF8,
+		MinifyWhitespace:    true,
+		MinifyIdentifiers:   true,
+		MinifySyntax:        true,
+		Loader:              map[string]esbuild.Loader{".svg": esbuild.LoaderDataURL},
+	})
+	if problems := append(result.Errors, result.Warnings...); len(problems) > 0 {
+		return nil, errors.New(strings.Join(esbuild.FormatMessages(problems, esbuild.FormatMessagesOptions{}), ""))
+	}
+	files := make(map[string][]byte)
+	for _, file := range result.OutputFiles {
+		files[filepath.Base(file.Path)] = file.Contents
+	}
+	return files, nil
 }

@@ -1,56 +1,39 @@
-// The main thread's end of worker.js. The methods are in web/internal/engine.
+// Runs the prover, off the page's thread where there is one.
 
 import { Refusal } from "./refusal.js";
 
-const script = new URL("worker.js", import.meta.url);
+const script = new URL("worker.js", import.meta.url).href;
 let scriptPolicy;
-
-async function spawn(onMessage, onError) {
-  if (script.protocol === "file:") {
-    const { Worker } = await import("node:worker_threads");
-    return new Worker(script, { execArgv: [] }).on("message", onMessage).on("error", onError);
-  }
-  scriptPolicy ??= globalThis.trustedTypes?.createPolicy("quorumglass-worker", { createScriptURL: () => script.href });
-  const worker = new Worker(scriptPolicy?.createScriptURL("") ?? script, { type: "module" });
-  worker.onmessage = (event) => onMessage(event.data);
-  worker.onerror = onError;
-  return worker;
-}
 
 export class Engine {
   #worker;
   #waiting = [];
-  #stopped;
 
-  static async start() {
-    const engine = new Engine();
-    engine.#worker = await spawn(
-      (reply) => engine.#answer(reply),
-      (error) => engine.stop(error.message ?? "the worker did not load"),
-    );
-    return engine;
+  /** Begins to fetch the prover. If that fails, the next ballot tries again. */
+  start() {
+    if (this.#worker || !globalThis.document) return;
+    scriptPolicy ??= globalThis.trustedTypes?.createPolicy("quorumglass-worker", { createScriptURL: () => script });
+    this.#worker = new Worker(scriptPolicy?.createScriptURL("") ?? script, { type: "module" });
+    this.#worker.onmessage = ({ data: { ballot, problem } }) => {
+      const { resolve, reject } = this.#waiting.shift();
+      if (problem) reject(new Refusal("NoEngine", problem));
+      else resolve(ballot);
+    };
+    this.#worker.onerror = (event) => this.stop(event.message ?? "the prover did not load");
   }
 
-  call(method, argument) {
-    if (this.#stopped) return Promise.reject(this.#stopped);
+  async makeBallot(order) {
+    if (!globalThis.document) return (await import(script)).makeBallot(order);
+    this.start();
     return new Promise((resolve, reject) => {
-      this.#worker.postMessage([method, argument]);
+      this.#worker.postMessage(order);
       this.#waiting.push({ resolve, reject });
-      this.#worker.ref?.();
     });
   }
 
-  #answer({ value, reason, detail }) {
-    const caller = this.#waiting.shift();
-    // An idle worker must not keep Node from exiting.
-    if (this.#waiting.length === 0) this.#worker.unref?.();
-    if (reason) caller?.reject(new Refusal(reason, detail));
-    else caller?.resolve(value);
-  }
-
   stop(why) {
-    this.#stopped = new Refusal("NoEngine", why);
-    this.#waiting.splice(0).forEach((caller) => caller.reject(this.#stopped));
-    this.#worker.terminate();
+    this.#worker?.terminate();
+    this.#worker = undefined;
+    this.#waiting.splice(0).forEach(({ reject }) => reject(new Refusal("NoEngine", why)));
   }
 }

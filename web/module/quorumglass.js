@@ -1,57 +1,76 @@
-// Votes in Quorumglass polls and verifies their results, from a browser or Node.
+// Votes in Quorumglass polls and reads their results, from a browser or Node.
 // quorumglass.d.ts documents everything that is exported here.
 
+import { fromBase64, fromHex, toBase64, toHex } from "./bytes.js";
+import { decodePass, digestOf, isIssuedBy, openPass, signatureSize, termsOf } from "./crypto/ballot.js";
+import { sha256 } from "./crypto/chain.js";
+import { isLegal, leastAnswer, noAnswer } from "./crypto/question.js";
 import { Engine } from "./engine.js";
-import { askAny, pause } from "./gateways.js";
-import { nameOf, questionsOf, resultOf } from "./records.js";
-import { Refusal } from "./refusal.js";
+import { Evidence } from "./log/evidence.js";
+import { cast } from "./net/cast.js";
+import { Link, pause } from "./net/gateways.js";
+import { read } from "./net/read.js";
+import { describe } from "./records.js";
+import { checked, Refusal } from "./refusal.js";
+import { resultOf } from "./result.js";
+import { shutOutSentences } from "./seal.js";
 
-export { Refusal };
+export { noAnswer, Refusal, shutOutSentences };
 
-// As in the Go client, so that both send a voter to the same home gateway.
-const serialsPerGateway = 4096;
 const keyPollMs = 500;
 
-export async function connect({ gateways, networkId, genesis, trustGateway, ...options }) {
-  if (!gateways?.length || !(networkId || genesis || trustGateway)) {
-    throw new TypeError("connect needs gateways, and one of genesis, networkId and trustGateway");
+const trimmed = (url) => url.replace(/\/+$/, "");
+
+export async function connect({ gateways = [], networkId, genesis, trustGateway, roundTripMs, ...options }) {
+  if (!genesis && (gateways.length === 0 || !(networkId || trustGateway))) {
+    throw new TypeError("connect needs genesis, or else gateways and one of networkId and trustGateway");
   }
-  gateways = gateways.map((url) => url.replace(/\/+$/, ""));
-  const engine = await Engine.start();
-  const trust = async (file) => {
-    const network = await engine.call("trust", file);
-    if (networkId && network.id !== networkId.toLowerCase()) {
-      throw new Refusal("WrongNetwork", `this is network ${network.id}, not ${networkId}`);
-    }
-    return network;
+  gateways = gateways.map(trimmed);
+  const link = new Link();
+  if (roundTripMs) link.noteRoundTrip(roundTripMs);
+  const trust = (text) => {
+    const evidence = checked(() => new Evidence(text));
+    if (networkId && evidence.id !== networkId.toLowerCase()) throw new Refusal("WrongNetwork", `this is network ${evidence.id}, not ${networkId}`);
+    return evidence;
   };
-  try {
-    const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true })).genesis ?? "");
-    return new Network(await (genesis ? trust(genesis) : askAny(gateways, fetchGenesis, options)), gateways, engine);
-  } catch (error) {
-    engine.stop("could not connect");
-    throw error;
-  }
+  const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
+  const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
+  return new Network(evidence, [...gateways, ...(evidence.genesis.gateways ?? []).map(({ url }) => trimmed(url))], link);
+}
+
+export function readPass(pass) {
+  return termsOf(decodePass(pass));
 }
 
 class Network {
+  #evidence;
   #gateways;
-  #engine;
+  #link;
+  #engine = new Engine();
+  /** The gateways of each poll that has been fetched, which never change. */
+  #gatewaysOf = new Map();
 
-  constructor({ id, name, profile }, gateways, engine) {
-    Object.assign(this, { id, name, profile });
-    this.#gateways = gateways;
-    this.#engine = engine;
+  constructor(evidence, gateways, link) {
+    Object.assign(this, { id: evidence.id, name: evidence.genesis.name, profile: evidence.genesis.profile });
+    [this.#evidence, this.#gateways, this.#link] = [evidence, gateways, link];
   }
 
-  readPass(pass) {
-    return this.#engine.call("readPass", pass);
+  #read(id, ask, options) {
+    return read([...this.#gateways, ...(this.#gatewaysOf.get(id) ?? [])], this.#link, ask, options);
+  }
+
+  prepare() {
+    this.#engine.start();
   }
 
   poll(id, options) {
-    return askAny(this.#gateways, async (call) => {
-      const fetched = { id, response: await call("GetJob", { id, withProof: true, withKey: true }) };
-      return new Poll(await this.#engine.call("checkPoll", fetched), fetched, this.#engine);
+    return this.#read(id, async (call) => {
+      const response = await call("GetJob", { id, withProof: true, withKey: true });
+      const record = checked(() => this.#evidence.record(id, response));
+      const setting = record.stage === "Voting" && checked(() => this.#evidence.setting(record, response.key));
+      const poll = new Poll(record, setting, this.id, this.#engine);
+      this.#gatewaysOf.set(id, poll.gateways);
+      return poll;
     }, options);
   }
 
@@ -63,78 +82,40 @@ class Network {
     }
   }
 
-  async cast(ballot, options) {
-    const { poll, serial, fingerprint } = await this.#engine.call("readBallot", ballot);
-    const send = async (call) => {
-      try {
-        return await this.#checkReceiptOf(poll, serial, await this.#engine.call("readCastAnswer", await call("cast", ballot)));
-      } catch (error) {
-        if (error.reason !== "AlreadyVoted") throw error;
-        return this.#earlierReceipt(call, poll, serial);
-      }
-    };
-    const home = poll + Math.floor(serial / serialsPerGateway);
-    const receipt = await askAny(this.#gateways, send, { ...options, home });
-    if (receipt.fingerprint !== fingerprint) {
-      throw Object.assign(new Refusal("AlreadyVoted", `another ballot with serial ${serial} was counted`), { receipt });
+  async cast(sealed, options) {
+    const ballot = fromBase64(sealed);
+    const voter = termsOf(ballot);
+    const gateways = this.#gatewaysOf.get(voter.poll) ?? (await this.poll(voter.poll, options)).gateways;
+    const receipt = await cast(ballot, gateways, this.#link, (given) => this.#receiptOf(voter, given), options);
+    if (receipt.fingerprint !== toHex(digestOf(ballot))) {
+      throw Object.assign(new Refusal("AlreadyVoted", `another ballot of voter ${voter.serial} was counted`), { receipt });
     }
     return receipt;
   }
 
-  /** Makes a gateway prove its claim that a pass has been used. */
-  async #earlierReceipt(call, poll, serial) {
-    try {
-      return await this.#receiptFrom(call, poll, serial);
-    } catch (error) {
-      throw error.reason === "NotFound" ? new Refusal("FalseAnswer", `it cannot show that serial ${serial} has voted`) : error;
-    }
+  async findReceipt(poll, serial, { firstWord, ...options } = {}) {
+    const orNone = (error) => (error.reason === "NotFound" ? null : Promise.reject(error));
+    const ask = async (call) => this.#receiptOf({ poll, serial }, (await call("GetReceipt", { job: poll, serial }))?.receipt);
+    return this.#read(poll, firstWord ? (call) => ask(call).catch(orNone) : ask, options).catch(orNone);
   }
 
-  async findReceipt(poll, serial, options) {
-    try {
-      return await askAny(this.#gateways, (call) => this.#receiptFrom(call, poll, serial), options);
-    } catch (error) {
-      if (error.reason === "NotFound") return null;
-      throw error;
-    }
-  }
-
-  async #receiptFrom(call, poll, serial) {
-    return this.#checkReceiptOf(poll, serial, await call("GetReceipt", { job: poll, serial }));
-  }
-
-  async #checkReceiptOf(poll, serial, response) {
-    const receipt = await this.#engine.call("checkReceipt", response.receipt ?? {});
+  #receiptOf({ poll, serial }, given) {
+    const receipt = checked(() => this.#evidence.receipt(given));
     if (receipt.poll !== poll || receipt.serial !== serial) throw new Refusal("FalseAnswer", "the receipt is another voter's");
     return receipt;
   }
 
-  async checkReceipt(file) {
-    let receipt;
-    try {
-      receipt = JSON.parse(file);
-    } catch {
-      throw new Refusal("Malformed", "this is not a receipt");
-    }
-    return this.#engine.call("checkReceipt", receipt);
+  checkReceipt(file) {
+    return checked(() => this.#evidence.receipt(JSON.parse(file)));
   }
 
-  verifyResult(id, options) {
-    return askAny(this.#gateways, async (call) => {
-      const response = await call("GetJob", { id, withProof: true, withKey: true, withTotal: true });
-      const job = await this.#engine.call("checkPoll", { id, response });
-      if (!job.final) throw new Refusal("TooEarly", `poll ${id} has no result yet`);
-      if (job.final.failure) throw new Refusal("PollFailed", `poll ${id} failed: ${nameOf(job.final.failure)}`);
-      if (!response.total) throw new Refusal("Gone", `the proofs of poll ${id} are no longer kept`);
-      const { shares } = job.final;
-      const [keys, proofs, anchors, { slices }] = await Promise.all([
-        call("GetBlobs", { hashes: shares.map(({ member }) => job.drawn.committee[member - 1].key.hash) }),
-        call("GetBlobs", { hashes: shares.map(({ proofHash }) => proofHash) }),
-        call("GetBlobs", { hashes: shares.map(({ anchorHash }) => anchorHash).filter(Boolean) }),
-        call("GetSlices", { job: id, members: shares.map(({ member }) => member) }),
-      ]);
-      await this.#engine.call("checkResult", { id, response, keys: keys.blobs, slices, proofs: proofs.blobs, anchors: anchors.blobs });
-      return resultOf(job);
+  result(id, options) {
+    return this.#read(id, async (call) => {
+      const response = await call("GetJob", { id, withProof: true });
+      const record = checked(() => this.#evidence.record(id, response));
+      if (!record.final) throw new Refusal("TooEarly", `poll ${id} has no result yet`);
+      if (record.final.failure) throw new Refusal("PollFailed", `poll ${id} failed: ${record.final.failure}`);
+      return resultOf(record);
     }, options);
   }
 
@@ -144,55 +125,75 @@ class Network {
 }
 
 class Poll {
-  #fetched;
+  #setting;
+  #registrar;
+  #networkId;
   #engine;
 
-  constructor(job, fetched, engine) {
-    this.id = Number(job.id);
-    this.title = job.requested.spec.title ?? "";
-    this.questions = questionsOf(job);
-    this.closesMs = Number(job.requested.spec.closesMs);
-    this.committee = job.requested.spec.committee;
-    this.threshold = job.requested.spec.threshold;
-    this.stage = nameOf(job.stage);
-    this.failure = job.final?.failure && nameOf(job.final.failure);
-    this.#fetched = fetched;
-    this.#engine = engine;
+  constructor({ id, stage, requested, final }, setting, networkId, engine) {
+    const gateways = (requested.gateways ?? []).map(({ url }) => trimmed(url));
+    Object.assign(this, { id, stage, failure: final?.failure, gateways }, describe(requested.spec));
+    [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromBase64(requested.spec.registrar), fromHex(networkId), engine];
   }
 
   checkPass(pass) {
-    return this.#engine.call("checkPass", { ...this.#fetched, pass });
+    if (this.stage === "Drawing" || this.stage === "KeyGen") throw new Refusal("TooEarly", `poll ${this.id} has no key yet`);
+    if (!this.#setting) throw new Refusal("TooLate", `poll ${this.id} has closed`);
+    const { credential } = openPass(pass);
+    const [voter, { maxBallots, maxWeight, groups }] = [termsOf(credential), this.#setting.job];
+    const fits = voter.poll === this.id && voter.serial < maxBallots && voter.group < Math.max(groups, 1) && voter.weight >= 1 && voter.weight <= maxWeight;
+    if (!fits || !isIssuedBy(this.#registrar, this.#networkId, credential)) {
+      throw new Refusal("Ineligible", `the organiser of poll ${this.id} did not issue this pass for it`);
+    }
+    return voter;
   }
 
-  async warmUp(pass) {
-    await this.#engine.call("warmUp", { ...this.#fetched, pass });
+  async warmUp() {
+    const nobody = `qg2${"A".repeat(160)}`;
+    if (this.#setting) await this.#prove(nobody, this.#setting.job.questions.map(leastAnswer));
   }
 
   async makeBallot(pass, answers) {
-    return new Ballot(await this.#engine.call("makeBallot", { ...this.#fetched, pass, answers }));
+    this.checkPass(pass);
+    const { questions } = this.#setting.job;
+    if (answers?.length !== questions.length) throw new Refusal("InvalidAnswer", `the poll takes ${questions.length} answers`);
+    const wrong = questions.findIndex((question, i) => !isLegal(question, answers[i]));
+    if (wrong >= 0) throw new Refusal("InvalidAnswer", `question ${wrong + 1} does not take this answer`);
+    return this.#prove(pass, answers.map((answer) => [...answer]));
+  }
+
+  async #prove(pass, answers) {
+    const seed = crypto.getRandomValues(new Uint8Array(32));
+    return new Ballot(await this.#engine.makeBallot({ ...this.#setting, pass, answers, seed }), { seed, answers });
   }
 }
 
 /** A ballot gives up either its signed bytes or its opening, and forgets the other. */
 class Ballot {
-  #signed;
-  #challenge;
+  #bytes;
+  #opening;
+  #isChallenged = false;
 
-  constructor({ ballot, challenge, fingerprint }) {
-    this.fingerprint = fingerprint;
-    this.#signed = ballot;
-    this.#challenge = challenge;
+  constructor(bytes, opening) {
+    this.fingerprint = toHex(digestOf(bytes));
+    [this.#bytes, this.#opening] = [bytes, opening];
   }
 
   seal() {
-    if (!this.#signed) throw new Refusal("Challenged", "a challenged ballot is no secret; make another");
-    this.#challenge = undefined;
-    return this.#signed;
+    if (this.#isChallenged) throw new Refusal("Challenged", "a challenged ballot is no secret; make another");
+    this.#opening?.seed.fill(0);
+    this.#opening = undefined;
+    return toBase64(this.#bytes);
   }
 
   challenge() {
-    if (!this.#challenge) throw new Refusal("Sealed", "a sealed ballot cannot be challenged");
-    this.#signed = undefined;
-    return JSON.stringify(this.#challenge);
+    if (!this.#opening) throw new Refusal("Sealed", "a sealed ballot cannot be challenged");
+    this.#isChallenged = true;
+    return JSON.stringify({
+      ballot: toBase64(this.#bytes.subarray(0, -signatureSize)),
+      signature_hash: toBase64(sha256(this.#bytes.subarray(-signatureSize))),
+      seed: toBase64(this.#opening.seed),
+      answers: this.#opening.answers,
+    });
   }
 }

@@ -1,28 +1,17 @@
-// Runs the WebAssembly, in a browser's worker or one of Node's. It answers each
-// message [method, argument] with one of its own, in order.
+// The prover. In a browser it is a worker, which answers each message with one of
+// its own, in order. In Node it is imported.
 
-import "./wasm_exec.js";
+import { makeBallot } from "./prover/vote.js";
 
-const wasm = new URL("engine.wasm", import.meta.url);
-const inNode = wasm.protocol === "file:";
-const port = inNode ? (await import("node:worker_threads")).parentPort : globalThis;
+export { makeBallot };
 
-async function start() {
-  const go = new Go();
-  const { instance } = inNode
-    ? await WebAssembly.instantiate(await (await import("node:fs/promises")).readFile(wasm), go.importObject)
-    : await WebAssembly.instantiateStreaming(fetch(wasm), go.importObject);
-  go.run(instance); // defines quorumglassCall, and never ends
+if (globalThis.WorkerGlobalScope) {
+  globalThis.onmessage = ({ data }) => {
+    try {
+      postMessage({ ballot: makeBallot(data) });
+    } catch (error) {
+      postMessage({ problem: String(error) });
+    }
+    data.seed.fill(0);
+  };
 }
-
-const started = start();
-started.catch(() => {}); // the first message, which may be yet to come, is told of a failure
-
-port.addEventListener("message", async ({ data: [method, argument] }) => {
-  try {
-    await started;
-    port.postMessage(JSON.parse(quorumglassCall(method, JSON.stringify(argument))));
-  } catch (error) {
-    port.postMessage({ reason: "NoEngine", detail: String(error) });
-  }
-});

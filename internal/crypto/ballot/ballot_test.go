@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/url"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -174,14 +172,6 @@ func TestPassKeepsItsSecretOutOfLogs(t *testing.T) {
 	slog.New(slog.NewJSONHandler(&output, nil)).Info("voting", "pass", pass)
 	if text := output.String(); strings.Contains(text, "211,") || strings.Contains(text, "211 ") {
 		t.Errorf("the seed shows in %s", text)
-	}
-}
-
-func TestCompilesToWebAssembly(t *testing.T) {
-	build := exec.Command("go", "build", ".")
-	build.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Errorf("%v:\n%s", err, output)
 	}
 }
 

@@ -43,10 +43,12 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, atOnce(maxRelaying, "calls", submit))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
-	mux.Handle("/", web.Handler())
+	mux.Handle("/", web.Handler(g.genesis.Brief()))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !limiter.allow(r) {
+		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
+		_, pattern := mux.Handler(r)
+		if pattern != "/" && !limiter.allow(r) {
 			g.metrics.limited.Inc()
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Retry-After", "1")

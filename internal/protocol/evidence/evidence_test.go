@@ -3,7 +3,6 @@ package evidence
 import (
 	"crypto/ed25519"
 	"errors"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -139,17 +138,6 @@ func TestMilestonesComeInOrder(t *testing.T) {
 		job, err := assemble(1, events)
 		if (want == "") != errors.Is(err, ErrWrongJob) || (err == nil && job.Stage.Name() != want) {
 			t.Errorf("%q: got %v, %v; want %q", history, job.GetStage(), err, want)
-		}
-	}
-}
-
-// Each of these would add much to what a phone must download.
-func TestImportsStayLight(t *testing.T) {
-	list := exec.Command("go", "list", "-deps", ".")
-	list.Env = append(list.Environ(), "GOOS=js", "GOARCH=wasm")
-	for _, path := range strings.Fields(string(must(list.Output()))) {
-		if path == "net/http" || strings.Contains(path, "circl") || strings.Contains(path, "connectrpc") {
-			t.Errorf("package evidence depends on %s", path)
 		}
 	}
 }

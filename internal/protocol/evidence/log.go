@@ -3,7 +3,7 @@
 // its events make it, that a ballot was counted, and that a result decrypts the
 // committed total.
 //
-// It does no networking, so the voting page runs it as WebAssembly.
+// It does no networking.
 package evidence
 
 import (

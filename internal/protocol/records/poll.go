@@ -1,6 +1,6 @@
 // Package records carries the API's messages over to the cryptography and back. It
 // is where ledger, operator, gateway, client and auditor get the same meaning
-// from the same record. It does no networking, and compiles to WebAssembly.
+// from the same record. It does no networking.
 //
 // Its errors are refusals, ready to be sent.
 package records

@@ -1,7 +1,7 @@
 // Builds and updates elements. A string only ever becomes a text node or an
 // attribute's value, so no text can turn into markup.
 
-/** h("a.button", {href}, "Vote") makes an element. Arrays are flattened, and false and null left out. */
+/** h("a.button", {href}, "Vote") makes an element. Arrays are flattened, and false, null and "" left out. */
 export function h(selector, ...contents) {
   const [tag, ...classes] = selector.split(".");
   const element = document.createElement(tag);
@@ -17,7 +17,7 @@ export function h(selector, ...contents) {
 }
 
 function isShown(value) {
-  return value !== false && value !== null && value !== undefined;
+  return value !== false && value !== null && value !== undefined && value !== "";
 }
 
 function nodesOf(contents) {

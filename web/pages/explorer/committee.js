@@ -1,7 +1,7 @@
 // A poll's committee: who has answered, and what each was paid.
 
 import { h, notice } from "../common/dom.js";
-import { count, number } from "../common/format.js";
+import { count, number } from "./format.js";
 import { card, operatorLink, table } from "./parts.js";
 
 export function committeeCard(job) {

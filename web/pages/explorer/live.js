@@ -2,9 +2,9 @@
 // job's whole record several times a second, and holds one of a browser's six
 // connections to a site.
 
-import { call, pause } from "/module/gateways.js";
+import { call, pause } from "../../module/net/gateways.js";
 import { h, patch } from "../common/dom.js";
-import { duration } from "../common/format.js";
+import { duration } from "./format.js";
 
 let ledgerAheadMs = 0;
 

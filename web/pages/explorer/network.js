@@ -1,7 +1,7 @@
 // The network's health, and the rules in its genesis file.
 
 import { digits, facts, fill, h, notice, patch, quoted } from "../common/dom.js";
-import { count, date, duration, hex, number, percent } from "../common/format.js";
+import { count, date, duration, hex, number, percent } from "./format.js";
 import { ask, keepFresh, status } from "./live.js";
 import { card, heading, table, tiles } from "./parts.js";
 
@@ -13,8 +13,8 @@ export function networkPage(main) {
   let genesis;
   fill(main, heading("Network", "The ledger orders every step of every poll, and signs a log of them."), health, details);
   keepFresh(main, 2000, async () => {
-    genesis ??= JSON.parse((await ask("GetGenesis")).genesis);
-    // Only a majority of replicas can give a checkpoint, whereas any one gives its status.
+    genesis ??= JSON.parse((await ask("GetGenesis", { brief: true })).genesis);
+    // Only a quorum of replicas can give a checkpoint, whereas any one gives its status.
     const [ledger, log] = await Promise.all([status(), ask("GetCheckpoint")].map(inTime));
     patch(health, verdict(ledger, log));
     if (ledger) patch(details, detailsOf(genesis, ledger, log));
@@ -27,11 +27,11 @@ function inTime(answer) {
 
 function verdict(ledger, log) {
   if (!ledger) return notice("bad", "The ledger is out of reach", "This gateway gets no answer from any replica, or your browser none from the gateway.");
-  if (!log) return notice("bad", "The ledger has no quorum", "No ballot can be counted until a majority of replicas is back.");
+  if (!log) return notice("bad", "The ledger has no quorum", "No ballot can be counted until enough replicas are back.");
   const { operators = 0, operatorsAway = 0 } = ledger;
   if (operators === 0) return notice("warn", "There are no operators", "The ledger is working, but no committee can be drawn.");
   if (3 * operatorsAway > operators) return notice("warn", "Many operators are away", "The ledger is working, but committees may fall short.");
-  return notice("good", "The network is healthy", "A majority of replicas is answering, and at least two thirds of the operators are present.");
+  return notice("good", "The network is healthy", "Enough replicas are answering, and at least two thirds of the operators are present.");
 }
 
 function detailsOf(genesis, ledger, log) {
@@ -39,7 +39,7 @@ function detailsOf(genesis, ledger, log) {
   const role = (i) => (i + 1 === ledger.leader ? h("span.pill.good", "Leader") : h("span.muted", "Not leading"));
   return [
     tiles(
-      ["Replicas", number(addresses.length), `a quorum is ${Math.floor(addresses.length / 2) + 1}`],
+      ["Replicas", number(addresses.length), `${genesis.signers} must sign the log`],
       ["Operators present", percent(operators - operatorsAway, operators), `${number(operatorsAway)} of ${number(operators)} away`],
       ["Live polls", number(ledger.openJobs), `of ${number(ledger.jobs)} ever requested`],
       ["Signed log", number(ledger.head?.size), "events"],
@@ -52,6 +52,9 @@ function detailsOf(genesis, ledger, log) {
             ["Address", (i) => h("code", quoted(addresses[i]))],
             ["Role", role, ".end"],
           ], [...addresses.keys()], "No replica is known."),
+        ),
+        card("Gateways", h("span.muted.small", "Any of them takes any poll's ballots"),
+          table("Gateways", [["Address", ({ url }) => h("code", quoted(url))], ["Key", ({ key }) => h("code", key.slice(0, 8)), ".end"]], genesis.gateways ?? [], "There are none."),
         ),
         log && card("Latest checkpoint", h("span.muted.small", count(ledger.head?.size, "event")), h("pre", log.checkpoint.trim())),
       ),

@@ -1,7 +1,7 @@
 // All operators, and one operator's page.
 
 import { digits, facts, fill, h, patch } from "../common/dom.js";
-import { base64, hex, number, percent } from "../common/format.js";
+import { base64, hex, number, percent } from "./format.js";
 import { ask, keepFresh, listAll, showMissing, status } from "./live.js";
 import { bar, card, heading, operatorLink, paged, searchBox, table, tiles } from "./parts.js";
 import { pollHistory } from "./polls.js";

@@ -1,10 +1,10 @@
 // Pieces that several of the explorer's pages use.
 
-import { nameOf, rollSizeOf } from "/module/records.js";
+import { nameOf, rollSizeOf } from "../../module/records.js";
 import { h, quoted } from "../common/dom.js";
-import { hex, number } from "../common/format.js";
-import { titleOf } from "../common/words.js";
+import { hex, number } from "./format.js";
 import { since, until } from "./live.js";
+import { titleOf } from "./words.js";
 
 export const stages = {
   Drawing: { label: "Drawing", tone: "warn", deadline: "Draw due" },

@@ -1,20 +1,25 @@
 // One poll's page.
 
-import { nameOf, questionsOf, rollSizeOf } from "/module/records.js";
+import { fromBase64 } from "../../module/bytes.js";
+import { decode } from "../../module/log/wire.js";
+import { nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
-import { count, date, duration, hex, number, percent, timeOfDay } from "../common/format.js";
-import { explainFailure, instruction, titleOf } from "../common/words.js";
+import { instruction } from "../form/form.js";
 import { committeeCard, lossNotice } from "./committee.js";
+import { count, date, duration, hex, number, percent, timeOfDay } from "./format.js";
 import { ask, keepFresh, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { resultCard } from "./result.js";
+import { sealCard } from "./seal.js";
+import { explainFailure, titleOf } from "./words.js";
 
 export function pollPage(main, id) {
   let ledger;
   keepFresh(main, 1000, async () => {
     ledger ??= await status();
     const { job } = await ask("GetJob", { id });
-    const view = { verdict: null };
+    if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
+    const view = {};
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
     draw();
@@ -22,12 +27,21 @@ export function pollPage(main, id) {
   });
 }
 
+/** What the gateways that did not release a poll have logged of their lines. */
+async function notesOn(id) {
+  const { notes } = await ask("GetJob", { id, withProof: true });
+  return notes?.leaves?.map(({ data }) => decode("Event", fromBase64(data)).leftInLine);
+}
+
 function pollView(job, view, draw) {
+  const { description, organiser, contact } = job.requested.spec;
   const failure = job.final?.failure && nameOf(job.final.failure);
   return [
     h("div.heading",
       h("p.eyebrow", `Poll ${job.id}`),
       h("h1", quoted(titleOf(job.id, job.requested.spec.title))),
+      (organiser || contact) && h("p.muted", organiser && ["Organised by ", quoted(organiser)], organiser && contact && " · ", contact && quoted(contact)),
+      description && h("p.description", { dir: "auto" }, description),
       h("p.state", stagePill(job), h("span.muted", job.final ? date(job.final.timeMs) : deadlineOf(job))),
     ),
     h("section.card", h("h2.unseen", "Timeline"), timeline(job)),
@@ -36,6 +50,7 @@ function pollView(job, view, draw) {
         failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded."),
         lossNotice(job),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
+        job.sealed && sealCard(job),
         committeeCard(job),
       ),
       h("div.stack", turnoutCard(job), feeCard(job), recordCard(job)),
@@ -53,7 +68,7 @@ function timeline(job) {
     [job.requested, "Requested", () => `for ${count(spec.rollSize ?? spec.maxVoters, "voter")}`],
     [job.drawn, "Committee drawn", () => took(job.requested, job.drawn), "Draw", "Waiting for randomness"],
     [job.keyed, "Key made", () => took(job.drawn, job.keyed), "Key", answers(job.dealings, "dealing")],
-    [job.closed, "Voting closed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(spec.closesMs)}`],
+    [job.closed, "Sealed", () => `with ${count(job.turnout?.ballots, "ballot")}`, "Voting", `until ${date(spec.closesMs)}`],
     [published, "Result published", () => took(job.closed, published), "Decryption", answers(job.shares, "share")],
   ];
   const current = steps.findIndex(([milestone]) => !milestone);
@@ -67,15 +82,15 @@ function timeline(job) {
 
 function questionsCard(job) {
   return card("Questions", !job.final && h("span.muted.small", "The counts stay encrypted until the close"),
-    questionsOf(job).map((question) => h("div.question.stack.tight",
+    questionsOf(job.requested.spec).map((question) => h("div.question.stack.tight",
       h("div", h("h3", quoted(question.text || "Question")), h("p.muted.small", instruction(question))),
-      h("ul.choices", question.options.map((option) => h("li", quoted(option)))),
+      question.options.length > 0 && h("ul.choices", question.options.map((option) => h("li", quoted(option)))),
     )),
   );
 }
 
 function turnoutCard(job) {
-  const { turnout: { ballots = 0, weight, batches } = {}, requested: { spec } } = job;
+  const { turnout: { ballots = 0, weight, batches, groups = [] } = {}, requested: { spec } } = job;
   const voters = rollSizeOf(job);
   return card("Turnout", h("span.muted.small", percent(ballots, voters)),
     h("div.stack.tight",
@@ -83,6 +98,7 @@ function turnoutCard(job) {
       bar(ballots, voters),
     ),
     facts(["Total weight", number(weight)], ["Batches", number(batches)], ["Ballots needed to decrypt", number(spec.minBallots)]),
+    spec.groups && h("div", h("h3", "By group"), facts(...spec.groups.map((group, i) => [quoted(group), number(groups[i])]))),
   );
 }
 

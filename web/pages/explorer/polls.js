@@ -1,8 +1,8 @@
 // The front page: the polls that are live, and those that have ended.
 
-import { nameOf } from "/module/records.js";
+import { nameOf } from "../../module/records.js";
 import { fill, h, patch } from "../common/dom.js";
-import { number } from "../common/format.js";
+import { number } from "./format.js";
 import { ask, keepFresh, listAll, status } from "./live.js";
 import { heading, paged, pager, pollTable, searchBox, stages, tiles } from "./parts.js";
 
@@ -21,18 +21,28 @@ export function pollsPage(main) {
   }
 
   fill(main,
-    heading("Polls", "Each one draws its own committee, which decrypts the total and nothing else."),
+    heading("Secret ballots that anyone can check", "This is the public record of a Quorumglass network: its polls, their turnout and their results."),
+    introduction(),
     summary,
     h("section.card.stack", h("div.card-head", h("h2", "Live"), filters, searchBox("Find a live poll", view, draw)), list),
     h("section.card.stack", h("h2", "All polls, newest first"), history.element),
   );
   keepFresh(main, 2000, async () => {
-    const open = listAll("ListJobs", { openOnly: true, brief: true, limit: 500 }, "jobs", "before");
+    const open = listAll("ListJobs", { openOnly: true, listedOnly: true, brief: true, limit: 500 }, "jobs", "before");
     const [ledger, jobs] = await Promise.all([status(), open, history.refresh()]);
     live = jobs.sort((a, b) => a.requested.spec.closesMs - b.requested.spec.closesMs || a.id - b.id);
     patch(summary, summaryOf(ledger, live));
     draw();
   });
+}
+
+function introduction() {
+  const point = (title, ...text) => h("div", h("h2", title), h("p.muted", text));
+  return h("section.card.introduction",
+    point("Invited to vote?", "Open the link or QR code from your invitation. If you have voted, you can ", h("a", { href: "/vote" }, "look up your receipt"), "."),
+    point("No one holds the key", "Each ballot is encrypted on its voter's device. A committee of operators, drawn at random for each poll, decrypts only totals."),
+    point("Every step is signed", "Open a poll to see its result and check it. An organiser may leave a poll off these lists; that does not make it secret."),
+  );
 }
 
 function matches(job, { search, stage }) {
@@ -72,7 +82,7 @@ export function pollHistory(filter) {
 
   async function refresh() {
     const asked = cursors;
-    const { jobs = [], next } = await ask("ListJobs", { ...filter, brief: true, limit: rowsPerPage, before: asked.at(-1) });
+    const { jobs = [], next } = await ask("ListJobs", { ...filter, listedOnly: true, brief: true, limit: rowsPerPage, before: asked.at(-1) });
     if (asked !== cursors) return;
     const turnTo = (trail) => () => {
       cursors = trail;

@@ -1,98 +1,134 @@
-// One voter's way from the questions to the receipt.
+// One voter's way from the questions to the receipt. Until the ballot is cast, each step is an
+// entry in the browser's history, so that Back and a reload do what the voter expects.
 
-import { Refusal } from "/module/quorumglass.js";
-import { ballotForm } from "./form.js";
+import { pause } from "../../module/net/gateways.js";
+import { Refusal } from "../../module/quorumglass.js";
+import { answersOf, newDraft } from "../form/form.js";
 import { isFinal } from "./refusals.js";
 import * as screens from "./screens.js";
 import { Drawer, forgetPass } from "./storage.js";
 
 const retrying = { onRetry: screens.unreachable };
 
+/** How long the form waits to hear that the link has voted, once it could be shown. */
+const lookupWaitMs = 1000;
+
 export class Booth {
   #network;
   #voter;
   #pass;
   #drawer;
-  // Once a ballot has been cast, here or in another tab, there is no way back to the questions.
+  #poll;
+  #draft;
+  // Once a ballot has been cast, here or elsewhere, there is no way back to the questions.
   #isCast = false;
 
   /** Without a pass, a booth can still send a saved ballot and look up a receipt. */
   constructor(network, voter, pass) {
-    this.#network = network;
-    this.#voter = voter;
-    this.#pass = pass;
+    [this.#network, this.#voter, this.#pass] = [network, voter, pass];
     this.#drawer = new Drawer(network, voter);
-    this.#drawer.watch(this.#step(() => this.#resume()));
   }
 
-  enter = this.#step(async () => {
+  enter = this.#guarded(async () => {
+    const { poll, serial } = this.#voter;
+    // If this look-up fails or lies, casting will still find the earlier ballot.
+    const earlier = this.#pass && this.#network.findReceipt(poll, serial, { firstWord: true }).catch(() => null);
+    // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
+    if (this.#pass) this.#network.prepare();
+    this.#poll = await this.#network.poll(poll, retrying);
+    this.#drawer.watch(this.#guarded(() => this.#resume()));
     if (await this.#resume()) return;
-    const receipt = await this.#network.findReceipt(this.#voter.poll, this.#voter.serial, retrying);
-    if (receipt) return this.#finish(this.#pass ? "used" : "found", receipt);
-    if (!this.#pass) throw new Refusal("NoReceipt", "the ledger has no receipt for this serial");
 
-    let poll = await this.#network.poll(this.#voter.poll, retrying);
-    if (poll.stage === "Drawing" || poll.stage === "KeyGen") {
-      screens.aboutToOpen();
-      poll = await this.#network.open(poll.id);
+    if (this.#pass && (this.#poll.stage === "Drawing" || this.#poll.stage === "KeyGen")) {
+      screens.aboutToOpen(this.#poll);
+      this.#poll = await this.#network.open(poll);
     }
-    if (poll.failure) {
-      forgetPass();
-      return screens.failed(poll);
-    }
-    this.#voter = await poll.checkPass(this.#pass);
-    this.#ask(poll);
-    await poll.warmUp(this.#pass);
+    if (!this.#pass || this.#poll.stage !== "Voting") return this.#lookUp();
+
+    this.#voter = this.#poll.checkPass(this.#pass);
+    const noticed = earlier.then((receipt) => receipt && !this.#isCast && this.#finish("used", receipt));
+    await Promise.race([noticed, pause(lookupWaitMs)]);
+    this.#draft = this.#drawer.readDraft() ?? newDraft(this.#poll);
+    addEventListener("popstate", this.#showStep);
+    await this.#showStep();
+    // A prover that did not load is tried again for the real ballot.
+    await this.#poll.warmUp().catch(() => {});
   });
 
   /** Wraps an action so that whatever goes wrong ends in plain words. */
-  #step(action) {
-    return async (...args) => {
+  #guarded(action) {
+    return async () => {
       try {
-        await action(...args);
+        await action();
       } catch (error) {
-        if (this.#pass && isFinal(error.reason)) forgetPass();
-        screens.refused(error, this.#voter);
+        if (isFinal(error.reason)) this.#forget();
+        screens.refused(error, this.#poll);
       }
     };
+  }
+
+  /** For a voter who cannot vote now, but may have. */
+  async #lookUp() {
+    const receipt = await this.#network.findReceipt(this.#voter.poll, this.#voter.serial, retrying);
+    if (this.#poll.failure) {
+      this.#forget();
+      return screens.failed(this.#poll);
+    }
+    if (receipt) return this.#finish(this.#pass ? "used" : "found", receipt);
+    throw new Refusal(this.#pass ? "TooLate" : "NoReceipt", "the ledger has no receipt for this voter");
   }
 
   /** Carries on with what this device has cast already, and reports whether there is any. */
   async #resume() {
     if (this.#isCast) return true;
     const { ballot, receipt } = this.#drawer.read();
-    this.#isCast = Boolean(ballot || receipt);
-    if (receipt) this.#finish("counted", await this.#network.checkReceipt(receipt));
+    if (receipt) this.#finish("counted", this.#network.checkReceipt(receipt));
     else if (ballot) await this.#send(ballot, { isSaved: true, isEarlier: true });
     return this.#isCast;
   }
 
-  #ask(poll) {
+  /** Shows the step that the history is at. Every review is of a new ballot. */
+  #showStep = this.#guarded(async () => {
     if (this.#isCast) return;
-    const showForm = () => screens.questions(poll, this.#voter, form);
-    const form = ballotForm(poll.questions, this.#step(async (answers) => {
-      const ballot = await poll.makeBallot(this.#pass, answers);
-      if (this.#isCast) return;
-      screens.review(poll, answers, ballot, {
-        cast: this.#step(() => this.#cast(ballot)),
-        change: showForm,
-        challenge: this.#step(() => screens.challenged(poll, answers, ballot, ballot.challenge(), () => this.#ask(poll))),
+    const answers = history.state?.step > 0 && answersOf(this.#poll.questions, this.#draft);
+    if (!answers) return this.#ask();
+    const ballot = await this.#poll.makeBallot(this.#pass, answers);
+    const step = history.state?.step;
+    if (this.#isCast || !step) return;
+    const challenge = () => {
+      history.pushState({ step: step + 1 }, "");
+      screens.challenged(this.#poll, answers, ballot, ballot.challenge(), () => {
+        this.#draft = newDraft(this.#poll);
+        history.go(-step - 1);
       });
-    }));
-    showForm();
+    };
+    screens.review(this.#poll, answers, ballot, { cast: this.#guarded(() => this.#cast(ballot)), change: () => history.go(-step), challenge });
+  });
+
+  #ask() {
+    const onChange = () => this.#drawer.writeDraft(this.#draft);
+    const onSubmit = () => {
+      history.pushState({ step: (history.state?.step ?? 0) + 1 }, "");
+      return this.#showStep();
+    };
+    onChange();
+    screens.questions(this.#poll, this.#voter, this.#draft, { onChange, onSubmit });
   }
 
   async #cast(made) {
     // If two tabs pass this point together, the ledger picks one, and the other is told.
     if (await this.#resume()) return;
-    this.#isCast = true;
     const ballot = made.seal();
     await this.#send(ballot, { isSaved: this.#drawer.write({ ballot }), isEarlier: false });
   }
 
-  async #send(ballot, { isSaved, isEarlier }) {
+  async #send(ballot, circumstances) {
+    this.#isCast = true;
+    this.#drawer.dropDraft();
+    const onProgress = (state) => screens.sending(this.#poll, state, circumstances);
+    onProgress("sending");
     try {
-      const receipt = await this.#network.cast(ballot, { onRetry: screens.sending(isSaved, isEarlier) });
+      const receipt = await this.#network.cast(ballot, { onProgress });
       this.#drawer.write({ receipt: receipt.file });
       this.#finish("counted", receipt);
     } catch (error) {
@@ -103,7 +139,13 @@ export class Booth {
   }
 
   #finish(kind, receipt) {
+    this.#isCast = true;
+    this.#forget();
+    screens.receipt(kind, this.#poll, receipt);
+  }
+
+  #forget() {
     if (this.#pass) forgetPass();
-    screens.receipt(kind, receipt);
+    this.#drawer.dropDraft();
   }
 }

@@ -1,28 +1,33 @@
-import { connect, Refusal } from "/module/quorumglass.js";
+import { connect, readPass, Refusal } from "../../module/quorumglass.js";
 import { Booth } from "./booth.js";
+import { startFrame } from "./frame.js";
+import { preview } from "./preview.js";
 import * as screens from "./screens.js";
 import { addressOf, Drawer, forgetPass, readAddress } from "./storage.js";
 
+// The page came from the gateway, so it may as well bring the genesis, and save a request.
+const given = JSON.parse(document.getElementById("given").textContent);
+
 async function start() {
   const { voter, pass } = readAddress();
-  // This code came from the gateway, so a pinned id here would add nothing.
-  const network = await connect({ gateways: [location.origin], trustGateway: true, onRetry: screens.unreachable });
-  screens.footer(network);
+  const [loaded] = performance.getEntriesByType("navigation");
+  const roundTripMs = loaded && loaded.responseEnd - loaded.requestStart;
+  const network = await connect({ gateways: [location.origin], genesis: given.genesis, roundTripMs });
+  startFrame(network);
 
-  const holder = pass && (await holderOf(network, pass));
+  const holder = pass && holderOf(pass);
   if (!voter && !holder) return screens.lookUp(Drawer.voters(network));
   const address = addressOf(voter ?? holder);
-  history.replaceState(null, "", address);
+  history.replaceState(history.state, "", address);
   // The tab's pass may be for another voter than the one being looked up.
   const isHolder = holder && addressOf(holder) === address;
   await new Booth(network, voter ?? holder, isHolder ? pass : null).enter();
 }
 
-async function holderOf(network, pass) {
+function holderOf(pass) {
   try {
-    return await network.readPass(pass);
+    return readPass(pass);
   } catch (error) {
-    if (error.reason !== "Malformed") throw error;
     forgetPass();
     throw new Refusal("BadLink", error.message);
   }
@@ -31,4 +36,5 @@ async function holderOf(network, pass) {
 // Opening another voting link in this tab changes only the fragment.
 addEventListener("hashchange", () => location.reload());
 
-start().catch(screens.refused);
+if (given.preview) preview(given.preview);
+else start().catch(screens.refused);

@@ -1,9 +1,10 @@
-// What the voting page remembers. A pass can vote, so it stays in one tab's
-// session and no longer than it is needed. A sealed ballot and a receipt reveal
-// nothing of the vote, so they stay on the device, shared by its tabs. Answers
-// and openings are never stored.
+// What the voting page remembers. A pass can vote and a draft shows the answers, so they
+// stay in one tab's session and no longer than they are needed. A sealed ballot and a
+// receipt reveal nothing of the vote, so they stay on the device, shared by its tabs.
+// Openings are never stored.
 
 const passKey = "quorumglass/pass";
+const languageKey = "quorumglass/language";
 const addressPattern = /^(\d{1,15})\/(\d{1,9})$/;
 
 /** Storage throws when it is full or turned off. The page then makes do without. */
@@ -39,7 +40,15 @@ export function forgetPass() {
   attempt(() => sessionStorage.removeItem(passKey));
 }
 
-/** A Drawer holds one voter's {ballot} until it is answered, and then the {receipt}. */
+export function chosenLanguage() {
+  return attempt(() => localStorage.getItem(languageKey));
+}
+
+export function rememberLanguage(code) {
+  attempt(() => localStorage.setItem(languageKey, code));
+}
+
+/** A Drawer holds one voter's draft until it is cast, the {ballot} until that is answered, and then the {receipt}. */
 export class Drawer {
   #key;
 
@@ -55,6 +64,18 @@ export class Drawer {
 
   constructor(network, { poll, serial }) {
     this.#key = `${Drawer.#prefix(network)}${poll}/${serial}`;
+  }
+
+  readDraft() {
+    return attempt(() => JSON.parse(sessionStorage.getItem(this.#key)));
+  }
+
+  writeDraft(draft) {
+    attempt(() => sessionStorage.setItem(this.#key, JSON.stringify(draft)));
+  }
+
+  dropDraft() {
+    attempt(() => sessionStorage.removeItem(this.#key));
   }
 
   read() {

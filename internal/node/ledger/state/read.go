@@ -180,6 +180,8 @@ func listed(record *api.Job, request *api.ListJobsRequest) bool {
 		return false
 	case len(request.Operator) > 0 && !request.Entrusted && record.MemberNumber(request.Operator) == 0:
 		return false
+	case request.ListedOnly && record.Spec().GetUnlisted():
+		return false
 	default:
 		return len(request.Requester) == 0 || slices.Equal(record.Requested.Requester, request.Requester)
 	}

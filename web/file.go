@@ -1,0 +1,58 @@
+package web
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// contentTypes does not depend on the machine's own table, as package mime would.
+var contentTypes = map[string]string{
+	".html": "text/html; charset=utf-8",
+	".js":   "text/javascript; charset=utf-8",
+	".json": "application/json",
+}
+
+// A file is an answer that is ready to send.
+type file struct {
+	header        http.Header
+	plain, packed []byte
+}
+
+func newFile(data []byte, extension, caching, policy string) *file {
+	var packed bytes.Buffer
+	writer, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // the level is valid
+	writer.Write(data)                                              // a buffer cannot fail
+	writer.Close()
+	return &file{plain: data, packed: packed.Bytes(), header: http.Header{
+		"Content-Type":               {contentTypes[extension]},
+		"Content-Security-Policy":    {policy},
+		"X-Content-Type-Options":     {"nosniff"},
+		"Referrer-Policy":            {"no-referrer"},
+		"Cross-Origin-Opener-Policy": {"same-origin"},
+		"Cache-Control":              {caching},
+		"Etag":                       {fmt.Sprintf(`W/"%.8x"`, sha256.Sum256(data))},
+		"Vary":                       {"Accept-Encoding"},
+	}}
+}
+
+// ServeHTTP ignores errors in writing: they mean that the client has gone.
+func (f *file) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	maps.Copy(w.Header(), f.header.Clone())
+	if strings.Contains(r.Header.Get("If-None-Match"), f.header.Get("Etag")) {
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	body := f.plain
+	if strings.Contains(r.Header.Get("Accept-Encoding"), "gzip") {
+		w.Header().Set("Content-Encoding", "gzip")
+		body = f.packed
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.Write(body)
+}

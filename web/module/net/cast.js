@@ -1,0 +1,76 @@
+// Sees one ballot through to its receipt, as the policy says.
+
+import { termsOf } from "../crypto/ballot.js";
+import { decode } from "../log/wire.js";
+import { checked, Refusal } from "../refusal.js";
+import { drive } from "./drive.js";
+import { asRefusal, call, sendBallot } from "./gateways.js";
+import { Policy } from "./policy.js";
+
+/**
+ * Returns check(receipt) for the first receipt of the ballot's serial that passes, which may be
+ * another ballot's. onProgress is told "inLine" or "retrying" whenever that changes.
+ */
+export function cast(ballot, gateways, link, check, { signal, onProgress } = {}) {
+  const { poll, serial } = termsOf(ballot);
+  const policy = new Policy(poll, serial, gateways.length, { roundTrip: link.roundTrip, upload: link.uploadOf(ballot.length) });
+  const errors = new Map();
+  let [sendings, progress] = [0, undefined];
+
+  const hear = (gateway, error, now) => {
+    if (!(error instanceof Refusal)) throw error;
+    errors.set(gateway, error);
+    if (error.reason === "FalseAnswer") policy.lied(gateway, now);
+    else if (error.isSilence) policy.broke(gateway, now);
+    else policy.refused(gateway, now, error.reason);
+  };
+
+  const attempt = ({ gateway, isCopy }, driver) => async (hangUp, report) => {
+    const onInLine = () => report((now) => policy.inLine(gateway, now));
+    try {
+      driver.resolve(check(await receiptFrom(gateways[gateway], ballot, { isCopy, onInLine, signal: hangUp })));
+    } catch (error) {
+      report((now) => hear(gateway, error, now));
+    }
+  };
+
+  return drive((now, driver) => {
+    const { isDone, refusal, sends, wake } = policy.step(now);
+    if (isDone) return driver.reject(failureOf(refusal, errors));
+    sends.forEach((send) => driver.start(send.gateway, attempt(send, driver)));
+
+    // Asking a gateway to say "in line" again is no setback, so that stands until something fails.
+    sendings += sends.length;
+    const isTroubled = progress === "inLine" ? errors.size > 0 : sendings > 1;
+    const latest = policy.isInLine ? "inLine" : isTroubled ? "retrying" : progress;
+    if (latest !== progress) onProgress?.(latest);
+    progress = latest;
+    return wake;
+  }, signal);
+}
+
+/** Returns an unchecked receipt. A gateway that says that the pass has voted must show that ballot's. */
+async function receiptFrom(gateway, ballot, options) {
+  try {
+    const bytes = await sendBallot(gateway, ballot, options);
+    const { receipt, refusal } = checked(() => decode("CastResponse", bytes));
+    if (refusal) throw new Refusal(refusal.reason ?? "Unavailable", refusal.message ?? "");
+    if (!receipt) throw asRefusal(new Error("its answer broke off"), gateway);
+    return receipt;
+  } catch (error) {
+    if (error.reason !== "AlreadyVoted") throw error;
+  }
+  const { poll, serial } = termsOf(ballot);
+  try {
+    return (await call(gateway, "GetReceipt", { job: poll, serial }, options)).receipt;
+  } catch (error) {
+    throw error.reason === "NotFound" ? new Refusal("FalseAnswer", `it says that voter ${serial} has voted, and cannot show it`) : error;
+  }
+}
+
+function failureOf(refusal, errors) {
+  if (!refusal) return [...errors.values()].at(-1);
+  const said = errors.get(refusal.gateway);
+  if (said.reason === refusal.reason) return said;
+  return new Refusal(refusal.reason, "the ballot was in line, but its gateway was lost, and the others got it only after the close");
+}

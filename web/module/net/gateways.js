@@ -1,0 +1,119 @@
+// One call to one gateway, and what such calls show of the link. Nothing here checks an answer.
+
+import { concat } from "../bytes.js";
+import { Refusal } from "../refusal.js";
+
+const callTimeoutMs = 45_000;
+const largestAnswer = 16 << 20;
+/** The smallest answer that says anything of a link's speed. */
+const leastTimed = 8 << 10;
+/** How much slower a phone sends than it receives. */
+const uploadFactor = 2;
+
+const gatewayMethods = new Set(["GetBallots", "GetGenesis"]);
+
+/** Keeps the best that it has seen, since a slow answer may be the gateway's fault. */
+export class Link {
+  #roundTrip;
+  #msPerByte;
+
+  /** Zero until one has been measured. */
+  get roundTrip() {
+    return Math.round(this.#roundTrip ?? 0);
+  }
+
+  uploadOf(size) {
+    return Math.round(uploadFactor * (this.#msPerByte ?? 0) * size);
+  }
+
+  noteRoundTrip(ms) {
+    this.#roundTrip = Math.min(ms, this.#roundTrip ?? ms);
+  }
+
+  noteDownload(size, ms) {
+    if (size >= leastTimed) this.#msPerByte = Math.min(ms / size, this.#msPerByte ?? Infinity);
+  }
+}
+
+/** Calls one method of the JSON API, once. */
+export async function call(gateway, method, request = {}, { signal, link } = {}) {
+  const service = gatewayMethods.has(method) ? "GatewayService" : "LedgerService";
+  const attempt = new AbortController();
+  const abort = () => attempt.abort();
+  const timer = setTimeout(abort, callTimeoutMs);
+  signal?.addEventListener("abort", abort);
+  try {
+    const sent = performance.now();
+    const options = { headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: attempt.signal };
+    const response = await post(`${gateway}/quorumglass.v1.${service}/${method}`, options);
+    const began = performance.now();
+    link?.noteRoundTrip(began - sent);
+    if (!response.ok) throw await refusalIn(response);
+    const body = await bodyOf(response);
+    link?.noteDownload(Number(response.headers.get("Content-Length") ?? body.length), performance.now() - began);
+    return JSON.parse(new TextDecoder().decode(body));
+  } catch (error) {
+    throw asRefusal(error, gateway);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", abort);
+  }
+}
+
+/** Sends a ballot once, and returns the bytes of the gateway's CastResponse. */
+export async function sendBallot(gateway, ballot, { isCopy, onInLine, signal }) {
+  try {
+    const response = await post(`${gateway}/cast${isCopy ? "?copy" : ""}`, { body: ballot, signal });
+    if (!response.ok) throw await refusalIn(response);
+    if (response.status === 202) onInLine();
+    return await bodyOf(response);
+  } catch (error) {
+    throw asRefusal(error, gateway);
+  }
+}
+
+function post(url, options) {
+  return fetch(url, { method: "POST", credentials: "omit", ...options });
+}
+
+async function bodyOf(response) {
+  const [reader, parts] = [response.body.getReader(), []];
+  for (let size = 0; size <= largestAnswer; size += parts.at(-1).length) {
+    const { done, value } = await reader.read();
+    if (done) return concat(...parts);
+    parts.push(value);
+  }
+  await reader.cancel();
+  throw new Error("its answer is too long");
+}
+
+/** Whatever has no name, such as a proxy's error page, may pass. It is not the gateway's own word. */
+export function asRefusal(error, gateway) {
+  if (error instanceof Refusal) return error;
+  return Object.assign(new Refusal("Unavailable", `no answer from ${gateway}: ${error.message}`), { isSilence: true });
+}
+
+// The gateway's own errors begin with their reason; its protocol layer's have only a code.
+const reasonOfCode = { invalid_argument: "Malformed", resource_exhausted: "TooLarge" };
+
+async function refusalIn(response) {
+  const body = JSON.parse(new TextDecoder().decode(await bodyOf(response)));
+  const message = String(body.message ?? body.code);
+  const reason = body.details?.length > 0 ? /^(\w+): /.exec(message)?.[1] : reasonOfCode[body.code];
+  return reason ? new Refusal(reason, message) : new Error(message);
+}
+
+/** Waits, but no longer than until the signal aborts or a browser is back online. */
+export function pause(ms, signal) {
+  return new Promise((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      globalThis.removeEventListener?.("online", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, ms);
+    signal?.addEventListener("abort", wake);
+    globalThis.addEventListener?.("online", wake);
+  });
+}

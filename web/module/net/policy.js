@@ -1,0 +1,166 @@
+// Decides to which of a poll's gateways a ballot is sent, and when. It has no I/O or
+// clock. docs/casting.md specifies it, and the Go client's vectors check it.
+
+import { isRetryable } from "../refusal.js";
+import { Race, sooner } from "./race.js";
+
+const serialsPerGateway = 4096;
+/** How long a gateway has to say "in line", on a perfect link. */
+const leastPatienceMs = 400;
+/** How long a ballot is in line at only one gateway. */
+const receiptWaitMs = 1000;
+/** How long "in line" is believed: a gateway that lost its power closes no connection. */
+const renewAfterMs = 10_000;
+/** Adds one more gateway, in case those that say "in line" all lie. */
+const widenEveryMs = 30_000;
+/** Bounds a link's two measures, which a gateway can make worse. */
+const longestDelayMs = 4000;
+
+/** Returns the order in which a voter tries a poll's gateways, which are numbered from 0. */
+export function orderOf(poll, serial, gateways) {
+  const first = (poll + Math.floor(serial / serialsPerGateway)) % gateways;
+  const seed = mix(mix(poll) + serial);
+  const others = Array.from({ length: gateways }, (_, i) => i).filter((gateway) => gateway !== first);
+  return [first, ...others.sort((a, b) => mix(seed + a) - mix(seed + b))];
+}
+
+function mix(x) {
+  x = Math.imul(x ^ (x >>> 16), 0x85ebca6b);
+  x = Math.imul(x ^ (x >>> 13), 0xc2b2ae35);
+  return (x ^ (x >>> 16)) >>> 0;
+}
+
+/** Makes one of the two ways to say that the poll was sealed without the ballot. */
+const gistOf = (reason) => (reason === "NotCounted" ? "TooLate" : reason);
+
+/** Each attempt at a gateway has longer than the last, so that a link that is slower than was measured gets through. */
+const lengthened = (limit, attempt) => limit * Math.min(attempt.number, 6);
+
+/** Tell it what each gateway says, and take a step at first, after each such event, and when the last step says. */
+export class Policy {
+  #roundTrip;
+  #upload;
+  #race;
+  #attempts;
+  #firstInLine;
+  #refusals = [];
+  /** When there was last a reason to doubt a refusal, or the first one came. */
+  #hope;
+
+  constructor(poll, serial, gateways, { roundTrip, upload }) {
+    this.#roundTrip = Math.min(roundTrip, longestDelayMs);
+    this.#upload = Math.min(upload, longestDelayMs);
+    this.#race = new Race(orderOf(poll, serial, gateways));
+    this.#attempts = Array.from({ length: gateways }, () => ({ number: 0 }));
+  }
+
+  /** Whether some gateway has the ballot in line now, by its own word. */
+  get isInLine() {
+    return this.#race.has("answered");
+  }
+
+  inLine(gateway, now) {
+    const attempt = this.#attempts[gateway];
+    Object.assign(attempt, { isOpen: true, isInLine: true, expires: now + lengthened(renewAfterMs, attempt) });
+    this.#race.answered(gateway);
+    this.#firstInLine ??= now;
+  }
+
+  /** The attempt ended with no word from the gateway itself. */
+  broke(gateway, now) {
+    this.#end(gateway, now);
+    this.#race.failed(gateway, now);
+  }
+
+  refused(gateway, now, reason) {
+    if (isRetryable(reason) || this.#refusals.length === 0) this.#hope = now;
+    if (isRetryable(reason)) return this.broke(gateway, now);
+    this.#end(gateway, now);
+    this.#race.drop(gateway);
+    this.#refusals.push({ gateway, reason });
+  }
+
+  lied(gateway, now) {
+    this.#end(gateway, now);
+    this.#race.drop(gateway);
+  }
+
+  #end(gateway, now) {
+    if (this.#attempts[gateway].isInLine) this.#hope = now;
+    Object.assign(this.#attempts[gateway], { isOpen: false, isInLine: false });
+  }
+
+  /**
+   * Returns {sends: [{gateway, isCopy}], wake}. A send ends any earlier attempt at that gateway.
+   * Or it gives up, and returns {isDone, refusal: {gateway, reason}}, with no refusal if all have lied.
+   */
+  step(now) {
+    const refusal = this.#verdict(now);
+    if (refusal || this.#race.left === 0) return { isDone: true, refusal };
+
+    const sends = [];
+    this.#attempts.forEach(({ isOpen, isInLine, expires }, gateway) => {
+      if (!isOpen || now < expires) return;
+      if (!isInLine) return this.broke(gateway, now);
+      this.#end(gateway, now);
+      this.#race.asked(gateway, now + this.#patience());
+      sends.push(this.#send(gateway, now));
+    });
+    const { places, rises } = this.#places(now);
+    for (;;) {
+      const gateway = this.#race.next(now, places, this.#patience());
+      if (gateway === undefined) break;
+      sends.push(this.#send(gateway, now));
+    }
+    const expiries = this.#attempts.filter(({ isOpen }) => isOpen).map(({ expires }) => expires);
+    const givesUp = this.#refusals.length > 0 ? this.#hope + this.#silence() : Infinity;
+    return { sends, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
+  }
+
+  #send(gateway, now) {
+    const isCopy = this.#attempts.some((attempt) => attempt.isInLine && !attempt.isCopy);
+    const attempt = { number: this.#attempts[gateway].number + 1, isOpen: true, isCopy };
+    this.#attempts[gateway] = { ...attempt, expires: now + lengthened(this.#silence(), attempt) };
+    return { gateway, isCopy };
+  }
+
+  #base() {
+    return leastPatienceMs + 2 * this.#roundTrip + this.#upload;
+  }
+
+  /** The next upload will share the link with those that have not been answered. */
+  #patience() {
+    return this.#base() + this.#upload * this.#attempts.filter(({ isOpen, isInLine }) => isOpen && !isInLine).length;
+  }
+
+  /** How long it takes to conclude that a gateway cannot be reached. */
+  #silence() {
+    return 10 * this.#base();
+  }
+
+  /** At how many gateways the ballot should be in line, and when that will rise. */
+  #places(now) {
+    const second = (this.#firstInLine ?? Infinity) + receiptWaitMs + 2 * this.#roundTrip;
+    if (now < second) return { places: 1, rises: second };
+    const more = Math.floor((now - second) / widenEveryMs);
+    return { places: 2 + more, rises: second + (more + 1) * widenEveryMs };
+  }
+
+  /** No refusal can be proved, so it takes two gateways that agree, or one when no other has shown a sign of life. */
+  #verdict(now) {
+    if (this.#refusals.length === 0) return undefined;
+    const hasWaited = now >= this.#hope + this.#silence();
+    const gists = this.#refusals.map(({ reason }) => gistOf(reason));
+    const repeated = gists.find((gist, i) => gists.indexOf(gist) < i);
+    if (repeated && (!this.isInLine || hasWaited)) return this.#best(repeated);
+    const isAlone = !this.isInLine && hasWaited && this.#attempts.every(({ number }) => number > 0);
+    return this.#race.left === 0 || isAlone ? this.#best(gists[0]) : undefined;
+  }
+
+  /** A ballot that was ever in line was not late, even if the gateway that had it is no longer there to say so. */
+  #best(gist) {
+    const firstWith = (wanted) => this.#refusals.find(({ reason }) => reason === wanted);
+    if (gist !== "TooLate") return firstWith(gist);
+    return firstWith("NotCounted") ?? { ...firstWith(gist), reason: this.#firstInLine === undefined ? gist : "NotCounted" };
+  }
+}

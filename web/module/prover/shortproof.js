@@ -1,0 +1,142 @@
+// The prover's side of the short proof: "I know x such that every entry of
+// z = B·x + c is -1, 0 or 1". Names and step numbers are those of docs/cryptography.md.
+
+import { concat, viewOf } from "../bytes.js";
+import { taggedHash, tags } from "../crypto/chain.js";
+import { commit, pathOf } from "./commitment.js";
+import { eqTable, minus, one, table, theta, times } from "./extension.js";
+import { add, addDot, addScaled, cut, pack, powersOf, vector } from "./field.js";
+import { pointOf } from "./ntt.js";
+import { drawFrom } from "./stream.js";
+import { sumcheck } from "./sumcheck.js";
+
+// The most committed entries, and then L, S, T, η and G.
+const parameters = {
+  standard: [[2304, 32, 4096, 20, 11, 12], [3072, 39, 4096, 21, 12, 12], [16384, 47, 4096, 22, 13, 12]],
+  toy: [[16384, 32, 512, 9, 5, 8]],
+};
+
+function shapeOf(profile, committed, checked) {
+  const [, rowLength, points, queries, folds, grindBits] = parameters[profile].find(([most]) => committed <= most);
+  const rounds = 32 - Math.clz32(checked - 1);
+  const padLength = 3 * (3 * rounds + 4);
+  const dataRows = Math.ceil((committed + padLength) / rowLength);
+  return { committed, checked, rowLength, points, queries, folds, grindBits, rounds, padLength, dataRows, polyLength: rowLength + queries + 1 };
+}
+
+/**
+ * Returns the proof, in which x is the front of z. The statement's chain has absorbed
+ * all that determines B and c, and its transpose(target, r) writes Bᵀr.
+ * The random stream must be secret, and must never serve two different proofs.
+ */
+export function prove(profile, { committed, chain, transpose }, z, random) {
+  const shape = shapeOf(profile, committed, z.length);
+  const proof = [];
+  const sendBytes = (bytes) => {
+    proof.push(bytes);
+    chain.absorb(bytes);
+  };
+  const send = (elements) => sendBytes(pack(elements));
+  const drawMany = (count) => cut(drawFrom(chain).elements(vector(3 * count)), ...Array(count).fill(3));
+
+  const rows = fillRows(shape, z.subarray(0, committed), random);
+  const folded = [...rows.data, ...rows.m1, ...rows.m0];
+  const tree = commit([...folded, ...rows.foldMasks], shape.points);
+  chain.absorbNumbers(committed, z.length, shape.rowLength, shape.points, shape.queries, shape.folds, shape.grindBits);
+  sendBytes(tree.at(-1));
+
+  send(fold(folded, rows.foldMasks, drawFrom(chain)));
+
+  const tau = drawMany(shape.rounds);
+  const rho = sumcheck(z, tau, rows.pads, { send, draw: () => drawMany(1)[0] });
+
+  send(linearTests(shape, rows, linearWeights(shape, transpose, tau, rho, drawMany(2))));
+
+  sendBytes(grind(chain, shape.grindBits));
+  const columns = drawFrom(chain).distinct(shape.queries, shape.points);
+  return concat(...proof, pack(open(shape, [...rows.data, ...rows.m1], columns)), pathOf(tree, columns));
+}
+
+/** Steps 1 and 2. */
+function fillRows({ dataRows, rowLength, polyLength, padLength, folds }, x, random) {
+  const all = vector(dataRows * rowLength);
+  all.set(x);
+  const pads = random.elements(all.subarray(x.length, x.length + padLength));
+  const data = cut(all, ...Array(dataRows).fill(rowLength)).map((low) => {
+    const row = vector(polyLength);
+    row.set(low);
+    random.elements(row.subarray(rowLength));
+    return row;
+  });
+  const [m1, m0, foldMasks] = [3, 3, folds].map((count) => Array.from({ length: count }, () => random.elements(vector(polyLength))));
+  // The masks must add nothing to coefficient L - 1 of F_c, which is y_c.
+  m0.forEach((row, c) => (row[rowLength - 1] = -m1[c][0]));
+  return { pads, data, m1, m0, foldMasks };
+}
+
+/** Step 4. */
+function fold(rows, masks, stream) {
+  const length = masks[0].length;
+  const folds = vector(masks.length * length);
+  masks.forEach((mask, d) => {
+    folds.set(mask, d * length);
+    stream.elements(vector(rows.length)).forEach((gamma, i) => addScaled(folds, rows[i], gamma, d * length));
+  });
+  return folds;
+}
+
+/** Step 7. Returns V: for each part of the extension, a weight on everything that is committed. */
+function linearWeights({ committed, checked, dataRows, rowLength }, transpose, tau, rho, [lambda1, lambda2]) {
+  const weights = table(dataRows * rowLength);
+  eqTable(lambda1, rho, checked).forEach((plane, c) => transpose(weights[c].subarray(0, committed), plane));
+
+  let at = committed;
+  const weighNext = (weight) => {
+    for (const end = at + 3; at < end; at++, weight = times(weight, theta)) {
+      weights.forEach((plane, c) => (plane[at] = weight[c]));
+    }
+  };
+  rho.forEach((point, round) => {
+    const degree = round === rho.length - 1 ? 6 : 3;
+    for (let d = 1, raised = times(lambda2, point); d <= degree; d++, raised = times(raised, point)) {
+      weighNext(minus(raised, times(lambda2, tau[round])));
+    }
+  });
+  weighNext(times(times(lambda1, rho.at(-1)), minus(one, rho.at(-1))));
+  return weights;
+}
+
+/** Step 8. Returns each F_c without coefficient L - 1, which the verifier knows. */
+function linearTests({ rowLength, polyLength }, { data, m1, m0 }, weights) {
+  const middle = rowLength - 1;
+  const sent = polyLength + middle - 1;
+  const tests = vector(3 * sent);
+  weights.forEach((plane, c) => {
+    const test = add(vector(sent + 1), m0[c]);
+    add(test.subarray(middle), m1[c]);
+    data.forEach((row, i) => {
+      for (let h = 0; h < rowLength; h++) addScaled(test, row, plane[i * rowLength + h], middle - h);
+    });
+    tests.set(test.copyWithin(middle, middle + 1).subarray(0, sent), c * sent);
+  });
+  return tests;
+}
+
+/** Returns the least nonce after which the chain would begin with so many zero bits. */
+function grind({ digest }, bits) {
+  const nonce = new Uint8Array(4);
+  for (let n = 0; ; n++) {
+    viewOf(nonce).setUint32(0, n, true);
+    if (viewOf(taggedHash(tags.absorb, digest, nonce)).getUint32(0) >>> (32 - bits) === 0) return nonce;
+  }
+}
+
+/** The end of step 9. */
+function open({ points, polyLength }, rows, columns) {
+  const entries = vector(columns.length * rows.length);
+  columns.forEach((column, j) => {
+    const powers = powersOf(pointOf(points, column), polyLength);
+    rows.forEach((row, i) => addDot(entries, j * rows.length + i, row, powers));
+  });
+  return entries;
+}

@@ -1,0 +1,55 @@
+// Lays a poll's counters out over slots, the coefficients of c0, as the ledger did
+// when it admitted the poll. All of this is public, so it can use BigInt.
+
+import { boundsOf } from "../crypto/question.js";
+import { Refusal } from "../refusal.js";
+import { q as modulus, reduce } from "./field.js";
+
+export const profiles = { standard: { degree: 2048, mostSlots: 256 }, toy: { degree: 256, mostSlots: 128 } };
+
+const q = BigInt(modulus);
+const voteNoise = 3280n;
+const smudgingTerms = 16n;
+
+const least = (a, b) => (a < b ? a : b);
+
+/** A total from 0 to most. Its slot i holds Δ·Pⁱ times it, and room is the noise that a slot can bear. */
+function counterOf(most, slots) {
+  const delta = q / (most + 1n);
+  if (slots === 1n) return { most, slots, delta, base: 1n, room: (delta - 1n) / 2n };
+  let base = BigInt(Math.floor(Number(most) ** (1 / Number(slots)))) - 1n;
+  while (base ** slots <= most) base++;
+  const room = least((least(delta * base ** (slots - 1n), q) - 1n) / 2n, (q - 1n) / (2n * (base + 1n)));
+  return { most, slots, delta, base, room };
+}
+
+function hidesKey({ profile, threshold, maxBallots }, room, slots) {
+  const [degree, t, ballots] = [profiles[profile].degree, threshold, maxBallots].map(BigInt);
+  const spare = room - least(room, ballots * (2n * degree * t + voteNoise));
+  const beta = (spare / (smudgingTerms * t)) * smudgingTerms;
+  return beta ** 2n >= 4096n * degree * BigInt(Math.max(slots, 16)) * ballots ** 2n;
+}
+
+/** Gives each counter one slot, and then more to those with the least room, until there is enough. */
+function admit(job) {
+  let counters = job.questions.flatMap(boundsOf).map((bound) => counterOf(BigInt(job.maxWeight) * BigInt(bound), 1n));
+  for (;;) {
+    const slots = (1 + job.groups) * counters.reduce((sum, counter) => sum + Number(counter.slots), 0);
+    if (slots > profiles[job.profile].mostSlots) throw new Refusal("FalseAnswer", "no ballot can hold this poll");
+    const room = counters.map((counter) => counter.room).reduce(least);
+    if (hidesKey(job, room, slots)) return counters;
+    counters = counters.map((counter) => (counter.room === room ? counterOf(counter.most, counter.slots + 1n) : counter));
+  }
+}
+
+/**
+ * Returns {counter, scale} for each slot: what multiplies that counter's value there, for
+ * one voter. The first block is everyone's. In those of the other groups the scale is zero.
+ */
+export function slotsOf(job, { weight, group }) {
+  const block = admit(job).flatMap(({ slots, delta, base }, counter) =>
+    Array.from({ length: Number(slots) }, (_, i) => ({ counter, scale: reduce(Number((BigInt(weight) * delta * base ** BigInt(i)) % q)) })),
+  );
+  const empty = block.map(({ counter }) => ({ counter, scale: 0 }));
+  return [block, ...Array.from({ length: job.groups }, (_, other) => (other === group ? block : empty))].flat();
+}

@@ -1,0 +1,45 @@
+// Reads from a poll's seal, and its gateways' notes, the signs that voters who came in time were not counted.
+
+const lastMinuteMs = 60_000;
+/** Ample time for a running gateway to hear of a poll's key. */
+const keyNewsMs = 10_000;
+
+/** Returns {url, ending, release, leftInLine} for each gateway. The ending is "released", "lapsed" or "held". */
+export function holdsOf({ requested, sealed, notes = [] }) {
+  return (sealed?.holds ?? []).map(({ release, lapses }, i) => {
+    const note = notes.find(({ gateway = 0 }) => gateway === i);
+    const ending = release ? "released" : lapses?.length > 0 ? "lapsed" : "held";
+    return { url: requested.gateways[i].url, ending, release, leftInLine: note && (note.ballots ?? 0) };
+  });
+}
+
+export function shutOutOf(job) {
+  const { closesMs, opensMs = 0 } = job.requested.spec;
+  const neededSince = Math.max(closesMs - lastMinuteMs, opensMs, Number(job.keyed.timeMs) + keyNewsMs);
+  const holds = holdsOf(job);
+  const [released, others] = [holds.filter(({ release }) => release), holds.filter(({ release }) => !release)];
+  const list = (name, chosen) => chosen.length > 0 && { [name]: chosen.map(({ url }) => url) };
+  return {
+    cut_short: job.sealed?.cutShort ?? false,
+    ...list("held", others.filter(({ ending }) => ending === "held")),
+    ...list("lapsed", others.filter(({ ending }) => ending === "lapsed")),
+    left_in_line: others.reduce((sum, { leftInLine = 0 }) => sum + leftInLine, 0),
+    ...list("unknown", others.filter(({ leftInLine }) => leftInLine === undefined)),
+    turned_away: released.reduce((sum, { release }) => sum + (release.turnedAway ?? 0), 0),
+    unserved: holds.length > 0 && released.every(({ release }) => Number(release.servingSinceMs ?? 0) > neededSince),
+  };
+}
+
+/** Tells the signs to a reader, if voters may have been shut out. One silent gateway is no sign, since a voter who waits is in line at two. */
+export function shutOutSentences({ cut_short: isCutShort, held, lapsed, left_in_line: left, unknown, turned_away: turnedAway, unserved }) {
+  if (!(isCutShort || left > 0 || turnedAway > 0 || unserved)) return [];
+  return [
+    "Voters who came in time may have been shut out.",
+    held && `Time ran out before these gateways had released the poll: ${held.join(", ")}.`,
+    lapsed && `These gateways were silent at the close: ${lapsed.join(", ")}.`,
+    left > 0 && `Ballots left in line, by the gateways' own counts: ${left}. A ballot may be in two lines.`,
+    unknown && `It is not known how many were left in line at ${unknown.join(", ")}.`,
+    turnedAway > 0 && `Ballots turned away by a full line, which their voters may have sent again: ${turnedAway}.`,
+    unserved && "No gateway says that it was running throughout the last minute.",
+  ].filter(Boolean);
+}

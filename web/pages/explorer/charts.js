@@ -1,0 +1,113 @@
+// One question's result, drawn as its kind asks.
+
+import { sum } from "../../module/crypto/question.js";
+import { h, quoted } from "../common/dom.js";
+import { count, decimal, number, percent } from "./format.js";
+import { bar } from "./parts.js";
+
+/** The options, and then the blank votes as if they were one. */
+export function rowsOf({ options, blank }) {
+  return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
+}
+
+/** By how many votes the first leads the second, in a question that is decided by counting votes. */
+export function marginOf({ kind, options }) {
+  if (options.length < 2) return undefined;
+  if (kind === "ranking") {
+    const first = options.findIndex(({ place }) => place === 1);
+    const leads = options.map(({ beats }, other) => (other === first ? Infinity : options[first].beats[other] - beats[first]));
+    return Math.min(...leads.map(Math.abs));
+  }
+  const [first, second] = options.map(({ total }) => total).sort((a, b) => b - a);
+  return kind === "pick" ? first - second : undefined;
+}
+
+export function chart(question, weight) {
+  const [note, ...contents] = kinds[question.kind](question, weight);
+  return h("div.question.stack", h("div", h("h3", quoted(question.text || "Question")), h("p.muted.small", note)), contents);
+}
+
+/** describe(row) returns [figure, note, part of the whole]. The leaders' bars are the bright ones. */
+function bars(question, describe, rows = rowsOf(question)) {
+  const best = Math.max(...question.options.map(({ total }) => total));
+  return h("ul.chart", rows.map((row) => {
+    const [figure, note, part] = describe(row);
+    const leads = row.place ? row.place === 1 : row.total === best && !row.isBlank;
+    return line(row, figure, note, bar(part, 1, leads ? ".tall" : ".tall.quiet"));
+  }));
+}
+
+function line({ option }, figure, note, picture) {
+  return h("li", h("span", quoted(option || "Everybody's answers")), h("span.muted", note), h("strong", figure), picture);
+}
+
+const largest = (question) => Math.max(1, ...question.options.map(({ total }) => Math.abs(total)));
+
+function spreadOf({ answered, median, variance }, weight) {
+  return [
+    median !== undefined && `median ${decimal(median)}`,
+    variance !== undefined && `standard deviation ${decimal(Math.sqrt(variance))}`,
+    answered < weight && `${number(answered)} of ${number(weight)} answered`,
+  ].filter(Boolean).join(" · ");
+}
+
+const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
+
+function pick(question, weight) {
+  const margin = marginOf(question);
+  const note = margin === 0 ? "The first two are tied." : margin && `The first leads by ${count(margin, "vote")}.`;
+  return [note, bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
+}
+
+function scale({ options, steps }, weight) {
+  const shade = (step) => ({ "--shade": (step / (steps.length - 1)).toFixed(3) });
+  const spread = ({ counts }) => h("div.spread", counts.map((part, step) => part > 0 && h("div", { "--part": part, ...shade(step) })));
+  return [
+    "The mean, and how the answers were spread.",
+    h("ul.chart", options.map((row) => line(row, meanOf(row), "", [spread(row), h("span.muted.under", spreadOf(row, weight))]))),
+    matrix("How many gave each answer", steps.map((name, step) => h("span.swatch", shade(step), quoted(name))), options, ({ counts }, step) => number(counts[step])),
+  ];
+}
+
+function amount({ options }, weight) {
+  const under = (row) => h("span.muted.under", [`total ${number(row.total)}`, spreadOf(row, weight)].filter(Boolean).join(" · "));
+  return ["The mean of the numbers given.", h("ul.chart", options.map((row) => line(row, meanOf(row), "", under(row))))];
+}
+
+function budget(question) {
+  const whole = sum(question.options.map(({ total }) => total));
+  return ["Each one's part of all that was shared out.", bars(question, (row) => [percent(row.total, whole), `mean ${meanOf(row)}`, row.total / (whole || 1)])];
+}
+
+function quadratic(question) {
+  const signed = (total) => (total > 0 ? `+${number(total)}` : number(total).replace("-", "−"));
+  const sides = ({ total }) => h("div.sides", bar(Math.max(0, -total), largest(question), ".tall.against"), bar(Math.max(0, total), largest(question), ".tall"));
+  return ["Votes for, less votes against.", h("ul.chart", question.options.map((row) => line(row, signed(row.total), "", sides(row))))];
+}
+
+function ranking(question) {
+  const { kind, options, winners } = question;
+  const inOrder = [...options.keys()].sort((a, b) => options[a].place - options[b].place);
+  const rows = inOrder.map((i) => options[i]);
+  const method = kind === "ranking" ? "by Schulze's method" : "by Borda count";
+  const duel = (row, column) => {
+    const [other, own] = [inOrder[column], options.indexOf(row)];
+    if (other === own) return "–";
+    return row.beats[other] > options[other].beats[own] ? h("strong", number(row.beats[other])) : h("span.muted", number(row.beats[other]));
+  };
+  return [
+    [winners.length > 1 ? `Tied first ${method}: ` : `The winner ${method}: `, winners.map((name, i) => [i > 0 && ", ", quoted(name)]), "."],
+    bars(question, ({ place, total }) => [`No. ${place}`, count(total, "Borda point"), total / largest(question)], rows),
+    kind === "ranking" && matrix("How many put each row above each column", rows.map(({ option }) => quoted(option)), rows, duel),
+  ];
+}
+
+function matrix(caption, columns, rows, cell) {
+  return h("div.scrolls", { tabindex: "0", role: "group", "aria-label": caption }, h("table.matrix",
+    h("caption.muted.small", caption),
+    h("thead", h("tr", h("td"), columns.map((title) => h("th.end", { scope: "col" }, title)))),
+    h("tbody", rows.map((row) => h("tr", h("th", { scope: "row" }, quoted(row.option || "Answers")), columns.map((_, i) => h("td.end", cell(row, i)))))),
+  ));
+}
+
+const kinds = { pick, scale, number: amount, budget, quadratic, ranking, borda: ranking };

@@ -1,0 +1,19 @@
+// What the explorer says of polls.
+
+export function titleOf(id, title) {
+  return title || `Poll ${id}`;
+}
+
+const failures = {
+  RandomnessTimeout: "The public randomness for drawing its committee did not arrive in time.",
+  NotEnoughOperators: "The network had too few operators to form its committee.",
+  KeyGenTimeout: "Too few members of its committee helped to make the key in time.",
+  TooFewBallots: "Too few people voted to keep each vote secret, so nothing was decrypted.",
+  DecryptionTimeout: "Too few members of its committee helped to decrypt the total in time.",
+  Cancelled: "Its organiser cancelled it before anybody had voted.",
+  LedgerUnavailable: "The network's ledger was down for too long. No member is to blame.",
+};
+
+export function explainFailure(name) {
+  return failures[name] ?? `The reason given is ${name}.`;
+}

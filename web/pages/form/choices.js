@@ -1,0 +1,94 @@
+// Picks and scales, as ordinary radio buttons and checkboxes.
+
+import { noAnswer } from "../../module/crypto/question.js";
+import { h, quoted } from "../common/dom.js";
+import { say, sayNumber } from "../common/say.js";
+import { number } from "./amounts.js";
+import { blankValues, valueLines, valuesInRange } from "./values.js";
+
+export const pick = {
+  instruction({ options, min, max }) {
+    if (max === 1) return say(min === 1 ? "pick.one" : "pick.oneOrNone");
+    if (min === max) return say("pick.exactly", { max });
+    if (max === options.length) return say(min === 0 ? "pick.any" : "pick.atLeast", { min });
+    return say(min === 0 ? "pick.upTo" : "pick.between", { min, max });
+  },
+
+  blank: () => ({ picked: [] }),
+
+  controls({ options, min, max }, entry, name, changed) {
+    const type = max === 1 ? "radio" : "checkbox";
+    const onchange = () => {
+      entry.picked = [...list.querySelectorAll(":checked")].map((input) => Number(input.value));
+      changed();
+    };
+    const option = (value, label) => h("label.option", h("input", { type, name, value, checked: entry.picked.includes(value) }), label);
+    const list = h("div.stack.tight", { onchange },
+      entry.order.map((i) => option(i, quoted(options[i]))),
+      // A radio button cannot be unticked.
+      type === "radio" && min === 0 && option(noAnswer, h("span.muted", say("pick.blank"))),
+    );
+    return list;
+  },
+
+  answer: (_, { picked }) => picked.filter((option) => option !== noAnswer).sort((a, b) => a - b),
+
+  complaint(question, entry) {
+    const [given, { min, max }] = [pick.answer(question, entry).length, question];
+    if (given > max) return { text: say("pick.tooMany", { given, max }), isUrgent: true };
+    return given < min && { text: given === 0 ? say("form.unanswered") : say("pick.tooFew", { min }) };
+  },
+
+  lines: ({ options }, picked) => (picked.length > 0 ? picked.map((i) => h("b", quoted(options[i]))) : [say("pick.leftBlank")]),
+};
+
+/** A scale with more steps than this is typed. */
+const mostButtons = 21;
+const isTyped = ({ min, max }) => max - min >= mostButtons;
+
+export const scale = {
+  instruction: ({ min, max, optional }) => say("scale.rate", { min, max }) + (optional ? ` ${say("form.optional")}` : ""),
+
+  blank: blankValues,
+
+  controls(question, entry, name, changed) {
+    if (isTyped(question)) return [ends(question), number.controls(question, entry, name, changed)];
+    return entry.order.map((i) => {
+      const onchange = (event) => {
+        entry.values[i] = event.target.value;
+        changed();
+      };
+      const radio = (value) => h("input", { type: "radio", name: `${name}-${i}`, value, checked: entry.values[i] === String(value) });
+      const contents = [steps(question, radio), question.optional && h("label.option", radio(" "), h("span.muted", say("form.noAnswer")))];
+      if (question.options.length === 0) return h("div.scale", { onchange }, contents);
+      return h("fieldset.scale", { onchange }, h("legend", quoted(question.options[i])), contents);
+    });
+  },
+
+  answer: valuesInRange,
+
+  complaint(question, entry) {
+    if (isTyped(question)) return number.complaint(question, entry);
+    const missing = valuesInRange(question, entry).filter(Number.isNaN).length;
+    return missing > 0 && { text: entry.values.length > 1 ? say("scale.missing", { missing }) : say("form.unanswered") };
+  },
+
+  lines: (question, answer) => valueLines(question, answer, (value) => (value === noAnswer ? say("form.noAnswer") : stepName(question, value))),
+};
+
+function stepName({ min, labels }, value) {
+  return labels[value - min] ? [sayNumber(value), " · ", quoted(labels[value - min])] : sayNumber(value);
+}
+
+/** Steps that have names between the ends are a list. Otherwise they are a row. */
+function steps(question, radio) {
+  const { min, max, labels } = question;
+  const values = Array.from({ length: max - min + 1 }, (_, step) => min + step);
+  if (labels.slice(1, -1).some(Boolean)) return values.map((value) => h("label.option", radio(value), h("span", stepName(question, value))));
+  const step = (value) => h("label", radio(value), h("span.step", sayNumber(value), h("span.unseen", ` ${labels[value - min] ?? ""}`)));
+  return [h("div.steps", { "--columns": Math.ceil(values.length / Math.ceil(values.length / 7)) }, values.map(step)), ends(question)];
+}
+
+function ends(question) {
+  return question.labels.some(Boolean) && h("p.ends.muted.small", [question.min, question.max].map((value) => h("span", stepName(question, value))));
+}

@@ -1,0 +1,89 @@
+// A poll's questions as a form. It knows nothing of ballots or networks, so it can show a draft poll too.
+//
+// What the voter has done is a draft: plain JSON, with one entry for each question. An
+// entry has the order in which its options are shown, and whatever its kind keeps there.
+
+import { shapeOf } from "../../module/crypto/question.js";
+import { h, quoted } from "../common/dom.js";
+import { say } from "../common/say.js";
+import { budget, number, quadratic } from "./amounts.js";
+import { pick, scale } from "./choices.js";
+import { ranking } from "./ranking.js";
+
+/**
+ * Each kind has instruction(question); blank(question), which is an entry but for its order;
+ * controls(question, entry, name, changed); answer(question, entry); lines(question, answer), which
+ * repeats that in words; and complaint(question, entry), which is {text, isUrgent} or nothing.
+ */
+const kinds = { pick, scale, number, budget, quadratic, ranking, borda: ranking };
+
+export function instruction(question) {
+  return kinds[question.kind].instruction(question);
+}
+
+export function newDraft({ questions, shuffle }) {
+  return questions.map((question) => {
+    const lots = crypto.getRandomValues(new Uint32Array(shapeOf(question).options));
+    const order = [...lots.keys()];
+    return { order: shuffle ? order.sort((a, b) => lots[a] - lots[b]) : order, ...kinds[question.kind].blank(question) };
+  });
+}
+
+/** Returns the draft's answers, or null unless every one is legal. */
+export function answersOf(questions, draft) {
+  const isWrong = questions.some((question, i) => kinds[question.kind].complaint(question, draft[i]));
+  return isWrong ? null : questions.map((question, i) => kinds[question.kind].answer(question, draft[i]));
+}
+
+/** Returns a form that edits the draft. It calls onSubmit once every question has a legal answer. */
+export function ballotForm(questions, draft, { onChange, onSubmit }, ...ending) {
+  const fields = questions.map((question, i) => questionField(question, draft[i], `q${i}`, onChange));
+  const onsubmit = (event) => {
+    event.preventDefault();
+    const wrong = fields.filter((field) => !field.check());
+    if (wrong.length > 0) wrong[0].focus();
+    else onSubmit();
+  };
+  // With autocomplete on, a browser would keep the answers for good.
+  return h("form.stack", { onsubmit, autocomplete: "off", novalidate: true }, fields.map((field) => field.element), ending);
+}
+
+function questionField(question, entry, name, onChange) {
+  const kind = kinds[question.kind];
+  const problem = h("p.problem", { id: `${name}-problem`, role: "alert" });
+  const check = () => {
+    const text = kind.complaint(question, entry)?.text ?? "";
+    if (problem.textContent !== text) problem.textContent = text;
+    element.classList.toggle("unanswered", text !== "");
+    return text === "";
+  };
+  // Too much is worth saying at once; too little, only once the voter has tried to go on.
+  const changed = () => {
+    onChange();
+    if (problem.textContent || kind.complaint(question, entry)?.isUrgent) check();
+  };
+  const element = h("fieldset.card.stack.tight", { id: name, "aria-describedby": `${name}-hint ${name}-problem` },
+    h("legend", titleOf(question)),
+    question.description && h("p.description", { dir: "auto" }, question.description),
+    h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
+    problem,
+    kind.controls(question, entry, name, changed),
+  );
+  const focus = () => {
+    element.scrollIntoView();
+    element.querySelector("input, button").focus({ preventScroll: true });
+  };
+  return { element, check, focus };
+}
+
+function titleOf(question) {
+  return quoted(question.text || say("form.yourAnswer"));
+}
+
+/** Repeats the voter's answers in words. */
+export function answerList(questions, answers) {
+  return h("dl.answers", questions.map((question, i) => [
+    h("dt", titleOf(question)),
+    kinds[question.kind].lines(question, answers[i]).map((line) => h("dd", line)),
+  ]));
+}

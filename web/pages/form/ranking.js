@@ -1,0 +1,100 @@
+// A ranking, made with buttons alone, so that a finger, a keyboard and a screen reader all do the same thing.
+// An entry lists the ranked options from the top, and says of each place in that list whether it ties with the one above.
+
+import { noAnswer } from "../../module/crypto/question.js";
+import { fill, h, quoted } from "../common/dom.js";
+import { say, sayNumber } from "../common/say.js";
+
+export const ranking = {
+  instruction: ({ ties }) => say(ties ? "ranking.some" : "ranking.all"),
+
+  blank: () => ({ ranked: [], tied: [] }),
+
+  controls,
+
+  answer({ options }, { ranked, tied }) {
+    const places = options.map(() => noAnswer);
+    ranked.forEach((option, at) => (places[option] = at > 0 && tied[at] ? places[ranked[at - 1]] : at + 1));
+    return places;
+  },
+
+  complaint({ options, ties }, { ranked }) {
+    const missing = options.length - ranked.length;
+    return !ties && missing > 0 && { text: say("ranking.missing", { missing }) };
+  },
+
+  lines({ options }, places) {
+    const [ranked, others] = [true, false].map((wanted) => [...places.keys()].filter((i) => (places[i] !== noAnswer) === wanted));
+    return [
+      ...ranked.sort((a, b) => places[a] - places[b]).map((i) => h("b", `${sayNumber(places[i])}. `, quoted(options[i]))),
+      ...others.map((i) => [quoted(options[i]), `: ${say("ranking.unranked")}`]),
+    ];
+  },
+};
+
+function controls(question, entry, name, changed) {
+  const { ranked, tied } = entry;
+  const [lists, news] = [h("div.stack.tight"), h("p.unseen", { role: "status" })];
+  const unranked = () => entry.order.filter((option) => !ranked.includes(option));
+  const idOf = (action, option) => `${name}-${action}-${option}`;
+
+  /** An action returns the id of the button that takes the focus, since all are drawn anew. */
+  const act = (option, action) => () => {
+    const focused = action();
+    if (tied.length > 0) tied[0] = false;
+    draw();
+    lists.querySelector(`#${focused}`).focus({ preventScroll: true });
+    const [place, text] = [ranking.answer(question, entry)[option], question.options[option]];
+    news.textContent = place === noAnswer ? `${text}: ${say("ranking.unranked")}` : say("ranking.placed", { option: text, place });
+    changed();
+  };
+
+  const add = (option) => {
+    const at = unranked().indexOf(option);
+    ranked.push(option);
+    tied.push(false);
+    const next = unranked()[at] ?? unranked().at(-1);
+    return next === undefined ? idOf("remove", option) : idOf("add", next);
+  };
+  const remove = (at) => {
+    if (at + 1 < tied.length) tied[at + 1] &&= tied[at];
+    tied.splice(at, 1);
+    return idOf("add", ranked.splice(at, 1)[0]);
+  };
+  const swap = (at, other) => {
+    if (other in ranked) [ranked[at], ranked[other]] = [ranked[other], ranked[at]];
+  };
+  const toggleTie = (at) => {
+    tied[at] = !tied[at];
+  };
+
+  const row = (option, at, places) => {
+    const button = (action, sign, run, attributes) => h("button", {
+      type: "button",
+      id: idOf(action, option),
+      "aria-label": say(`ranking.${action}`, { option: question.options[option] }),
+      title: say(`ranking.${action}`, { option: question.options[option] }),
+      onclick: act(option, () => run() ?? idOf(action, option)),
+      ...attributes,
+    }, sign);
+    return h("li", h("span.place", sayNumber(places[option])), quoted(question.options[option]), h("span.moves",
+      button("up", "↑", () => swap(at, at - 1), { "aria-disabled": String(at === 0) }),
+      button("down", "↓", () => swap(at, at + 1), { "aria-disabled": String(at === ranked.length - 1) }),
+      question.ties && button("tie", "=", () => toggleTie(at), { "aria-pressed": String(tied[at]), "aria-disabled": String(at === 0) }),
+      button("remove", "✕", () => remove(at)),
+    ));
+  };
+
+  function draw() {
+    const places = ranking.answer(question, entry);
+    fill(lists,
+      ranked.length > 0 && h("ol.ranked", ranked.map((option, at) => row(option, at, places))),
+      ranked.length > 0 && unranked().length > 0 && h("p.muted.small", say("ranking.unranked")),
+      unranked().map((option) =>
+        h("button.option.unplaced", { type: "button", id: idOf("add", option), onclick: act(option, () => add(option)) }, quoted(question.options[option])),
+      ),
+    );
+  }
+  draw();
+  return [lists, news];
+}

@@ -1,0 +1,29 @@
+// What the kinds share that take a value for each option. A draft keeps each as it was typed.
+
+import { noAnswer, shapeOf } from "../../module/crypto/question.js";
+import { h, quoted } from "../common/dom.js";
+
+export function blankValues(question) {
+  return { values: Array(shapeOf(question).options).fill("") };
+}
+
+/** Returns a whole number, or whenEmpty, or NaN. Digits may be Arabic. "1.000" means different things in different places, and is refused. */
+export function parse(typed, whenEmpty) {
+  const text = typed.replace(/\s/g, "").replace(/[٠-٩۰-۹]/g, (digit) => digit.charCodeAt(0) & 15).replace("−", "-");
+  if (text === "") return whenEmpty;
+  return /^-?\d{1,10}$/.test(text) ? Number(text) + 0 : NaN;
+}
+
+/** Reads the values of a scale or a number, and gives NaN for any that it does not take. */
+export function valuesInRange({ min, max, optional }, { values }) {
+  return values.map((typed) => {
+    const value = parse(typed, null);
+    if (value === null) return optional ? noAnswer : NaN;
+    return min <= value && value <= max ? value : NaN;
+  });
+}
+
+/** One line for each option, with its value in words. */
+export function valueLines({ options }, answer, inWords) {
+  return answer.map((value, i) => [options.length > 0 && [quoted(options[i]), ": "], h("b", inWords(value))]);
+}
