@@ -36,7 +36,7 @@ func median(values []float64) float64 { return slices.Sorted(slices.Values(value
 // BenchmarkExplorer times the explorer's two long lists, with nothing cached.
 func BenchmarkExplorer(b *testing.B) {
 	browser := startBrowser(b)
-	n := startNetwork(b, "toy", runningOperators)
+	n := startNetwork(b, "toy", runningOperators, 1)
 	for range livePolls {
 		spec := townMeeting(time.Hour)
 		spec.Committee, spec.Threshold, spec.Questions = 10, 6, spec.Questions[:2]
@@ -52,8 +52,8 @@ func BenchmarkExplorer(b *testing.B) {
 			var loads, searches []float64
 			var size int
 			for b.Loop() {
-				line := newWire(b, n.gateway)
-				page := browser.open(b, desktop, line.url+list.path)
+				line := browser.newDevice(b, n.gateway)
+				page := line.open(desktop, list.path)
 				page.await(".pager", list.rows)
 				loads, size = append(loads, evaluate[float64](page, "performance.now()")), line.bytesReceived()
 				searches = append(searches, evaluate[float64](page, timeASearch))

@@ -15,15 +15,23 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 )
 
 func (w *world) explore(t *testing.T) {
 	spec := townMeeting(time.Hour)
 	spec.Title = "Lighthouse keepers' election"
 	poll := w.open(t, spec)
-	line := newWire(t, w.gateway)
-	page := w.browser.open(t, desktop, line.url)
+	unlisted := townMeeting(time.Hour)
+	unlisted.Title, unlisted.Unlisted = "A quiet matter", true
+	quiet := w.open(t, unlisted)
+	line := w.phone(t)
+	line.open(desktop, fmt.Sprint("/polls/", quiet.Job.Id)).await("h1", unlisted.Title)
+	page := line.open(desktop, "/")
 	page.await("section:has(.filters) tr", spec.Title)
+	if strings.Contains(page.text("main"), unlisted.Title) {
+		t.Error("an unlisted poll is listed")
+	}
 	page.inspect("polls")
 
 	// The turnout moves while the search keeps its text and the focus.
@@ -53,7 +61,7 @@ func (w *world) explore(t *testing.T) {
 	page.inspect("operator")
 
 	for _, width := range []int64{desktop, phone} {
-		page = w.browser.open(t, width, line.url+"/operators")
+		page = line.open(width, "/operators")
 		page.await(".tiles", "of 5 registered")
 		page.inspect("operators")
 		page.click("nav [href='/network']")
@@ -62,7 +70,7 @@ func (w *world) explore(t *testing.T) {
 	}
 	line.set("GetCheckpoint", loseRequest)
 	page.await("#health", "no quorum")
-	w.browser.open(t, desktop, line.url+"/polls/999").await("h1", "Nothing here")
+	line.open(desktop, "/polls/999").await("h1", "Nothing here")
 }
 
 func (w *world) verifyAResult(t *testing.T) {
@@ -72,22 +80,29 @@ func (w *world) verifyAResult(t *testing.T) {
 	for _, width := range []int64{phone, desktop} {
 		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
 		page.click("#verify")
-		page.await("#verdict", "Decryption checked in this browser")
-		wantAll(t, page.text("#verdict"), "Taken on trust: that the ballots exist", "signed for the ballots")
+		page.await("#verdict", "These figures are in the signed log")
+		wantAll(t, page.text("#verdict"), "That is all that was checked", "Taken on trust: that these figures are the decryption", "signed for the ballots")
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
+	wantAll(t, page.text("main"), "The first leads by 4 votes", "Released")
+	w.wantTheCommandsFiles(page, id)
+}
 
+func (n *network) wantTheCommandsFiles(page *tab, id string) {
+	t := page.t
 	csv, err := os.ReadFile(page.download("#csv", "poll-"+id+"-result.csv"))
 	must(t, err)
-	if diff := cmp.Diff(w.cli(t, "results", id, "--csv"), string(csv)); diff != "" {
+	if diff := cmp.Diff(n.cli(t, "results", id, "--csv"), string(csv)); diff != "" {
 		t.Errorf("the CSV is not the command's:\n%s", diff)
 	}
 	text, err := os.ReadFile(page.download("#json", "poll-"+id+"-result.json"))
 	must(t, err)
-	var got, want any
+	var got, want map[string]any
 	must(t, json.Unmarshal(text, &got))
-	must(t, json.Unmarshal([]byte(w.cli(t, "results", id, "--json")), &want))
+	must(t, json.Unmarshal([]byte(n.cli(t, "results", id, "--json")), &want))
+	// The command checks the decryption too, so it takes one thing less on trust.
+	got["trusted"] = got["trusted"].([]any)[1:]
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Errorf("the JSON is not the command's:\n%s", diff)
 	}
@@ -95,28 +110,6 @@ func (w *world) verifyAResult(t *testing.T) {
 
 func (w *world) tamperedResult(t *testing.T) {
 	w.awaitResult(t, w.briefPoll)
-	job, err := w.client.Job(t.Context(), w.briefPoll.Job.Id)
-	must(t, err)
-	at := slices.IndexFunc(job.Shares, func(share *api.Share) bool { return len(share.AnchorHash) > 0 })
-	if at < 0 {
-		t.Fatal("the poll has no anchored share")
-	}
-	tamperWithBlob := func(hash []byte, change func([]byte) [][]byte) fault {
-		return func(forward func() []byte) []byte {
-			response := new(api.GetBlobsResponse)
-			protojson.Unmarshal(forward(), response) // what fails has no blobs to change
-			for i, blob := range response.Blobs {
-				if sum := sha256.Sum256(blob); bytes.Equal(sum[:], hash) {
-					response.Blobs = slices.Concat(response.Blobs[:i], change(blob), response.Blobs[i+1:])
-				}
-			}
-			return []byte(protojson.Format(response))
-		}
-	}
-	spoil := func(blob []byte) [][]byte {
-		blob[len(blob)/2] ^= 1 // of an anchor, this is in the proof
-		return [][]byte{blob}
-	}
 	for _, lie := range []struct {
 		name, method string
 		fault        fault
@@ -133,19 +126,21 @@ func (w *world) tamperedResult(t *testing.T) {
 				final[len(final)-1]++
 			}
 		}), "inclusion proof"},
-		{"total", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
-			if len(r.Total) > 0 {
-				r.Total[0] ^= 1
+		{"signers", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			if r.Proof != nil {
+				r.Proof.Checkpoint = checkpointtest.RepeatSigner(r.Proof.Checkpoint)
 			}
-		}), "wrong share"},
-		{"proof", "GetBlobs", tamperWithBlob(job.Shares[at].ProofHash, spoil), "wrong share"},
-		{"anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, spoil), "wrong share"},
-		{"no anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, func([]byte) [][]byte { return nil }), "wrong share"},
+		}), "too few replicas"},
+		{"no seal", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			if r.Proof != nil {
+				r.Proof.Leaves = slices.Delete(r.Proof.Leaves, 3, 4)
+			}
+		}), "not the milestones"},
 	} {
 		t.Run(lie.name, func(t *testing.T) {
-			line := newWire(t, w.gateway)
+			line := w.phone(t)
 			line.set(lie.method, lie.fault)
-			page := w.browser.open(t, desktop, fmt.Sprint(line.url, "/polls/", w.briefPoll.Job.Id))
+			page := line.open(desktop, fmt.Sprint("/polls/", w.briefPoll.Job.Id))
 			page.click("#verify")
 			page.await("#verdict .notice:not(.busy)", "")
 			wantAll(t, page.text("#verdict"), "This result is refused", lie.why)

@@ -24,18 +24,20 @@ func TestModuleInNode(t *testing.T) {
 	}
 	node := needNode(t)
 	t.Parallel()
-	n := startNetwork(t, "standard", 5)
+	n := startNetwork(t, "standard", 5, 1)
 	closed := n.open(t, townMeeting(briefly))
 	n.voteInTownMeeting(t, closed)
 	open := n.open(t, townMeeting(time.Hour))
-	devnettest.MixShares(t, n.Network, closed.Job.Id)
 	n.awaitResult(t, closed)
 	liar := newWire(t, n.gateway)
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
-	liar.set("cast", func(func() []byte) []byte { return nil })
+	made, err := open.Make(n.pass(open, 3), []client.Answer{{}, {1}, {0, 3}})
+	must(t, err)
 	setup, err := json.Marshal(map[string]any{
+		"goBallot": made.Data,
+		"goFingerprint": fmt.Sprintf("%x", client.BallotDigest(made.Data)),
 		"gateway":    n.gateway,
-		"liar":       liar.url,
+		"liar":       liar.address,
 		"networkId":  fmt.Sprintf("%x", n.Genesis.ID()),
 		"genesis":    string(n.Genesis.Marshal()),
 		"passes":     []string{n.pass(open, 0).Text(), n.pass(open, 1).Text()},

@@ -24,12 +24,6 @@ func must(t testing.TB, err error) {
 	}
 }
 
-var buildWasm = sync.OnceValue(func() error {
-	build := exec.Command("go", "run", "../build")
-	build.Stderr = os.Stderr
-	return build.Run()
-})
-
 // A network is a running devnet whose gateway has its pages.
 type network struct {
 	*devnet.Network
@@ -37,10 +31,9 @@ type network struct {
 	client          *client.Client
 }
 
-func startNetwork(t testing.TB, profile string, operators int) *network {
-	must(t, buildWasm())
+func startNetwork(t testing.TB, profile string, operators, gateways int) *network {
 	n := &network{binary: devnettest.Binary(t)}
-	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(operators)})
+	n.Network = devnettest.Start(t, devnet.Config{Binary: n.binary, Profile: profile, Ledgers: 3, Gateways: gateways, Stakes: devnet.EqualStakes(operators)})
 	n.gateway = n.GatewayURLs()[0]
 	var err error
 	n.client, err = client.New(client.Config{Genesis: n.Genesis, Gateways: n.GatewayURLs()})
@@ -49,10 +42,10 @@ func startNetwork(t testing.TB, profile string, operators int) *network {
 	return n
 }
 
-// townMeeting has every kind of question.
+// townMeeting is a short poll. The survey has the other kinds of question.
 func townMeeting(open time.Duration) *api.JobSpec {
 	return &api.JobSpec{
-		Title: "Harbour district: spring ballot",
+		Title: "Harbour district: spring ballot", Organiser: "Harbour Residents' Association", Contact: "clerk@harbour.example",
 		Questions: []*api.Question{
 			{Text: "What should the old boathouse become?", Options: []string{"A library", "A market hall", "A sauna"}, Min: 0, Max: 1},
 			{Text: "Which streets should close to cars?", Options: []string{"Quay Street", "Net Lane", "Mill Road"}, Min: 1, Max: 2},

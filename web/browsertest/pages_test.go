@@ -24,13 +24,16 @@ type world struct {
 	whileOpen *api.GetJobResponse
 }
 
+// phone returns a new device, whose links name the first gateway.
+func (w *world) phone(t testing.TB) *device { return w.browser.newDevice(t, w.gateway) }
+
 func TestPages(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector has nothing to see in a browser")
 	}
 	t.Parallel()
 	w := &world{browser: startBrowser(t)}
-	w.network = startNetwork(t, "standard", 5)
+	w.network = startNetwork(t, "standard", 5, 1)
 	w.briefPoll = w.open(t, townMeeting(briefly))
 	var err error
 	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, w.gateway)
@@ -50,7 +53,12 @@ func TestPages(t *testing.T) {
 		{"TwoTabs", w.twoTabs},
 		{"Challenge", w.challenge},
 		{"SlowStart", w.slowStart},
-		{"EngineLostEarly", w.engineLostEarly},
+		{"BackAndReload", w.backAndReload},
+		{"Revoked", w.revoked},
+		{"Languages", w.languages},
+		{"Preview", w.preview},
+		{"Survey", w.survey},
+		{"SurveyResult", w.surveyResult},
 		{"BadLinks", w.badLinks},
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},

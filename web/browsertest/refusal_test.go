@@ -22,15 +22,15 @@ func (page *tab) awaitRefusal(heading string) {
 func (w *world) voteLate(t *testing.T) {
 	w.awaitResult(t, w.briefPoll)
 	pass := w.pass(w.briefPoll, 0)
-	w.browser.booth(t, newWire(t, w.gateway), pass).awaitRefusal("This poll has closed")
+	w.phone(t).booth(pass).awaitRefusal("This poll has closed")
 
 	// This voter got the questions while the poll was open, and then dawdled.
-	line := newWire(t, w.gateway)
+	line := w.phone(t)
 	line.set("GetJob", func(func() []byte) []byte { return []byte(protojson.Format(w.whileOpen)) })
-	page := w.browser.booth(t, line, pass)
+	page := line.booth(pass)
 	page.answer()
 	page.encrypt()
-	page.click("#cast")
+	page.cast()
 	page.awaitRefusal("This poll has closed")
 	page.inspect("late")
 	if evaluate[int](page, "localStorage.length") > 0 {
@@ -53,32 +53,36 @@ func (w *world) badLinks(t *testing.T) {
 	}
 }
 
-func (w *world) slowStart(t *testing.T) {
-	line := newWire(t, w.gateway)
-	line.set("engine.wasm", loseRequest)
-	line.set("GetReceipt", loseRequest)
-	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] })) // as before the key
-	page := w.browser.booth(t, line, w.pass(w.openPoll, 9))
-	page.awaitRefusal("The encryption did not load")
-	line.set("engine.wasm", nil)
-	page.click("button.primary")
-	page.awaitScreen("unreachable")
-	line.set("GetReceipt", nil)
-	page.await("h1", "about to open")
-	line.set("GetJob", nil)
-	page.awaitScreen("questions")
+func (w *world) revoked(t *testing.T) {
+	pass := w.pass(w.openPoll, 12)
+	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.Job, pass.Serial))
+	page := w.phone(t).booth(pass)
+	page.answer()
+	page.encrypt()
+	page.cast()
+	page.awaitRefusal("This link has been withdrawn")
+	page.inspect("revoked")
 }
 
-// engineLostEarly has the download fail before the page has asked the engine anything.
-func (w *world) engineLostEarly(t *testing.T) {
-	line := newWire(t, w.gateway)
-	line.set("engine.wasm", loseRequest)
-	line.set("GetGenesis", func(forward func() []byte) []byte {
-		eventually(func() bool { return len(line.sent("engine.wasm")) > 0 })
-		time.Sleep(time.Second) // for the worker to hear of it
-		return forward()
-	})
-	w.browser.booth(t, line, w.pass(w.openPoll, 11)).awaitRefusal("The encryption did not load")
+func (w *world) slowStart(t *testing.T) {
+	line := w.phone(t)
+	line.set("worker.js", loseRequest)
+	line.set("GetReceipt", loseRequest)
+	line.set("GetJob", loseRequest)
+	page := line.booth(w.pass(w.openPoll, 9))
+	page.awaitScreen("unreachable")
+	page.inspect("unreachable")
+	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] })) // as before the key
+	page.await("h1", "about to open")
+	line.set("GetJob", nil)
+
+	// The form needs neither the prover nor the look-up of a receipt.
+	page.answer()
+	page.click("#encrypt")
+	page.awaitRefusal("The encryption did not load")
+	line.set("worker.js", nil)
+	page.click("button.primary")
+	page.awaitScreen("review")
 }
 
 func (w *world) lyingGateway(t *testing.T) {
@@ -93,15 +97,15 @@ func (w *world) lyingGateway(t *testing.T) {
 		"a forged signature":  func(r *api.GetJobResponse) { r.Proof.Checkpoint = checkpointtest.ForgeSigner(r.Proof.Checkpoint) },
 	} {
 		t.Log(name)
-		line := newWire(t, w.gateway)
+		line := w.phone(t)
 		line.set("GetJob", tamperWithJob(change))
-		w.browser.booth(t, line, pass).awaitRefusal("false answer")
+		line.booth(pass).awaitRefusal("false answer")
 	}
 
 	// What is said beside the proof is not even read.
-	line := newWire(t, w.gateway)
+	line := w.phone(t)
 	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Spec().Questions[0].Options[2] = "A tower" }))
-	page := w.browser.booth(t, line, pass)
+	page := line.booth(pass)
 	page.await("form", "A sauna")
 
 	// A receipt that is not in the log is no reason to give up the ballot.
@@ -111,7 +115,7 @@ func (w *world) lyingGateway(t *testing.T) {
 	})
 	page.answer()
 	fingerprint := page.encrypt()
-	page.click("#cast")
+	page.cast()
 	page.awaitRefusal("false answer")
 	line.set("cast", nil)
 	page.click("button.primary")
@@ -131,7 +135,7 @@ func (w *world) hostileText(t *testing.T) {
 		}
 		page.inspect(name)
 	}
-	page := w.browser.booth(t, newWire(t, w.gateway), w.pass(poll, 0))
+	page := w.phone(t).booth(w.pass(poll, 0))
 	check(page, "hostile-questions")
 	page.answer()
 	page.encrypt()
@@ -148,5 +152,5 @@ func (w *world) failedPoll(t *testing.T) {
 	page.await(".notice", "This poll failed: Cancelled")
 	page.await(".card", "1,000 refunded to the requester")
 	page.inspect("failed-poll")
-	w.browser.booth(t, newWire(t, w.gateway), w.pass(poll, 0)).await("main[data-screen=failed]", "cancelled it")
+	w.phone(t).booth(w.pass(poll, 0)).await("main[data-screen=failed]", "cancelled it")
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/chromedp/cdproto/emulation"
 	cdplog "github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/cdproto/target"
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/chromedp"
 )
 
@@ -32,7 +34,37 @@ const (
 type browser struct {
 	ctx       context.Context
 	downloads string
+	window cdp.BrowserContextID
 }
+
+// A device has a cache and storage of its own, and reaches every gateway through its wire.
+type device struct {
+	*wire
+	t       testing.TB
+	browser *browser
+	// url is that of the gateway that its links name.
+	url string
+}
+
+func (b *browser) newDevice(t testing.TB, gateway string) *device {
+	line := newWire(t, gateway)
+	return &device{line, t, b.incognito(t, line.address), gateway}
+}
+
+// incognito returns a window that shares nothing with the others. The proxy may be empty.
+func (b *browser) incognito(t testing.TB, proxy string) *browser {
+	created, err := chromedp.CallBrowser(b.ctx, target.CreateBrowserContext, target.CreateBrowserContextParams{ProxyServer: proxy, ProxyBypassList: "<-loopback>"})
+	must(t, err)
+	id, downloads := created.BrowserContextID, t.TempDir()
+	t.Cleanup(func() {
+		chromedp.CallBrowser(b.ctx, target.DisposeBrowserContext, target.DisposeBrowserContextParams{BrowserContextID: id})
+	})
+	_, err = chromedp.CallBrowser(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads, BrowserContextID: id})
+	must(t, err)
+	return &browser{b.ctx, downloads, id}
+}
+
+func (d *device) open(width int64, path string) *tab { return d.browser.open(d.t, width, d.url+path) }
 
 func startBrowser(t testing.TB, more ...chromedp.ExecAllocatorOption) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
@@ -43,7 +75,7 @@ func startBrowser(t testing.TB, more ...chromedp.ExecAllocatorOption) *browser {
 	)
 	allocator, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(allocator)
-	b := &browser{ctx, t.TempDir()}
+	b := &browser{ctx: ctx, downloads: t.TempDir()}
 	t.Cleanup(stop)
 	t.Cleanup(closeTab)
 	_, err := chromedp.CallBrowser(ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: b.downloads})
@@ -58,7 +90,10 @@ type tab struct {
 }
 
 func (b *browser) open(t testing.TB, width int64, url string) *tab {
-	ctx, closeTab := chromedp.NewContext(b.ctx)
+	// Each tab has a window, so that none is in the background.
+	created, err := chromedp.CallBrowser(b.ctx, target.CreateTarget, target.CreateTargetParams{URL: "about:blank", BrowserContextID: b.window, NewWindow: new(true)})
+	must(t, err)
+	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithTargetID(created.TargetID))
 	var mu sync.Mutex
 	var problems []any
 	t.Cleanup(func() {
@@ -76,7 +111,7 @@ func (b *browser) open(t testing.TB, width int64, url string) *tab {
 			problems = append(problems, problem)
 		}
 	}))
-	page := &tab{t, browser{ctx, b.downloads}}
+	page := &tab{t, browser{ctx, b.downloads, b.window}}
 	viewport := chromedp.EmulateViewport(width, 800)
 	if width == phone {
 		viewport = chromedp.EmulateViewport(width, 740, chromedp.EmulatePortrait, chromedp.EmulateMobile, chromedp.EmulateScale(2))
@@ -111,6 +146,18 @@ func (page *tab) do(steps ...chromedp.Action[chromedp.Void]) {
 	page.t.Helper()
 	_, err := run(page, chromedp.Steps(steps...))
 	must(page.t, err)
+}
+
+func call[In, Out any](page *tab, command cdp.Command[In, Out], in In) {
+	page.t.Helper()
+	_, err := chromedp.Call(page.ctx, command, in)
+	must(page.t, err)
+}
+
+// prefer sets the browser's language.
+func (page *tab) prefer(language string) {
+	agent := evaluate[string](page, "navigator.userAgent")
+	call(page, emulation.SetUserAgentOverride, emulation.SetUserAgentOverrideParams{UserAgent: agent, AcceptLanguage: language})
 }
 
 func evaluate[T any](page *tab, script string) T {
@@ -150,6 +197,7 @@ func (page *tab) click(selectors ...string) {
 	page.t.Helper()
 	for _, selector := range selectors {
 		page.await(selector, "")
+		evaluate[chromedp.Void](page, fmt.Sprintf("document.querySelector(%q).scrollIntoView({block: 'center'})", selector)) // clear of the dock
 		page.do(chromedp.Click(chromedp.CSS(selector)))
 	}
 }
@@ -169,14 +217,14 @@ func (page *tab) download(selector, name string) string {
 }
 
 // inspect checks the present screen in light and in dark: that it fits the
-// width, asked nothing of another site, and gives axe-core nothing to report.
+// width, loaded nothing from another site, and gives axe-core nothing to report.
 func (page *tab) inspect(name string) {
 	page.t.Helper()
 	width := evaluate[int](page, "document.documentElement.clientWidth")
 	if needed := evaluate[int](page, "document.documentElement.scrollWidth"); needed > width {
 		page.t.Errorf("%s needs %d px of %d", name, needed, width)
 	}
-	const foreign = `performance.getEntriesByType("resource").map(r => r.name).filter(url => !url.startsWith(origin + "/"))`
+	const foreign = `performance.getEntriesByType("resource").filter(r => r.initiatorType != "fetch").map(r => r.name).filter(url => !url.startsWith(origin + "/"))`
 	if urls := evaluate[[]string](page, foreign); len(urls) > 0 {
 		page.t.Errorf("%s fetched %v", name, urls)
 	}
@@ -201,6 +249,7 @@ func (page *tab) scan() []string {
 	if err != nil {
 		return nil
 	}
+	evaluate[chromedp.Void](page, "scrollTo(0, 0)")
 	if !evaluate[bool](page, `"axe" in window`) {
 		evaluate[chromedp.Void](page, string(axe))
 	}

@@ -17,11 +17,25 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 )
 
-const maxFirstLoad = 2_500_000
+// The most that it may take to get from a link to the form.
+const (
+	maxFirstBytes    = 150_000
+	maxFirstRequests = 6
+)
 
 // booth opens a voting link on a phone.
-func (b *browser) booth(t testing.TB, line *wire, pass client.Pass) *tab {
-	return b.open(t, phone, line.url+"/vote#"+pass.Text())
+func (d *device) booth(pass client.Pass) *tab { return d.open(phone, "/vote#"+pass.Text()) }
+
+func (d *device) wantQuickStart() {
+	d.t.Helper()
+	if size, requests := d.bytesReceived(), d.methods(); size > maxFirstBytes || len(requests) > maxFirstRequests {
+		d.t.Errorf("the first load took %d bytes, for %v", size, requests)
+	}
+}
+
+func (page *tab) cast() {
+	page.t.Helper()
+	page.click("#cast[aria-disabled=false]")
 }
 
 func (page *tab) awaitScreen(name string) {
@@ -74,17 +88,15 @@ func wantAll(t testing.TB, text string, parts ...string) {
 }
 
 func (w *world) voteOnAPhone(t *testing.T) {
-	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 0)
-	page := w.browser.booth(t, line, pass)
+	line, pass := w.phone(t), w.pass(w.openPoll, 0)
+	page := line.booth(pass)
 	page.awaitScreen("questions")
-	if size := line.bytesReceived(); size > maxFirstLoad {
-		t.Errorf("the first load took %d bytes, of %d allowed", size, maxFirstLoad)
-	}
+	line.wantQuickStart()
 	address := evaluate[string](page, "location.href")
 	if want := fmt.Sprintf("%s/vote#%d/0", line.url, pass.Job); address != want {
 		t.Errorf("the address bar shows %s, not %s", address, want)
 	}
-	wantAll(t, page.text("body"), "Harbour district", "Closes ", fmt.Sprintf("%x", w.Genesis.ID()))
+	wantAll(t, page.text("body"), "Harbour district", "Closes", "Residents' Association", "clerk@harbour.example", fmt.Sprintf("%x", w.Genesis.ID()))
 
 	page.do(chromedp.Reload()) // the pass is no longer in the address
 	page.click(input("q1", 0), input("q1", 1), input("q1", 2), "#encrypt")
@@ -96,20 +108,22 @@ func (w *world) voteOnAPhone(t *testing.T) {
 	page.inspect("questions")
 	discarded := page.encrypt()
 	page.click("#change")
+	page.awaitScreen("questions")
 	fingerprint := page.encrypt()
-	wantAll(t, page.text(".answers"), "A market hall", "Quay Street", "Mill Road", "The ferry: 4 of 4", "The cycle path: 1 of 4")
+	wantAll(t, page.text(".answers"), "A market hall", "Quay Street", "Mill Road", "The ferry: 4", "The cycle path: 1")
 	page.inspect("review")
-	page.click("#cast")
+	page.cast()
 	page.wantReceipt("counted", fingerprint)
+	wantAll(t, page.text("main"), "Harbour district")
 	page.inspect("receipt")
 	if counted := w.counted(t, pass); counted != fingerprint || counted == discarded {
 		t.Errorf("the ledger counted %s, not %s", counted, fingerprint)
 	}
 	file := page.download("#save", fmt.Sprintf("poll-%d-serial-0.receipt.json", pass.Job))
 	wantAll(t, w.cli(t, "receipt", "check", file), fingerprint)
-	wantSecretKept(t, line, pass, page.stored())
+	wantSecretKept(t, line.wire, pass, page.stored())
 
-	elsewhere := w.browser.open(t, phone, newWire(t, w.gateway).url+"/vote")
+	elsewhere := w.phone(t).open(phone, "/vote")
 	elsewhere.awaitScreen("lookup")
 	elsewhere.inspect("lookup")
 	elsewhere.do(chromedp.SendKeys(chromedp.CSS("[name=poll]"), fmt.Sprint(pass.Job, kb.Tab, "0", kb.Enter)))
@@ -119,35 +133,64 @@ func (w *world) voteOnAPhone(t *testing.T) {
 func wantSecretKept(t *testing.T, line *wire, pass client.Pass, stored string) {
 	everything := slices.Concat(line.everythingSent(), []byte(stored))
 	seed := pass.Seed[:]
-	for _, secret := range []string{pass.Text()[30:60], string(seed), hex.EncodeToString(seed), base64.RawStdEncoding.EncodeToString(seed)} {
+	for _, secret := range []string{pass.Text()[40:70], string(seed), hex.EncodeToString(seed), base64.RawStdEncoding.EncodeToString(seed)} {
 		if bytes.Contains(everything, []byte(secret)) {
 			t.Error("the pass's secret was sent, or is still stored")
 		}
+	}
+	if strings.Contains(stored, "picked") {
+		t.Error("the answers are still stored")
 	}
 }
 
 func (w *world) voteByKeyboard(t *testing.T) {
 	pass := w.pass(w.openPoll, 1)
-	page := w.browser.booth(t, newWire(t, w.gateway), pass)
+	page := w.phone(t).booth(pass)
 	page.await("main[data-screen=questions] h1:focus", "")
-	page.do(chromedp.KeyEvent(kb.Tab + kb.ArrowDown + kb.ArrowDown + kb.ArrowDown + // blank
+	page.do(chromedp.KeyEvent(kb.Tab + kb.Tab + kb.ArrowDown + kb.ArrowDown + kb.ArrowDown + // blank
 		kb.Tab + kb.Tab + " " + kb.Tab + // the second street
 		kb.Tab + kb.ArrowRight + kb.Tab + " " + // scores of 1 and 0
 		kb.Tab + kb.Enter))
 	page.await("main[data-screen=review] h1:focus", "")
-	wantAll(t, page.text(".answers"), "Left blank", "Net Lane", "The ferry: 1 of 4", "The cycle path: 0 of 4")
+	wantAll(t, page.text(".answers"), "Left blank", "Net Lane", "The ferry: 1", "The cycle path: 0")
+	page.await("#cast[aria-disabled=false]", "")
 	page.do(chromedp.KeyEvent(kb.Tab + kb.Enter))
 	page.await("main[data-screen=counted] h1:focus", "")
 	page.wantReceipt("counted", w.counted(t, pass))
 }
 
+func (w *world) backAndReload(t *testing.T) {
+	pass := w.pass(w.openPoll, 11)
+	page := w.phone(t).booth(pass)
+	page.answer()
+	page.do(chromedp.Reload())
+	page.await(input("q2-0", 4)+":checked", "")
+	page.encrypt()
+	page.do(chromedp.Reload())
+	page.awaitScreen("review")
+	page.click("main summary", "#challenge")
+	page.awaitScreen("challenged")
+	for _, screen := range []string{"review", "questions"} {
+		evaluate[chromedp.Void](page, "history.back()")
+		page.awaitScreen(screen)
+	}
+	fingerprint := page.encrypt()
+	wantAll(t, page.text(".answers"), "A market hall", "Quay Street", "Mill Road", "The ferry: 4", "The cycle path: 1")
+	page.cast()
+	page.wantReceipt("counted", fingerprint)
+
+	// A cast ballot has no way back.
+	evaluate[chromedp.Void](page, `new Promise(resolve => { addEventListener("popstate", () => resolve()); history.back() })`)
+	page.wantReceipt("counted", fingerprint)
+}
+
 func (w *world) loseTheConnection(t *testing.T) {
-	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 2)
-	page := w.browser.booth(t, line, pass)
+	line, pass := w.phone(t), w.pass(w.openPoll, 2)
+	page := line.booth(pass)
 	page.answer()
 	fingerprint := page.encrypt()
 	line.set("cast", loseRequest)
-	page.click("#cast")
+	page.cast()
 	page.awaitScreen("retrying")
 	page.inspect("retrying")
 	ballot := base64.StdEncoding.EncodeToString([]byte(line.sent("cast")[0]))
@@ -160,7 +203,7 @@ func (w *world) loseTheConnection(t *testing.T) {
 	page.await("main[data-screen=retrying]", "You cast it earlier")
 	page.do(chromedp.Navigate("about:blank"))
 	line.set("cast", loseReply)
-	page = w.browser.open(t, phone, fmt.Sprintf("%s/vote#%d/2", line.url, pass.Job))
+	page = line.open(phone, fmt.Sprintf("/vote#%d/2", pass.Job))
 	page.awaitScreen("retrying")
 	if !eventually(func() bool {
 		_, err := w.client.Receipt(t.Context(), pass.Job, pass.Serial)
@@ -177,28 +220,28 @@ func (w *world) loseTheConnection(t *testing.T) {
 
 func (w *world) voteTwice(t *testing.T) {
 	pass := w.pass(w.openPoll, 3)
-	first, second := w.browser.booth(t, newWire(t, w.gateway), pass), w.browser.booth(t, newWire(t, w.gateway), pass)
+	first, second := w.phone(t).booth(pass), w.phone(t).booth(pass)
 	first.answer()
 	second.answer()
 	fingerprint := first.encrypt()
 	second.encrypt()
-	first.click("#cast")
+	first.cast()
 	first.wantReceipt("counted", fingerprint)
-	second.click("#cast")
+	second.cast()
 	second.wantReceipt("used", fingerprint)
 	second.inspect("used")
-	w.browser.booth(t, newWire(t, w.gateway), pass).wantReceipt("used", fingerprint)
+	w.phone(t).booth(pass).wantReceipt("used", fingerprint)
 }
 
 func (w *world) twoTabs(t *testing.T) {
-	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 4)
-	first, second := w.browser.booth(t, line, pass), w.browser.booth(t, line, pass)
+	line, pass := w.phone(t), w.pass(w.openPoll, 4)
+	first, second := line.booth(pass), line.booth(pass)
 	first.answer()
 	second.answer()
 	fingerprint := first.encrypt()
 	second.encrypt()
 	line.set("cast", loseRequest)
-	first.click("#cast")
+	first.cast()
 	second.await("main[data-screen=retrying]", "You cast it earlier")
 	line.set("cast", nil)
 	first.wantReceipt("counted", fingerprint)
@@ -209,11 +252,11 @@ func (w *world) twoTabs(t *testing.T) {
 }
 
 func (w *world) challenge(t *testing.T) {
-	line, pass := newWire(t, w.gateway), w.pass(w.openPoll, 5)
-	page := w.browser.booth(t, line, pass)
+	line, pass := w.phone(t), w.pass(w.openPoll, 5)
+	page := line.booth(pass)
 	page.answer()
 	challenged := page.encrypt()
-	page.click("summary", "#challenge")
+	page.click("main summary", "#challenge")
 	page.awaitScreen("challenged")
 	page.inspect("challenged")
 	file := page.download("#save", fmt.Sprintf("poll-%d-%s.challenge.json", pass.Job, challenged[:8]))
@@ -224,9 +267,10 @@ func (w *world) challenge(t *testing.T) {
 	}
 
 	page.click("#again")
+	page.awaitScreen("questions")
 	page.answer()
 	fresh := page.encrypt()
-	page.click("#cast")
+	page.cast()
 	page.wantReceipt("counted", fresh)
 	text, err := os.ReadFile(file)
 	must(t, err)

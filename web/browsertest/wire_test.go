@@ -18,11 +18,10 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// A wire stands between a browser and the gateway. It records what passes, and
-// can lose or change it. Being an origin of its own, each wire is to the browser
-// a device with storage of its own.
+// A wire stands between a client and the gateways. It records what passes, and can lose or
+// change it. It is a proxy for all of them, and at its own address it stands in for one.
 type wire struct {
-	url string
+	address string
 
 	mu       sync.Mutex
 	faults   map[string]fault
@@ -60,30 +59,56 @@ func tamperWithJob(change func(*api.GetJobResponse)) fault {
 func newWire(t testing.TB, gateway string) *wire {
 	target, err := url.Parse(gateway)
 	must(t, err)
-	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy := &httputil.ReverseProxy{FlushInterval: -1, Rewrite: func(r *httputil.ProxyRequest) {
+		if r.In.URL.Host == "" {
+			r.SetURL(target)
+		}
+	}}
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
 	w := &wire{faults: map[string]fault{}}
 	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if r.URL.Host != "" && r.URL.Hostname() != target.Hostname() {
+			panic(http.ErrAbortHandler) // the browser's own errands
+		}
+		spoil := w.admit(r)
+		if spoil == nil {
+			proxy.ServeHTTP(counting{out, w}, r)
+			return
+		}
 		answer := httptest.NewRecorder()
+		r.Header.Del("Accept-Encoding")
 		forward := func() []byte {
 			proxy.ServeHTTP(answer, r)
 			return answer.Body.Bytes()
 		}
-		body := w.admit(r)(forward)
-		w.mu.Lock()
-		w.received += len(body)
-		w.mu.Unlock()
+		body := spoil(forward)
 		maps.Copy(out.Header(), answer.Header())
 		out.Header().Del("Content-Length")
+		out.Header().Set("Access-Control-Allow-Origin", "*")
 		out.WriteHeader(answer.Code)
 		out.Write(body)
 	}))
 	t.Cleanup(server.Close)
-	w.url = server.URL
+	t.Cleanup(server.CloseClientConnections)
+	w.address = server.URL
 	return w
 }
 
-// admit records a request, and returns what is to become of it.
+type counting struct {
+	http.ResponseWriter
+	wire *wire
+}
+
+func (c counting) Unwrap() http.ResponseWriter { return c.ResponseWriter }
+
+func (c counting) Write(data []byte) (int, error) {
+	c.wire.mu.Lock()
+	c.wire.received += len(data)
+	c.wire.mu.Unlock()
+	return c.ResponseWriter.Write(data)
+}
+
+// admit records a request, and returns its fault, if it has one.
 func (w *wire) admit(r *http.Request) fault {
 	whole, _ := httputil.DumpRequest(r, true)
 	_, body, _ := bytes.Cut(whole, []byte("\r\n\r\n"))
@@ -91,10 +116,10 @@ func (w *wire) admit(r *http.Request) fault {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.requests = append(w.requests, request{method, whole, body})
-	if f := w.faults[method]; f != nil {
-		return f
+	if r.Method == http.MethodOptions {
+		return nil
 	}
-	return func(forward func() []byte) []byte { return forward() }
+	return w.faults[method]
 }
 
 // set applies a fault to a method from now on; nil mends it.
@@ -122,6 +147,16 @@ func (w *wire) everythingSent() (all []byte) {
 	defer w.mu.Unlock()
 	for _, r := range w.requests {
 		all = append(all, r.whole...)
+	}
+	return all
+}
+
+// methods lists what has been asked for so far.
+func (w *wire) methods() (all []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.requests {
+		all = append(all, r.method)
 	}
 	return all
 }

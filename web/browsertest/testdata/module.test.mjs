@@ -2,14 +2,14 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { connect } from "quorumglass";
+import { connect, readPass } from "quorumglass";
 
-const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result } = JSON.parse(process.env.SETUP);
+const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result, goBallot, goFingerprint } = JSON.parse(process.env.SETUP);
 const unreachable = "http://127.0.0.1:1";
 const answers = [[1], [0, 2], [4, 1]];
 
 const network = await connect({ gateways: [gateway], networkId });
-const poll = await network.open((await network.readPass(passes[0])).poll);
+const poll = await network.open(readPass(passes[0]).poll);
 
 test("only the named network is believed", async () => {
   await assert.rejects(connect({ gateways: [gateway], networkId: "00".repeat(32) }), { reason: "WrongNetwork" });
@@ -33,10 +33,8 @@ test("a ballot counts once, and its receipt checks offline", async () => {
   assert.deepEqual([refusal.reason, byLeaf(refusal.receipt)], ["AlreadyVoted", byLeaf(receipt)]);
 
   const offline = await connect({ gateways: [unreachable], genesis });
-  assert.deepEqual(await offline.checkReceipt(receipt.file), receipt);
-  await assert.rejects(offline.checkReceipt(JSON.stringify({ ...JSON.parse(receipt.file), serial: 7 })), { reason: "FalseAnswer" });
-  offline.close();
-  await assert.rejects(offline.checkReceipt(receipt.file), { reason: "NoEngine" });
+  assert.deepEqual(offline.checkReceipt(receipt.file), receipt);
+  assert.throws(() => offline.checkReceipt(JSON.stringify({ ...JSON.parse(receipt.file), serial: 7 })), { reason: "FalseAnswer" });
 });
 
 test("a ballot is cast or challenged, never both", async () => {
@@ -53,16 +51,19 @@ test("refusals have names", async () => {
   await assert.rejects(poll.makeBallot(passes[1], [[0, 1], [0], [0, 0]]), { reason: "InvalidAnswer" });
   await assert.rejects(poll.makeBallot(closedPass, answers), { reason: "Ineligible" });
   await assert.rejects((await network.poll(closedPoll)).makeBallot(closedPass, answers), { reason: "TooLate" });
-  await assert.rejects(network.readPass("qg2"), { reason: "Malformed" });
+  assert.throws(() => readPass("qg2"), { reason: "Malformed" });
   await assert.rejects(network.poll(999), { reason: "NotFound" });
-  await assert.rejects(network.verifyResult(poll.id), { reason: "TooEarly" });
+  await assert.rejects(network.result(poll.id), { reason: "TooEarly" });
 });
 
 test("gateways that are down or lie are passed over", async () => {
   const wary = await connect({ gateways: [unreachable, liar, gateway], genesis });
   const ballot = await (await wary.open(poll.id)).makeBallot(passes[1], answers);
   assert.equal((await wary.cast(ballot.seal())).fingerprint, ballot.fingerprint);
-  await assert.rejects((await connect({ gateways: [liar], genesis })).poll(poll.id), { reason: "FalseAnswer" });
+});
+
+test("a ballot that Go made is cast", async () => {
+  assert.equal((await network.cast(goBallot)).fingerprint, goFingerprint);
 });
 
 test("a call retries until it is aborted", async () => {
@@ -73,6 +74,7 @@ test("a call retries until it is aborted", async () => {
   assert.equal(retries, 2);
 });
 
-test("a verified result is the command's", async () => {
-  assert.deepEqual(await network.verifyResult(closedPoll), JSON.parse(result));
+test("a result is the command's, but that the decryption is taken on trust", async () => {
+  const { trusted, ...figures } = await network.result(closedPoll);
+  assert.deepEqual({ ...figures, trusted: trusted.slice(1) }, JSON.parse(result));
 });

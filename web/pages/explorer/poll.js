@@ -3,6 +3,7 @@
 import { fromBase64 } from "../../module/bytes.js";
 import { decode } from "../../module/log/wire.js";
 import { nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
+import { shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
 import { committeeCard, lossNotice } from "./committee.js";
@@ -10,7 +11,7 @@ import { count, date, duration, hex, number, percent, timeOfDay } from "./format
 import { ask, keepFresh, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { resultCard } from "./result.js";
-import { sealCard } from "./seal.js";
+import { sealCard, shutOutNotice } from "./seal.js";
 import { explainFailure, titleOf } from "./words.js";
 
 export function pollPage(main, id) {
@@ -48,6 +49,7 @@ function pollView(job, view, draw) {
     h("div.columns",
       h("div.stack",
         failure && notice("bad", `This poll failed: ${failure}`, explainFailure(failure), " Its fee was refunded."),
+        failure && job.sealed && shutOutNotice(shutOutOf(job)),
         lossNotice(job),
         job.final && !failure ? resultCard(job, view, draw) : questionsCard(job),
         job.sealed && sealCard(job),

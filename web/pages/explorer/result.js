@@ -1,12 +1,12 @@
 // A complete poll's result: the charts, the groups, the files, and the check in the browser.
 
 import { resultOf } from "../../module/result.js";
-import { shutOutSentences } from "../../module/seal.js";
 import { download, h, notice, quoted } from "../common/dom.js";
-import { chart, marginOf, rowsOf } from "./charts.js";
+import { chart, rowsOf } from "./charts.js";
 import { check } from "./check.js";
-import { count, number } from "./format.js";
+import { number } from "./format.js";
 import { card } from "./parts.js";
+import { shutOutNotice } from "./seal.js";
 
 export function resultCard(job, view, draw) {
   // A gateway may log its note at any time, so the check's own reading of the seal is the newer.
@@ -27,19 +27,12 @@ export function resultCard(job, view, draw) {
   const shown = result.groups?.[view.group] ?? result;
   return card("Result", actions,
     h("div", { id: "verdict", role: "status" }, view.verdict && notice(...view.verdict)),
-    shutOutNotice(result),
+    shutOutNotice(result.shut_out, result.questions),
     result.groups && groupChoice(result, view, draw),
     shown.withheld
       ? h("p.empty", "This group's result was never decrypted, so that no result covers only a few voters.")
       : shown.questions.map((question) => chart(question, shown.weight)),
   );
-}
-
-function shutOutNotice({ shut_out: signs, questions }) {
-  const [first, ...others] = shutOutSentences(signs);
-  const margins = questions.map(marginOf).filter((margin) => margin !== undefined);
-  const closest = margins.length > 0 && ` The ${margins.length > 1 ? "closest " : ""}margin is ${count(Math.min(...margins), "vote")}.`;
-  return first && h("div", { id: "shut-out" }, notice("warn", [first, closest], others.join(" ")));
 }
 
 function groupChoice(result, view, draw) {

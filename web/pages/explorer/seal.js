@@ -1,11 +1,20 @@
 // How a poll's gateways let go of it at the close.
 
-import { holdsOf } from "../../module/seal.js";
-import { facts, h, quoted } from "../common/dom.js";
+import { holdsOf, shutOutSentences } from "../../module/seal.js";
+import { facts, h, notice, quoted } from "../common/dom.js";
+import { marginOf } from "./charts.js";
 import { count, duration, number } from "./format.js";
 import { card, table } from "./parts.js";
 
 const endings = { released: ["good", "Released"], lapsed: ["warn", "Fell silent"], held: ["bad", "Held"] };
+
+/** Gives the signs, if there are any, beside the margin of a result's questions. */
+export function shutOutNotice(signs, questions = []) {
+  const [first, ...others] = shutOutSentences(signs);
+  const margins = questions.map(marginOf).filter((margin) => margin !== undefined);
+  const closest = margins.length > 0 && ` The ${margins.length > 1 ? "closest " : ""}margin is ${count(Math.min(...margins), "vote")}.`;
+  return first && h("div", { id: "shut-out" }, notice("warn", [first, closest], others.join(" ")));
+}
 
 export function sealCard(job) {
   const { sealed, turnout, requested } = job;

@@ -1,0 +1,155 @@
+package browsertest
+
+import (
+	"context"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/emulation"
+	cdpnetwork "github.com/chromedp/cdproto/network"
+	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// timeTheTap measures from the tap to the frame that shows the finished ballot.
+const timeTheTap = `window.ready = new Promise(resolve => {
+	let tapped;
+	document.querySelector("#encrypt").addEventListener("click", event => tapped = event.timeStamp);
+	const main = document.querySelector("main");
+	const done = () => requestAnimationFrame(() => resolve(performance.now() - tapped));
+	new MutationObserver(done).observe(main, {attributeFilter: ["data-screen"]});
+}); 0`
+
+// timeAWorker runs a fixed loop in a worker, to show how slow a worker really is.
+const timeAWorker = `new Promise(resolve => {
+	const loop = "const t = performance.now(); let x = 1; for (let i = 0; i < 3e7; i++) x = Math.imul(x, 31) ^ i; postMessage([performance.now() - t, x])";
+	new Worker(URL.createObjectURL(new Blob([loop]))).onmessage = event => resolve(event.data[0]);
+})`
+
+// largeMeeting has 16 counters, 50,000 voters, and a committee of 6 in 10.
+func largeMeeting() *api.JobSpec {
+	spec := townMeeting(time.Hour)
+	spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 10, 6, 50_000, 50_000
+	return spec
+}
+
+// timeTheForm notes when the frame with the questions is drawn.
+const timeTheForm = `window.shown = new Promise(resolve => new MutationObserver(() => {
+	if (document.querySelector("main[data-screen=questions]")) requestAnimationFrame(() => setTimeout(() => resolve(performance.now())));
+}).observe(document, {subtree: true, attributeFilter: ["data-screen"]}))`
+
+// longestChain counts the most requests that each began after the last had ended.
+const longestChain = `shown.then(end => {
+	let inARow = 0, free = 0;
+	const requests = performance.getEntries().filter(e => e.responseEnd > 0 && e.responseEnd < end);
+	for (const r of requests.sort((a, b) => a.responseEnd - b.responseEnd)) if (r.startTime >= free - 1) inARow++, free = r.responseEnd;
+	return inARow;
+})`
+
+// BenchmarkLinkToForm times a first visit, with the CPU slowed four times, on two of DevTools' networks.
+func BenchmarkLinkToForm(b *testing.B) {
+	browser := startBrowser(b)
+	n := startNetwork(b, "standard", 10, 4)
+	link := "/vote#" + n.pass(n.open(b, largeMeeting()), 0).Text()
+	slow4G := &cdpnetwork.Conditions{Latency: 562.5, DownloadThroughput: 180_000, UploadThroughput: 84_375}
+	slow3G := &cdpnetwork.Conditions{Latency: 2000, DownloadThroughput: 50_000, UploadThroughput: 50_000}
+	for _, test := range []struct {
+		name, language string
+		conditions     *cdpnetwork.Conditions
+	}{{"slow4G", "en", slow4G}, {"3G", "en", slow3G}, {"3G-Arabic", "ar", slow3G}} {
+		b.Run(test.name, func(b *testing.B) {
+			var waits []float64
+			var size, requests, inARow int
+			for b.Loop() {
+				line := browser.newDevice(b, n.gateway)
+				page := line.browser.open(b, phone, "about:blank")
+				page.prefer(test.language)
+				call(page, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: 4})
+				call(page, cdpnetwork.EmulateNetworkConditionsByRule, cdpnetwork.EmulateNetworkConditionsByRuleParams{MatchedNetworkConditions: []*cdpnetwork.Conditions{test.conditions}})
+				call(page, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: timeTheForm})
+				page.do(chromedp.Navigate(line.url + link))
+				waits = append(waits, evaluate[float64](page, "shown"))
+				size, requests = max(size, line.bytesReceived()), max(requests, len(line.methods()))
+				inARow = max(inARow, evaluate[int](page, longestChain))
+				page.do(chromedp.Navigate("about:blank"))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(median(waits), "wait-ms")
+			b.ReportMetric(slices.Max(waits), "worst-wait-ms")
+			b.ReportMetric(float64(size), "bytes")
+			b.ReportMetric(float64(requests), "requests")
+			b.ReportMetric(float64(inARow), "in-a-row")
+		})
+	}
+}
+
+// BenchmarkBallot times a voter's first ballot on a freshly loaded page.
+//
+// DevTools' throttle slows only a page's main thread, and the ballot is made in
+// a worker. So "quarter" is the figure to quote: in it, all of the browser's
+// processes are stopped for three quarters of the time.
+func BenchmarkBallot(b *testing.B) {
+	var process *exec.Cmd
+	browser := startBrowser(b, chromedp.ModifyCmdFunc(func(command *exec.Cmd) {
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+		process = command
+	}))
+	n := startNetwork(b, "standard", 10, 1)
+	pass := n.pass(n.open(b, largeMeeting()), 0)
+
+	for _, speed := range []string{"full", "devtools", "quarter"} {
+		b.Run(speed, func(b *testing.B) {
+			if speed == "quarter" {
+				defer runAQuarterOfTheTime(b, process.Process.Pid)()
+			}
+			throttle := func(page *tab) *tab {
+				if speed == "devtools" {
+					_, err := chromedp.Call(page.ctx, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: 4})
+					must(b, err)
+				}
+				return page
+			}
+			var taps []float64
+			for b.Loop() {
+				page := throttle(browser.incognito(b, "").open(b, phone, "about:blank"))
+				page.do(chromedp.Navigate(n.gateway + "/vote#" + pass.Text()))
+				page.awaitScreen("questions")
+				page.answer()
+				evaluate[int](page, timeTheTap)
+				page.click("#encrypt")
+				taps = append(taps, evaluate[float64](page, "ready"))
+				page.do(chromedp.Navigate("about:blank"))
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(median(taps), "tap-ms")
+			b.ReportMetric(slices.Max(taps), "worst-tap-ms")
+			b.ReportMetric(evaluate[float64](throttle(browser.open(b, phone, "about:blank")), timeAWorker), "worker-loop-ms")
+		})
+	}
+}
+
+// runAQuarterOfTheTime stops and continues a process group, until stop is called.
+func runAQuarterOfTheTime(b *testing.B, group int) (stop func()) {
+	const turn = 4 * time.Millisecond
+	ctx, cancel := context.WithCancel(b.Context())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for began := time.Now(); ctx.Err() == nil; {
+			time.Sleep(turn)
+			syscall.Kill(-group, syscall.SIGSTOP)
+			time.Sleep(3 * time.Since(began)) // a turn that overran is paid for
+			began = time.Now()
+			syscall.Kill(-group, syscall.SIGCONT)
+		}
+	}()
+	return func() {
+		cancel()
+		<-ended
+	}
+}

@@ -1,0 +1,158 @@
+package browsertest
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/voter"
+)
+
+// An outage is a network of four gateways, whose nodes a test may stop. Its cases take turns.
+type outage struct {
+	*network
+	browser *browser
+}
+
+// A queue is some voters who have reviewed their ballots.
+type queue struct {
+	pages        []*tab
+	passes       []client.Pass
+	fingerprints []string
+}
+
+// queueUp opens links that name the gateway that the poll's ballots go to first, and returns that too.
+func (o *outage) queueUp(t *testing.T, poll *client.Poll, voters uint32) (q queue, first *devnet.Node) {
+	index := voter.Order(poll.Job.Id, 0, len(o.Gateways))[0]
+	for serial := range voters {
+		pass := o.pass(poll, serial)
+		page := o.browser.incognito(t, "").open(t, phone, o.GatewayURLs()[index]+"/vote#"+pass.Text())
+		page.answer()
+		q.pages, q.passes, q.fingerprints = append(q.pages, page), append(q.passes, pass), append(q.fingerprints, page.encrypt())
+	}
+	return q, o.Gateways[index]
+}
+
+func (q queue) cast() {
+	for _, page := range q.pages {
+		page.cast()
+	}
+}
+
+func (q queue) awaitLine() {
+	for _, page := range q.pages {
+		page.await("main[data-screen=inLine]", "Not counted yet")
+	}
+}
+
+func (o *outage) wantReceipts(t *testing.T, q queue) {
+	for i, page := range q.pages {
+		page.wantReceipt("counted", q.fingerprints[i])
+		if counted := o.counted(t, q.passes[i]); counted != q.fingerprints[i] {
+			t.Errorf("the ledger counted %s, not %s", counted, q.fingerprints[i])
+		}
+	}
+}
+
+// pause stops nodes until resume is called, or the test ends.
+func pause(t *testing.T, nodes ...*devnet.Node) (resume func()) {
+	signalAll := func(signal syscall.Signal) {
+		for _, node := range nodes {
+			node.Signal(signal)
+		}
+	}
+	signalAll(syscall.SIGSTOP)
+	resume = func() { signalAll(syscall.SIGCONT) }
+	t.Cleanup(resume)
+	return resume
+}
+
+func kill(t *testing.T, node *devnet.Node) {
+	node.Kill()
+	t.Cleanup(func() { must(t, node.Start()) })
+}
+
+func TestOutages(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector has nothing to see in a browser")
+	}
+	t.Parallel()
+	o := &outage{browser: startBrowser(t)}
+	o.network = startNetwork(t, "standard", 5, 4)
+	faults := []struct {
+		name   string
+		strike func(*testing.T, *devnet.Node)
+	}{
+		{"Killed", kill},
+		{"Paused", func(t *testing.T, first *devnet.Node) { pause(t, first) }},
+		{"ThreeOfFourHung", func(t *testing.T, first *devnet.Node) {
+			others := slices.DeleteFunc(slices.Clone(o.Gateways), func(node *devnet.Node) bool { return node == first })
+			pause(t, first, others[0], others[1])
+		}},
+	}
+	for _, fault := range faults {
+		t.Run(fault.name+"BeforeCast", func(t *testing.T) {
+			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3)
+			fault.strike(t, first)
+			q.cast()
+			o.wantReceipts(t, q)
+		})
+		t.Run(fault.name+"AfterCast", func(t *testing.T) {
+			q, first := o.queueUp(t, o.open(t, townMeeting(time.Hour)), 3)
+			resume := pause(t, o.Operators...) // which keeps the ballots in line
+			q.cast()
+			q.awaitLine()
+			fault.strike(t, first)
+			resume()
+			o.wantReceipts(t, q)
+		})
+	}
+	t.Run("InLineAtTheClose", o.inLineAtTheClose)
+}
+
+// inLineAtTheClose has the committees of two polls stand still across their close. It is
+// back in time for one of them. The other's time for sealing is too short.
+func (o *outage) inLineAtTheClose(t *testing.T) {
+	patient := townMeeting(briefly)
+	hasty := townMeeting(briefly)
+	hasty.ClosesMs, hasty.DecryptWindowMs = patient.ClosesMs, 10_000
+	served, _ := o.queueUp(t, o.open(t, patient), 2)
+	poll := o.open(t, hasty)
+	o.voteInTownMeeting(t, poll)
+	left, _ := o.queueUp(t, poll, 1)
+
+	resume := pause(t, o.Operators...)
+	for _, q := range []queue{served, left} {
+		q.cast()
+		q.awaitLine()
+	}
+	served.pages[0].inspect("in-line")
+	if !eventually(func() bool {
+		job, _ := o.client.Job(t.Context(), poll.Job.Id)
+		return job.GetStage() > api.Stage_STAGE_VOTING
+	}) {
+		t.Fatal("the hasty poll was not sealed")
+	}
+	served.awaitLine()
+	resume()
+	o.wantReceipts(t, served)
+	left.pages[0].awaitRefusal("Your ballot could not be counted")
+	left.pages[0].inspect("not-counted")
+
+	// The hasty poll has five seconds to decrypt. The seal is shown whether or not it does.
+	if !eventually(func() bool {
+		job, _ := o.client.Job(t.Context(), poll.Job.Id)
+		return job.GetFinal() != nil
+	}) {
+		t.Fatal("the hasty poll did not end")
+	}
+	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", poll.Job.Id))
+	page.await("#shut-out", "Voters who came in time may have been shut out")
+	wantAll(t, page.text("main"), "Cut short", "Held")
+	page.inspect("shut-out")
+}
