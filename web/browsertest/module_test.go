@@ -15,7 +15,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
 func TestModuleInNode(t *testing.T) {
@@ -34,16 +33,16 @@ func TestModuleInNode(t *testing.T) {
 	made, err := open.Make(n.pass(open, 3), []client.Answer{{}, {1}, {0, 3}})
 	must(t, err)
 	setup, err := json.Marshal(map[string]any{
-		"goBallot": made.Data,
+		"goBallot":      made.Data,
 		"goFingerprint": fmt.Sprintf("%x", client.BallotDigest(made.Data)),
-		"gateway":    n.gateway,
-		"liar":       liar.address,
-		"networkId":  fmt.Sprintf("%x", n.Genesis.ID()),
-		"genesis":    string(n.Genesis.Marshal()),
-		"passes":     []string{n.pass(open, 0).Text(), n.pass(open, 1).Text()},
-		"closedPoll": closed.Job.Id,
-		"closedPass": n.pass(closed, 0).Text(),
-		"result":     n.cli(t, "results", fmt.Sprint(closed.Job.Id), "--json"),
+		"gateway":       n.gateway,
+		"liar":          liar.address,
+		"networkId":     fmt.Sprintf("%x", n.Genesis.ID()),
+		"genesis":       string(n.Genesis.Marshal()),
+		"passes":        []string{n.pass(open, 0).Text(), n.pass(open, 1).Text()},
+		"closedPoll":    closed.Job.Id,
+		"closedPass":    n.pass(closed, 0).Text(),
+		"result":        n.cli(t, "results", fmt.Sprint(closed.Job.Id), "--json"),
 	})
 	must(t, err)
 

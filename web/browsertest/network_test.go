@@ -3,7 +3,6 @@ package browsertest
 import (
 	"os"
 	"os/exec"
-	"sync"
 	"testing"
 	"time"
 

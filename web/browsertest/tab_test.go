@@ -12,11 +12,11 @@ import (
 	"time"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/emulation"
 	cdplog "github.com/chromedp/cdproto/log"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/cdproto/target"
-	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/chromedp"
 )
 
@@ -34,7 +34,7 @@ const (
 type browser struct {
 	ctx       context.Context
 	downloads string
-	window cdp.BrowserContextID
+	window    cdp.BrowserContextID
 }
 
 // A device has a cache and storage of its own, and reaches every gateway through its wire.

@@ -1,14 +1,16 @@
-/**
- * Votes in Quorumglass polls and verifies their results, from a browser or Node.
- * The cryptography runs in a worker, as the same Go code that the nodes run.
- */
+/** Votes in Quorumglass polls and reads their results, from a browser or Node. */
 
-/** Starts the worker, and settles which network to believe. */
+/** Settles which network to believe. */
 export function connect(options: ConnectOptions): Promise<Network>;
 
+/** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link. */
+export function readPass(pass: string): Voter;
+
 export type ConnectOptions = Retrying & {
-  /** Base URLs, such as "https://vote.example.org". One that fails or lies is passed over. */
-  gateways: string[];
+  /** Base URLs, such as "https://vote.example.org", to ask before the network's own. One that fails or lies is passed over. */
+  gateways?: string[];
+  /** The round trip to a gateway, if you know it. On a slow link it keeps the first call from being sent twice. */
+  roundTripMs?: number;
 } & (
     | { /** The text of the network's genesis file. */ genesis: string }
     | { /** The network's id in hex. The genesis file is fetched, and checked against it. */ networkId: string }
@@ -18,39 +20,46 @@ export type ConnectOptions = Retrying & {
 /** A call that needs a gateway retries until it has an answer or its signal aborts. */
 export interface Retrying {
   signal?: AbortSignal;
-  /** Called before each pause between attempts. */
+  /** Called for each failure once every gateway has been tried. */
   onRetry?(why: Refusal): void;
 }
 
+export interface Casting extends Retrying {
+  /**
+   * "inLine": a gateway says that the ballot has its place, even if the poll closes now. It is
+   * not yet counted. "retrying": no gateway says so, and the first attempt has had its time.
+   */
+  onProgress?(state: "inLine" | "retrying"): void;
+}
+
 export interface Network {
-  /** The SHA-256 of the genesis file, in hex. */
+  /** In hex. */
   readonly id: string;
   readonly name: string;
   /** A "toy" network is for tests: its ballots are not secret. */
   readonly profile: "standard" | "toy";
 
-  /** Says whom a pass claims to be for, unchecked. A pass is what follows "#" in a voting link. */
-  readPass(pass: string): Promise<Voter>;
   /** Fetches a poll, and checks its questions and key against the signed log. */
   poll(id: number, options?: Retrying): Promise<Poll>;
   /** Like poll, but waits until the poll has its key or has failed. */
   open(id: number, options?: Retrying): Promise<Poll>;
   /**
-   * Sends a sealed ballot and returns its checked receipt. Sending the same one
-   * again, even after the close, returns the same receipt.
+   * Sends a sealed ballot to its poll's gateways and returns its checked receipt, which
+   * may come after the close. Sending the same one again, at any time, is harmless.
    */
-  cast(ballot: string, options?: Retrying): Promise<Receipt>;
-  /** Looks up and checks a voter's receipt. That there is none cannot be proved. */
-  findReceipt(poll: number, serial: number, options?: Retrying): Promise<Receipt | null>;
-  /** Checks a receipt's file, offline. */
-  checkReceipt(file: string): Promise<Receipt>;
+  cast(ballot: string, options?: Casting): Promise<Receipt>;
   /**
-   * Returns a result that is in the signed log and is proved to be the decryption
-   * of the total committed there. To check that total ballot by ballot, use
-   * "quorumglass audit".
+   * Looks up and checks a voter's receipt. That there is none cannot be proved,
+   * so a second gateway is asked, unless firstWord is set.
    */
-  verifyResult(id: number, options?: Retrying): Promise<Result>;
-  /** Ends the worker. */
+  findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean }): Promise<Receipt | null>;
+  /** Checks a receipt's file, offline. */
+  checkReceipt(file: string): Receipt;
+  /** Returns a result that is in the signed log. It checks nothing more: see Result.trusted. */
+  result(id: number, options?: Retrying): Promise<Result>;
+  /** Optional: in a browser, begins to fetch the prover. */
+  prepare(): void;
+  /** Ends the prover's worker. */
   close(): void;
 }
 
@@ -58,39 +67,69 @@ export interface Voter {
   poll: number;
   serial: number;
   weight: number;
+  /** An index into the poll's groups, or 0 if it has none. */
+  group: number;
 }
 
-/** A poll as the signed log showed it when it was fetched. */
+/** A poll as the signed log showed it when it was fetched. Texts that it lacks are empty. */
 export interface Poll {
   readonly id: number;
   readonly title: string;
+  /** It may have several lines. */
+  readonly description: string;
+  readonly organiser: string;
+  readonly contact: string;
   readonly questions: Question[];
+  /** Show each voter the options in an order of their own. Answers still go by the order here. */
+  readonly shuffle: boolean;
+  readonly groups: string[];
+  /** No ballot is taken before this time. It is 0 if there is none. */
+  readonly opensMs: number;
   readonly closesMs: number;
   readonly committee: number;
   readonly threshold: number;
+  /** The URLs that take its ballots. */
+  readonly gateways: string[];
   readonly stage: "Drawing" | "KeyGen" | "Voting" | "Decrypting" | "Complete" | "Failed";
   /** Why the poll failed, such as "TooFewBallots". */
   readonly failure?: string;
 
-  /** Checks that the poll was open and that its registrar issued the pass. It sends nothing. */
-  checkPass(pass: string): Promise<Voter>;
-  /** Optional: call it while the voter reads, and makeBallot is quicker. It sends nothing. */
-  warmUp(pass: string): Promise<void>;
+  /** Checks that the poll was open and that its organiser issued the pass. It sends nothing. */
+  checkPass(pass: string): Voter;
+  /** Optional: call it while the voter reads, and makeBallot is quicker and more even in its time. It sends nothing. */
+  warmUp(): Promise<void>;
   /** Encrypts and proves one answer for each question. It sends nothing. */
   makeBallot(pass: string, answers: Answer[]): Promise<Ballot>;
 }
 
-/** With a maxScore, score every option from 0 to it. Otherwise pick min to max options. */
+/**
+ * | Kind | Its answer |
+ * |---|---|
+ * | pick | min to max of the options, numbered from 0 |
+ * | scale, number | a value from min to max for each option, or just one if there are none; or noAnswer, if optional |
+ * | budget | points for each option, which add up to between min and max |
+ * | quadratic | votes for each option, below zero if against, whose squares add up to at most max |
+ * | ranking, borda | each option's place, from 1. With ties, places may repeat, and noAnswer is below them all |
+ */
+export type Kind = "pick" | "scale" | "number" | "budget" | "quadratic" | "ranking" | "borda";
+
 export interface Question {
+  kind: Kind;
   text: string;
+  description: string;
   options: string[];
   min: number;
   max: number;
-  maxScore: number;
+  /** The names of a scale's steps from min to max, if it has any. Some may be empty. */
+  labels: string[];
+  optional: boolean;
+  /** A number's result has its variance too. */
+  variance: boolean;
+  ties: boolean;
 }
 
-/** The picked options, numbered from 0, or one score for each option. */
 export type Answer = number[];
+export const noAnswer: -1;
 
 /** Show the fingerprint first, and then let the voter choose: seal or challenge. */
 export interface Ballot {
@@ -116,7 +155,7 @@ export interface Receipt {
   file: string;
 }
 
-/** All totals are weighted. */
+/** As "quorumglass results --json" gives it. All figures but voters and ballots are weighted. */
 export interface Result {
   poll: number;
   title: string;
@@ -124,19 +163,54 @@ export interface Result {
   voters: number;
   ballots: number;
   weight: number;
-  questions: {
-    text: string;
-    /** The top score, if the question asked for scores. Its options then have mean, median and counts. */
-    score?: number;
-    options: { option: string; total: number; mean?: number; median?: number; counts?: number[] }[];
-    /** Only for a question of at most one pick that may be left blank. */
-    blank?: number;
-  }[];
-  /** What verifyResult did not check, in words. Show it with the result. */
+  questions: QuestionResult[];
+  /** A group that is withheld was never decrypted, and has no questions. */
+  groups?: { group: string; ballots: number; weight: number; withheld: boolean; questions?: QuestionResult[] }[];
+  /** What was not checked, in words. Show it with the result. */
   trusted: readonly string[];
   /** The members on whose word the ballots were taken. The operator's key is in hex. */
   signers: { member: number; operator: string; batches: number }[];
+  shut_out: ShutOut;
 }
+
+/** Each has only the fields that its kind gives. */
+export interface QuestionResult {
+  text: string;
+  kind: Kind;
+  /** Names the entries of a scale's counts. */
+  steps?: string[];
+  options: {
+    option: string;
+    /** Its picks; the sum of its values or points; its votes for, less those against; or its Borda score. */
+    total: number;
+    answered?: number;
+    mean?: number;
+    median?: number;
+    variance?: number;
+    counts?: number[];
+    /** From 1: by Schulze's method in a ranking, and by total in a borda. */
+    place?: number;
+    /** How many placed this option above each one. */
+    beats?: number[];
+  }[];
+  /** Only for a question of at most one pick that may be left blank. */
+  blank?: number;
+  winners?: string[];
+}
+
+/** The signs that voters who came in time were not counted. docs/sealing.md explains them. The lists are of gateways' URLs. */
+export interface ShutOut {
+  cut_short: boolean;
+  held?: string[];
+  lapsed?: string[];
+  left_in_line: number;
+  unknown?: string[];
+  turned_away: number;
+  unserved: boolean;
+}
+
+/** Returns no sentences unless voters may have been shut out. Show them beside the margin. */
+export function shutOutSentences(signs: ShutOut): string[];
 
 export class Refusal extends Error {
   private constructor();
@@ -160,15 +234,16 @@ export type Reason =
   | "TooEarly"
   | "TooLate"
   | "NotCounted"
+  | "Revoked"
   | "Ineligible"
   | "AlreadyVoted"
   | "OverWeight"
-  /** What a gateway or a file says does not agree with the signed log or its proofs. */
+  /** What a gateway or a file says does not agree with the signed log. */
   | "FalseAnswer"
   /** The answers do not fit the questions. */
   | "InvalidAnswer"
   | "PollFailed"
   | "Challenged"
   | "Sealed"
-  /** The WebAssembly did not load, or has stopped. */
+  /** The prover did not load, or has stopped. */
   | "NoEngine";

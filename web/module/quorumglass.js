@@ -65,7 +65,8 @@ class Network {
 
   poll(id, options) {
     return this.#read(id, async (call) => {
-      const response = await call("GetJob", { id, withProof: true, withKey: true });
+      // A gateway answers this from its own copy, so a voter can get in line while the ledger is out.
+      const response = await call("GetJob", { id, withProof: true, withKey: true, atLeast: "STAGE_VOTING" });
       const record = checked(() => this.#evidence.record(id, response));
       const setting = record.stage === "Voting" && checked(() => this.#evidence.setting(record, response.key));
       const poll = new Poll(record, setting, this.id, this.#engine);

@@ -19,8 +19,9 @@ export class Log {
   #latest;
 
   /** Takes the network's id in hex, and its parsed genesis. */
-  constructor(id, { signers, replicas, beacon_key: beaconKey = "" }) {
-    const roster = `quorumglass roster v2\nsigners ${signers}\nbeacon ${beaconKey}\n${replicas.map(({ key, keeper }) => `replica ${key} ${keeper}\n`).join("")}`;
+  constructor(id, { signers, replicas, beacon_key: beaconKey }) {
+    const lines = replicas.map((replica) => `replica ${replica.key} ${replica.keeper} ${replica.beacon_key}\n`);
+    const roster = `quorumglass roster v2\nsigners ${signers}\nbeacon ${beaconKey}\n${lines.join("")}`;
     this.#origin = `quorumglass/${id}`;
     this.#rosterLine = `roster ${toHex(sha256(utf8(roster)))}`;
     this.#signers = Math.max(signers, 1);

@@ -1,0 +1,50 @@
+// Answers a Go test: node answer.js METHOD, with a JSON list of cases on its input.
+// It prints a list of {value} or {error}.
+
+import { readFileSync } from "node:fs";
+import { fromBase64, toBase64 } from "../module/bytes.js";
+import { isLegal, kinds } from "../module/crypto/question.js";
+import { isSignedBy } from "../module/crypto/signature.js";
+import { Evidence } from "../module/log/evidence.js";
+import { enums, messages } from "../module/log/schema.js";
+import { decode } from "../module/log/wire.js";
+import { outcomeOf } from "../module/outcome.js";
+import { makeBallot } from "../module/prover/vote.js";
+import { shutOutOf, shutOutSentences } from "../module/seal.js";
+
+const shapeOf = ({ Kind, Options, Min, Max, Optional, Variance, Ties }) =>
+  ({ kind: kinds[Kind], options: Options, min: Min, max: Max, optional: Optional, variance: Variance, ties: Ties });
+
+const methods = {
+  schema: () => ({ messages, enums }),
+  decode: (bytes) => decode("Event", fromBase64(bytes)),
+  signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
+  receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,
+  isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
+  outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
+  shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),
+  ballot({ spec, id, members, key, pass, answers, seed }) {
+    const job = {
+      profile: "toy",
+      network: fromBase64(id),
+      id: fromBase64(id),
+      members: members.map(({ Identity, KeyDigest }) => ({ identity: fromBase64(Identity), keyDigest: Uint8Array.from(KeyDigest) })),
+      threshold: spec.Threshold,
+      maxBallots: spec.MaxBallots,
+      maxWeight: spec.MaxWeight,
+      groups: spec.Groups,
+      questions: spec.Questions.map(shapeOf),
+    };
+    return toBase64(makeBallot({ job, key: fromBase64(key), pass, answers, seed: Uint8Array.from(seed) }));
+  },
+};
+
+function attempt(given) {
+  try {
+    return { value: methods[process.argv[2]](given) };
+  } catch (error) {
+    return { error: String(error) };
+  }
+}
+
+console.log(JSON.stringify(JSON.parse(readFileSync(0)).map(attempt)));

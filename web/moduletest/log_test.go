@@ -1,0 +1,218 @@
+package moduletest
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+)
+
+func TestTheSchemaIsTheProtocols(t *testing.T) {
+	t.Parallel()
+	schema := ask[struct{ Messages, Enums map[string]string }](t, "schema", []int{0})[0].Value
+	var check func(protoreflect.MessageDescriptor)
+	check = func(message protoreflect.MessageDescriptor) {
+		listed := regexp.MustCompile(`(\d+) (\w+ \*?\w+)`).FindAllStringSubmatch(schema.Messages[string(message.Name())], -1)
+		// The request's digest takes all of these.
+		if name := message.Name(); len(listed) == 0 || ((name == "JobSpec" || name == "Question") && len(listed) != message.Fields().Len()) {
+			t.Errorf("web/module/log/schema.js lacks fields of %s", name)
+		}
+		for _, match := range listed {
+			field := message.Fields().ByNumber(protoreflect.FieldNumber(must(strconv.Atoi(match[1]))))
+			if field == nil || describe(field) != match[2] {
+				t.Errorf("%s has no field %s", message.Name(), match[0])
+				continue
+			}
+			if field.Message() != nil {
+				check(field.Message())
+			}
+			if enum := field.Enum(); enum != nil {
+				checkEnum(t, enum, strings.Fields(schema.Enums[string(enum.Name())]))
+			}
+		}
+	}
+	check(new(api.Event).ProtoReflect().Descriptor())
+	check(new(api.CastResponse).ProtoReflect().Descriptor())
+}
+
+func describe(field protoreflect.FieldDescriptor) string {
+	repeats, kind := "", field.Kind().String()
+	if field.IsList() {
+		repeats = "*"
+	}
+	if field.Message() != nil {
+		kind = string(field.Message().Name())
+	} else if field.Enum() != nil {
+		kind = string(field.Enum().Name())
+	}
+	return field.JSONName() + " " + repeats + kind
+}
+
+func checkEnum(t *testing.T, enum protoreflect.EnumDescriptor, names []string) {
+	for i, name := range names {
+		value := enum.Values().ByNumber(protoreflect.EnumNumber(i + 1))
+		if value == nil || !strings.EqualFold(strings.ReplaceAll(string(value.Name()), "_", ""), string(enum.Name())+name) {
+			t.Errorf("value %d of %s is not %s", i+1, enum.Name(), name)
+		}
+	}
+}
+
+// The decoder must refuse what is damaged, or read it; and never hang or crash.
+func TestDamagedLeaves(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(7, 8))
+	whole := must(proto.Marshal(batchEvent(3)))
+	var cases [][]byte
+	for range 5000 {
+		damaged := slices.Clone(whole[:len(whole)-random.IntN(2)*random.IntN(len(whole))])
+		damaged[random.IntN(len(damaged))] = byte(random.Uint32())
+		cases = append(cases, damaged)
+	}
+	for i, got := range ask[any](t, "decode", cases) {
+		if got.Error != "" && !strings.HasPrefix(got.Error, "Error: a message") && !strings.Contains(got.Error, "encod") {
+			t.Errorf("%x: %s", cases[i], got.Error)
+		}
+	}
+}
+
+func TestSignaturesFareTheSame(t *testing.T) {
+	t.Parallel()
+	// sign adds points of small order to the key and the commitment, which is where rules for Ed25519 part ways.
+	sign := func(secret, nonce uint64, inKey, inCommitment *curve.EdwardsPoint) signature.Claim {
+		encode := func(s uint64, twist *curve.EdwardsPoint) []byte {
+			point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, scalar.NewFromUint64(s))
+			return must(point.Add(point, twist).MarshalBinary())
+		}
+		return signAs(encode(secret, inKey), encode(nonce, inCommitment), secret, nonce)
+	}
+	var claims []signature.Claim
+	for _, inKey := range curve.EIGHT_TORSION {
+		for _, inCommitment := range curve.EIGHT_TORSION {
+			claims = append(claims, sign(5, 7, inKey, inCommitment), sign(0, 7, inKey, inCommitment), sign(5, 0, inKey, inCommitment))
+		}
+	}
+	honest := claims[0]
+	// Two more ways to write the neutral point: with its sign bit set, and as y = p + 1.
+	for _, neutral := range [][]byte{slices.Concat([]byte{1}, make([]byte, 30), []byte{0x80}), slices.Concat([]byte{0xee}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f})} {
+		claims = append(claims, signAs(honest.Key, neutral, 5, 0))
+	}
+	order := make([]byte, 32)
+	must(0, scalar.BASEPOINT_ORDER.ToBytes(order))
+	unreduced, carry := slices.Clone(honest.Signature), 0
+	for i, digit := range order {
+		carry += int(unreduced[32+i]) + int(digit)
+		unreduced[32+i], carry = byte(carry), carry>>8
+	}
+	for _, wrong := range [][]byte{unreduced, honest.Signature[1:], make([]byte, ed25519.SignatureSize)} {
+		claims = append(claims, signature.Claim{Key: honest.Key, Message: honest.Message, Signature: wrong})
+	}
+	for i, got := range ask[bool](t, "signature", claims) {
+		if got.Value != claims[i].Holds() || got.Error != "" {
+			t.Errorf("%x: got %v", claims[i], got)
+		}
+	}
+}
+
+func signAs(key, commitment []byte, secret, nonce uint64) signature.Claim {
+	message := []byte("a message")
+	hash := sha512.Sum512(slices.Concat(commitment, key, message))
+	response := must(scalar.NewFromBytesModOrderWide(hash[:]))
+	response.Mul(response, scalar.NewFromUint64(secret)).Add(response, scalar.NewFromUint64(nonce))
+	return signature.Claim{Key: key, Message: message, Signature: slices.Concat(commitment, must(response.MarshalBinary()))}
+}
+
+// batchEvent holds serials 0 and 1, of which 1 was skipped.
+func batchEvent(job uint64) *api.Event {
+	entries := []*api.Certificate_Entry{{Serial: 0, BallotDigest: []byte{10}}, {Serial: 1, BallotDigest: []byte{11}}}
+	return &api.Event{Job: job, Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: &api.Certificate{Entries: entries}, Skipped: []uint32{1}}}}
+}
+
+func TestReceipts(t *testing.T) {
+	t.Parallel()
+	g := genesis.New("Grüße & <tests>", "toy")
+	keys := checkpointtest.Enrol(g, 5, 7)
+	var log checkpointtest.Log
+	var cases []object
+	var want []string
+	expect := func(refusal string, receipt *api.Receipt) {
+		cases, want = append(cases, object{"genesis": string(g.Marshal()), "receipt": asJSON(receipt)}), append(want, refusal)
+	}
+	receiptOf := func(index uint64, signed string) *api.Receipt {
+		return &api.Receipt{Job: index + 1, BallotDigest: []byte{10}, Proof: log.Prove(signed, index)}
+	}
+	var signed string
+	for size := range uint64(11) {
+		log.Append(must(proto.Marshal(batchEvent(size + 1))))
+		signed = checkpointtest.Sign(g, log.Head(), keys[2:]...)
+		for index := range size + 1 {
+			expect("", receiptOf(index, signed))
+		}
+	}
+	for refusal, change := range map[string]func(*api.Receipt){
+		"too few replicas have signed": func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.DropSigner(signed) },
+		"4, and it takes 5":            func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.RepeatSigner(signed) },
+		"forged":                       func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.ForgeSigner(signed) },
+		"another network":              func(r *api.Receipt) { r.Proof.Checkpoint = strings.Replace(signed, "/", "/0", 1) },
+		"batch 0 did not count":        func(r *api.Receipt) { r.Serial, r.BallotDigest = 1, []byte{11} },
+		"did not count this ballot":    func(r *api.Receipt) { r.BallotDigest = []byte{11} },
+		"a batch of poll 1":            func(r *api.Receipt) { r.Job = 1 },
+		"proof of event 5":             func(r *api.Receipt) { r.Proof.Leaves[0].Index++ },
+		"proof of event 4":             func(r *api.Receipt) { r.Proof.Leaves[0].Path = append(r.Proof.Leaves[0].Path, make([]byte, 32)) },
+		"malformed":                    func(r *api.Receipt) { r.Proof = nil },
+	} {
+		receipt := receiptOf(4, signed)
+		change(receipt)
+		expect(refusal, receipt)
+	}
+	for i, got := range ask[string](t, "receipt", cases) {
+		if !strings.Contains(got.Error, want[i]) || (got.Value == "0a") != (want[i] == "") {
+			t.Errorf("got %+v, want %q, for %s", got, want[i], cases[i]["receipt"])
+		}
+	}
+}
+
+func TestSealsReadTheSame(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(9, 10))
+	var cases []object
+	var want [][]string
+	for range 500 {
+		job := &api.Job{
+			Requested: &api.Requested{Spec: &api.JobSpec{ClosesMs: 200_000, OpensMs: random.Int64N(2) * 170_000}},
+			Keyed:     &api.Keyed{TimeMs: 1 + random.Int64N(200_000)},
+			Sealed:    &api.Sealed{CutShort: random.IntN(4) == 0},
+		}
+		notes, encoded := []*api.LeftInLine{}, []any{}
+		for i := range random.Uint32N(3) + 1 {
+			release := &api.Release{TurnedAway: random.Uint32N(5) / 4, ServingSinceMs: random.Int64N(200_000)}
+			job.Requested.Gateways = append(job.Requested.Gateways, &api.Gateway{Url: fmt.Sprint("https://", i)})
+			job.Sealed.Holds = append(job.Sealed.Holds, []*api.Hold{{Release: release}, {Lapses: []*api.Lapse{{Replica: 1}}}, {}}[random.IntN(3)])
+			if note := (&api.LeftInLine{Gateway: i, Ballots: random.Uint32N(2)}); random.IntN(2) == 0 {
+				notes, encoded = append(notes, note), append(encoded, asJSON(note))
+			}
+		}
+		cases, want = append(cases, object{"job": asJSON(job), "notes": encoded}), append(want, seal.Examine(job, notes).Sentences())
+	}
+	for i, got := range ask[[]string](t, "shutOut", cases) {
+		if !slices.Equal(got.Value, want[i]) || got.Error != "" {
+			t.Errorf("%s: got %q, want %q", cases[i], got, want[i])
+		}
+	}
+}

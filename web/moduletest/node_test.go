@@ -1,0 +1,69 @@
+package moduletest
+
+import (
+	"bytes"
+	"encoding/json"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// noteSources makes "go test" run these tests again when the JavaScript changes.
+var noteSources = sync.OnceFunc(func() {
+	for _, folder := range []string{".", "../module", "../../internal/crypto/ballot/testdata", "../../internal/net/voter/testdata"} {
+		filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
+			os.Stat(path)
+			return err
+		})
+	}
+})
+
+func node(t *testing.T, args ...string) *exec.Cmd {
+	t.Helper()
+	noteSources()
+	path, err := exec.LookPath("node")
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip("Node is not installed")
+	}
+	return exec.CommandContext(t.Context(), must(path, err), args...)
+}
+
+type object = map[string]any
+
+type answer[T any] struct {
+	Value T
+	Error string
+}
+
+// ask runs a method of answer.js on each case.
+func ask[T, Case any](t *testing.T, method string, cases []Case) (answers []answer[T]) {
+	t.Helper()
+	command := node(t, "answer.js", method)
+	command.Stdin, command.Stderr = bytes.NewReader(must(json.Marshal(cases))), t.Output()
+	if err := json.Unmarshal(must(command.Output()), &answers); err != nil || len(answers) != len(cases) {
+		t.Fatalf("%d answers to %d cases: %v", len(answers), len(cases), err)
+	}
+	return answers
+}
+
+func asJSON(message proto.Message) json.RawMessage { return must(protojson.Marshal(message)) }
+
+func TestVectors(t *testing.T) {
+	t.Parallel()
+	if output, err := node(t, "--test", "vectors.test.js").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, output)
+	}
+}

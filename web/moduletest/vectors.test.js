@@ -1,0 +1,56 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { toHex } from "../module/bytes.js";
+import { digestOf } from "../module/crypto/ballot.js";
+import { orderOf, Policy } from "../module/net/policy.js";
+import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
+import { makeBallot } from "../module/prover/vote.js";
+import { vectors } from "./vectors.js";
+
+test("ballots with fixed randomness are Go's, byte for byte", () => {
+  assert.ok(vectors.length > 0);
+  for (const { name, order, ballot, ballot_digest: digest } of vectors) {
+    assert.ok(Buffer.from(makeBallot(order)).equals(ballot), name);
+    assert.equal(toHex(digestOf(ballot)), digest, name);
+  }
+});
+
+test("the prover leaves nothing in its vectors", () => {
+  const left = vector(1).fill(7);
+  makeBallot(vectors[0].order);
+  assert.equal(left[0], 0);
+});
+
+test("products in doubles are exact, even at the edges", () => {
+  const half = (q - 1) / 2;
+  const edges = [0, 1, 2 ** 17, 2 ** 26 + 1, 2 ** 27 - 1, 2 ** 50 - 2 ** 17, half - 1, half, half + 1].flatMap((x) => [x, -x]);
+  const values = [...edges, ...Array.from({ length: 500 }, () => Math.round((Math.random() - 0.5) * q))];
+  for (const a of values) {
+    for (const b of values) {
+      const product = multiply(a, b);
+      if (Math.abs(product) >= q || (BigInt(a) * BigInt(b) - BigInt(product)) % BigInt(q) !== 0n) assert.fail(`${a} × ${b} gave ${product}`);
+    }
+  }
+  unpack(pack(Float64Array.from(values)), values.length).forEach((x, i) => assert.ok(reduce(x - values[i]) === 0));
+});
+
+test("the policy does what Go's does", () => {
+  const stories = JSON.parse(readFileSync(new URL("../../internal/net/voter/testdata/vectors.json", import.meta.url)));
+  assert.ok(stories.length > 0);
+  for (const { name, poll = 0, serial = 0, order, roundTrip = 0, upload = 0, turns } of stories) {
+    assert.deepEqual(orderOf(poll, serial, order.length), order, name);
+    const policy = new Policy(poll, serial, order.length, { roundTrip, upload });
+    for (const { at = 0, event, gateway = 0, reason, send = [], copies = [], wake = 0, verdict } of turns) {
+      if (event === "receipt") break;
+      if (event) policy[event](gateway, at, reason);
+      const { isDone, refusal, sends = [], wake: wakes = Infinity } = policy.step(at);
+      const numbers = (list) => list.map((sent) => sent.gateway);
+      assert.deepEqual(
+        { send: numbers(sends), copies: numbers(sends.filter(({ isCopy }) => isCopy)), wake: wakes < Infinity ? wakes : 0, verdict: isDone && (refusal?.reason ?? "FalseAnswer") },
+        { send, copies, wake, verdict },
+        `${name}, at ${at}`,
+      );
+    }
+  }
+});
