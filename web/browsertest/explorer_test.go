@@ -79,7 +79,7 @@ func (w *world) verifyAResult(t *testing.T) {
 		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
 		page.click("#verify")
 		page.await("#verdict", "These figures are in the signed log")
-		wantAll(t, page.text("#verdict"), "That is all that was checked", "Taken on trust: that these figures are the decryption", "signed for the ballots")
+		wantAll(t, page.text("#verdict"), "That is all that was checked", "Taken on trust:that these figures are the decryption", "signed for the ballots")
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")

@@ -77,7 +77,7 @@ export function facts(...pairs) {
 
 /** A message with a tone: "good", "warn", "bad" or "busy". */
 export function notice(tone, title, ...text) {
-  return h(`div.notice.${tone}`, h("div", h("strong", title), text.length > 0 && h("p", text)));
+  return h(`div.notice.${tone}`, h("div", h("strong", title), text.length > 0 && h("div", text)));
 }
 
 /** Hex digits in groups for the eye, which copy as one word. */

@@ -8,6 +8,9 @@ const rightToLeft = new Set(["ar"]);
 
 const fetchTimeoutMs = 15_000;
 
+// Fields show these digits in any language, so sentences do too.
+const digits = { numberingSystem: "latn" };
+
 let words = english;
 let locale = "en";
 
@@ -38,9 +41,9 @@ export function say(key, values = {}) {
 }
 
 export function sayNumber(value) {
-  return value.toLocaleString(locale);
+  return value.toLocaleString(locale, digits);
 }
 
 export function sayDate(ms) {
-  return new Date(ms).toLocaleString(locale, { day: "numeric", month: "short", year: "numeric", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
+  return new Date(ms).toLocaleString(locale, { ...digits, day: "numeric", month: "short", year: "numeric", hour: "numeric", minute: "2-digit", timeZoneName: "short" });
 }

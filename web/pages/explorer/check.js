@@ -1,25 +1,28 @@
 // What the result's button checks.
 
 import { connect } from "../../module/quorumglass.js";
+import { h, notice } from "../common/dom.js";
 
 const timeoutMs = 120_000;
 
-/** Checks the very result that the page shows. Returns {verdict}, which is a notice's arguments, and the log's own {shutOut}. */
+/** Checks the very result that the page shows. Returns {verdict}, which draws what was found, and the log's own {shutOut}. */
 export async function check(id, shown) {
-  const refuse = (why) => ({ verdict: ["bad", "This result is refused", `Do not rely on these figures. ${why}`] });
+  const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const signal = AbortSignal.timeout(timeoutMs);
     const network = await connect({ gateways: [location.origin], trustGateway: true, signal });
     const proven = await network.result(id, { signal });
     if (figuresOf(proven) !== figuresOf(shown)) return refuse("They are not the ones in the signed log.");
-    const signers = proven.signers.map(({ member, operator }) => `${member} (${operator.slice(0, 8)}…)`).join(", ");
-    const text =
-      `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds these figures. That is all that was checked. ` +
-      `Taken on trust: ${proven.trusted.join("; ")}. Members ${signers} signed for the ballots. The command “quorumglass audit ${id}” checks all of those.`;
-    return { verdict: ["good", "These figures are in the signed log", text], shutOut: proven.shut_out };
+    const text = () => [
+      `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds them. That is all that was checked. Taken on trust:`,
+      h("ul", proven.trusted.map((claim) => h("li", claim))),
+      `Members ${proven.signers.map(({ member }) => member).join(", ")} of the committee below signed for the ballots. `,
+      `The command “quorumglass audit ${id}” checks all of those.`,
+    ];
+    return { verdict: () => notice("good", "These figures are in the signed log", text()), shutOut: proven.shut_out };
   } catch (error) {
     if (["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason)) return refuse(error.message);
-    return { verdict: ["warn", "The check could not be finished", `This says nothing of the result. Please try again. (${error.message})`] };
+    return { verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${error.message})`) };
   }
 }

@@ -8,13 +8,15 @@ import { number } from "./format.js";
 import { card } from "./parts.js";
 import { shutOutNotice } from "./seal.js";
 
+const checking = () => notice("busy", "Checking", "Fetching the proofs.");
+
 export function resultCard(job, view, draw) {
   // A gateway may log its note at any time, so the check's own reading of the seal is the newer.
   const result = { ...resultOf(job), ...(view.shutOut && { shut_out: view.shutOut }) };
   const name = `poll-${result.poll}-result`;
   const onclick = async () => {
-    if (view.verdict?.[0] === "busy") return;
-    view.verdict = ["busy", "Checking", "Fetching the proofs."];
+    if (view.verdict === checking) return;
+    view.verdict = checking;
     draw();
     Object.assign(view, await check(Number(location.pathname.split("/").pop()), result));
     draw();
@@ -26,9 +28,10 @@ export function resultCard(job, view, draw) {
   );
   const shown = result.groups?.[view.group] ?? result;
   return card("Result", actions,
-    h("div", { id: "verdict", role: "status" }, view.verdict && notice(...view.verdict)),
+    h("div", { id: "verdict", role: "status" }, view.verdict?.()),
     shutOutNotice(result.shut_out, result.questions),
     result.groups && groupChoice(result, view, draw),
+    shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),
     shown.withheld
       ? h("p.empty", "This group's result was never decrypted, so that no result covers only a few voters.")
       : shown.questions.map((question) => chart(question, shown.weight)),

@@ -77,7 +77,7 @@ function controls(question, entry, name, changed) {
       onclick: act(option, () => run() ?? idOf(action, option)),
       ...attributes,
     }, sign);
-    return h("li", h("span.place", sayNumber(places[option])), quoted(question.options[option]), h("span.moves",
+    return h("li", h("span.place", sayNumber(places[option])), h("span.name", quoted(question.options[option])), h("span.moves",
       button("up", "↑", () => swap(at, at - 1), { "aria-disabled": String(at === 0) }),
       button("down", "↓", () => swap(at, at + 1), { "aria-disabled": String(at === ranked.length - 1) }),
       question.ties && button("tie", "=", () => toggleTie(at), { "aria-pressed": String(tied[at]), "aria-disabled": String(at === 0) }),

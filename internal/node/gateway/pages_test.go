@@ -1,0 +1,45 @@
+package gateway_test
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+)
+
+// A carrier's phones share an address, and with it an allowance.
+func TestPagesCostNoAllowance(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1), Flags: func(node *devnet.Node) []string {
+		if node.Kind != devnet.Gateway {
+			return nil
+		}
+		return []string{"--rate", "0.001", "--client-header", "X-Forwarded-For"} // one request, and then none
+	}})
+	get := func(path string) (status int, body string) {
+		request, _ := http.NewRequest(http.MethodGet, network.GatewayURLs()[0]+path, nil)
+		request.Header.Set("X-Forwarded-For", "192.0.2.1")
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		data, _ := io.ReadAll(response.Body)
+		return response.StatusCode, string(data)
+	}
+	for range 3 {
+		_, page := get("/vote")
+		script := regexp.MustCompile(`/static/\w+/vote.js`).FindString(page)
+		if status, _ := get(script); script == "" || status != http.StatusOK {
+			t.Fatalf("got status %d for the script of this page: %.200s", status, page)
+		}
+	}
+	for i, limited := range []bool{false, true} {
+		if status, _ := get("/cast"); (status == http.StatusTooManyRequests) != limited {
+			t.Errorf("call %d got status %d", i+1, status)
+		}
+	}
+}
