@@ -33,6 +33,7 @@ func TestModuleInNode(t *testing.T) {
 	made, err := open.Make(n.pass(open, 3), []client.Answer{{}, {1}, {0, 3}})
 	must(t, err)
 	setup, err := json.Marshal(map[string]any{
+		"key":           n.treasuryFile(t),
 		"goBallot":      made.Data,
 		"goFingerprint": fmt.Sprintf("%x", client.BallotDigest(made.Data)),
 		"gateway":       n.gateway,
@@ -64,14 +65,23 @@ func TestModuleInNode(t *testing.T) {
 	n.counted(t, pass)
 }
 
+func (n *network) treasuryFile(t *testing.T) string {
+	text, err := os.ReadFile(n.TreasuryPath)
+	must(t, err)
+	return string(text)
+}
+
 // documentedExample returns the JavaScript in docs/api.md, with what it leaves to the reader.
 func (n *network) documentedExample(t *testing.T, pass client.Pass) []byte {
 	guide, err := os.ReadFile("../../docs/api.md")
 	must(t, err)
-	_, example, _ := bytes.Cut(guide, []byte("```js\n"))
-	example, _, _ = bytes.Cut(example, []byte("```"))
-	const given = `const gateways = [%q], networkId = "%x", pass = %q, answers = [[], [1], [0, 3]];`
-	return append(fmt.Appendf(nil, given, n.gateway, n.Genesis.ID(), pass.Text()), example...)
+	var example []byte
+	for _, block := range bytes.Split(guide, []byte("```js\n"))[1:] {
+		code, _, _ := bytes.Cut(block, []byte("```"))
+		example = append(example, code...)
+	}
+	const given = `const gateways = [%q], networkId = "%x", pass = %q, answers = [[], [1], [0, 3]], key = %q;`
+	return append(fmt.Appendf(nil, given, n.gateway, n.Genesis.ID(), pass.Text(), n.treasuryFile(t)), example...)
 }
 
 func (w *world) moduleOnAnotherSite(t *testing.T) {
@@ -81,7 +91,7 @@ func (w *world) moduleOnAnotherSite(t *testing.T) {
 	site.Handle("/vendor/", http.StripPrefix("/vendor", http.FileServer(http.Dir("../module"))))
 	site.HandleFunc("/{$}", func(out http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(out, `<!doctype html><main></main>
-			<script type="importmap">{"imports": {"quorumglass": "/vendor/quorumglass.js"}}</script>
+			<script type="importmap">{"imports": {"quorumglass": "/vendor/quorumglass.js", "quorumglass/organiser": "/vendor/organiser.js"}}</script>
 			<script type="module">%s; document.querySelector("main").textContent = "Counted " + receipt.fingerprint</script>`, example)
 	})
 	server := httptest.NewServer(site)

@@ -220,7 +220,7 @@ export class Refusal extends Error {
   readonly receipt?: Receipt;
 }
 
-/** The API's reasons that a voter can meet (docs/api.md), and then the module's own. */
+/** The API's reasons that a caller can meet (docs/api.md), and then the module's own. */
 export type Reason =
   | "Unavailable"
   | "Overloaded"
@@ -238,6 +238,11 @@ export type Reason =
   | "Ineligible"
   | "AlreadyVoted"
   | "OverWeight"
+  /** These four are for an organiser. */
+  | "InvalidJob"
+  | "InsufficientFunds"
+  | "NotAllowed"
+  | "Expired"
   /** What a gateway or a file says does not agree with the signed log. */
   | "FalseAnswer"
   /** The answers do not fit the questions. */

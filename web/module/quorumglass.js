@@ -6,10 +6,10 @@ import { decodePass, digestOf, isIssuedBy, openPass, signatureSize, termsOf } fr
 import { sha256 } from "./crypto/chain.js";
 import { isLegal, leastAnswer, noAnswer } from "./crypto/question.js";
 import { Engine } from "./engine.js";
-import { Evidence } from "./log/evidence.js";
 import { cast } from "./net/cast.js";
-import { Link, pause } from "./net/gateways.js";
+import { pause } from "./net/gateways.js";
 import { read } from "./net/read.js";
+import { settle, urlsOf } from "./net/settle.js";
 import { describe } from "./records.js";
 import { checked, Refusal } from "./refusal.js";
 import { resultOf } from "./result.js";
@@ -19,23 +19,8 @@ export { noAnswer, Refusal, shutOutSentences };
 
 const keyPollMs = 500;
 
-const trimmed = (url) => url.replace(/\/+$/, "");
-
-export async function connect({ gateways = [], networkId, genesis, trustGateway, roundTripMs, ...options }) {
-  if (!genesis && (gateways.length === 0 || !(networkId || trustGateway))) {
-    throw new TypeError("connect needs genesis, or else gateways and one of networkId and trustGateway");
-  }
-  gateways = gateways.map(trimmed);
-  const link = new Link();
-  if (roundTripMs) link.noteRoundTrip(roundTripMs);
-  const trust = (text) => {
-    const evidence = checked(() => new Evidence(text));
-    if (networkId && evidence.id !== networkId.toLowerCase()) throw new Refusal("WrongNetwork", `this is network ${evidence.id}, not ${networkId}`);
-    return evidence;
-  };
-  const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
-  const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
-  return new Network(evidence, [...gateways, ...(evidence.genesis.gateways ?? []).map(({ url }) => trimmed(url))], link);
+export async function connect(options) {
+  return new Network(await settle(options));
 }
 
 export function readPass(pass) {
@@ -50,7 +35,7 @@ class Network {
   /** The gateways of each poll that has been fetched, which never change. */
   #gatewaysOf = new Map();
 
-  constructor(evidence, gateways, link) {
+  constructor({ evidence, gateways, link }) {
     Object.assign(this, { id: evidence.id, name: evidence.genesis.name, profile: evidence.genesis.profile });
     [this.#evidence, this.#gateways, this.#link] = [evidence, gateways, link];
   }
@@ -132,8 +117,7 @@ class Poll {
   #engine;
 
   constructor({ id, stage, requested, final }, setting, networkId, engine) {
-    const gateways = (requested.gateways ?? []).map(({ url }) => trimmed(url));
-    Object.assign(this, { id, stage, failure: final?.failure, gateways }, describe(requested.spec));
+    Object.assign(this, { id, stage, failure: final?.failure, gateways: urlsOf(requested) }, describe(requested.spec));
     [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromBase64(requested.spec.registrar), fromHex(networkId), engine];
   }
 

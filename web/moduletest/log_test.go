@@ -49,6 +49,7 @@ func TestTheSchemaIsTheProtocols(t *testing.T) {
 		}
 	}
 	check(new(api.Event).ProtoReflect().Descriptor())
+	check(new(api.Write).ProtoReflect().Descriptor())
 	check(new(api.CastResponse).ProtoReflect().Descriptor())
 }
 

@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { connect, readPass } from "quorumglass";
+import { connectOrganiser } from "quorumglass/organiser";
 
-const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result, goBallot, goFingerprint } = JSON.parse(process.env.SETUP);
+const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result, goBallot, goFingerprint, key } = JSON.parse(process.env.SETUP);
 const unreachable = "http://127.0.0.1:1";
 const answers = [[1], [0, 2], [4, 1]];
 
@@ -64,6 +65,26 @@ test("gateways that are down or lie are passed over", async () => {
 
 test("a ballot that Go made is cast", async () => {
   assert.equal((await network.cast(goBallot)).fingerprint, goFingerprint);
+});
+
+test("an app creates a poll, and a pass that it issues votes", async () => {
+  const organiser = await connectOrganiser({ gateways: [gateway], networkId, key });
+  const questions = [{ text: "Größe?", kind: "scale", min: 1, max: 3, labels: ["S", "", "L"], optional: true }, { options: ["a", "b"], max: 1 }];
+  const plan = { title: "Shirts", questions, groups: ["x", "y"], rollSize: 30, maxWeight: 2 ** 40, closesMs: Date.now() + 600_000, committee: 5, threshold: 3, fee: 1000 };
+  const created = await organiser.createPoll(plan);
+  const { pass, link } = (await organiser.poll(created.id)).issue(32, { weight: 2 ** 39, group: "y" });
+  assert.equal(link, `${gateway}/vote#${pass}`);
+  assert.deepEqual(readPass(pass), { poll: created.id, serial: 32, weight: 2 ** 39, group: 1 });
+  const ballot = await (await network.open(created.id)).makeBallot(pass, [[2], []]);
+  assert.equal((await network.cast(ballot.seal())).fingerprint, ballot.fingerprint);
+
+  for (const wrong of [[33, { group: "x" }], [0, { group: "z" }], [0, { group: "x", weight: 0 }]]) assert.throws(() => created.issue(...wrong), RangeError);
+  await assert.rejects(organiser.createPoll({ ...plan, threshold: 2 }), { reason: "InvalidJob" });
+  await assert.rejects(organiser.createPoll({ ...plan, titel: "x" }), /titel/);
+  await assert.rejects(organiser.createPoll({ ...plan, questions: [{ ...questions[1], kind: "vote" }] }), /vote/);
+  const stranger = await connectOrganiser({ genesis, key: `QUORUMGLASS-SECRET-KEY-1-${"11".repeat(32)}` });
+  await assert.rejects(stranger.createPoll(plan), { reason: "InsufficientFunds" });
+  await assert.rejects(stranger.poll(created.id), { reason: "NotAllowed" });
 });
 
 test("a call retries until it is aborted", async () => {

@@ -1,9 +1,9 @@
 // The layout of passes and ballots, which is all that is needed of a ballot once it is made.
 
-import { concat, fromBase64, utf8, viewOf } from "../bytes.js";
+import { concat, fromBase64, littleEndian, toBase64, utf8, viewOf } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 import { Chain, sha256 } from "./chain.js";
-import { getPublicKey, isSignedBy } from "./signature.js";
+import { getPublicKey, isSignedBy, sign } from "./signature.js";
 
 const termsSize = 24;
 const signedSize = termsSize + 32;
@@ -32,9 +32,20 @@ export function openPass(text) {
   return { credential, secret };
 }
 
+function toBeSigned(networkId, termsAndKey) {
+  return concat(utf8("quorumglass/v2/credential\n"), networkId, termsAndKey);
+}
+
 export function isIssuedBy(registrar, networkId, credential) {
-  const message = concat(utf8("quorumglass/v2/credential\n"), networkId, credential.subarray(0, signedSize));
-  return isSignedBy(registrar, message, credential.subarray(signedSize));
+  return isSignedBy(registrar, toBeSigned(networkId, credential.subarray(0, signedSize)), credential.subarray(signedSize));
+}
+
+/** Makes a key for a voter, and signs for it with the registrar's secret. */
+export function issuePass(registrar, networkId, { poll, serial, group, weight }) {
+  const terms = concat(littleEndian(poll, 8), littleEndian(serial, 4), littleEndian(group, 4), littleEndian(weight, 8));
+  const secret = crypto.getRandomValues(new Uint8Array(32));
+  const signature = sign(toBeSigned(networkId, concat(terms, getPublicKey(secret))), registrar);
+  return `qg2${toBase64(concat(terms, secret, signature)).replaceAll("+", "-").replaceAll("/", "_")}`;
 }
 
 /** Returns a chain over all of a ballot but its signature. */

@@ -1,4 +1,4 @@
-// The fields that this module reads of the API's binary messages: each one's number, name and
+// The fields that this module reads or writes of the API's binary messages: each one's number, name and
 // type, with * if it repeats. A test holds them to the .proto files.
 
 export const messages = {
@@ -7,6 +7,8 @@ export const messages = {
   Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest bytes, 4 proof LogProof",
   LogProof: "1 checkpoint string, 2 leaves *Leaf",
   Leaf: "1 index uint64, 2 data bytes, 3 path *bytes",
+
+  Write: "1 network bytes, 2 nonce bytes, 3 expiresMs int64, 8 request JobSpec",
 
   Event: `1 job uint64, 2 requested Requested, 3 drawn Drawn, 4 keyed Keyed, 5 batch Batch, 6 closed Closed,
     7 final Final, 8 payment Payment, 11 sealed Sealed, 14 leftInLine LeftInLine`,

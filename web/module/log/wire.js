@@ -4,13 +4,14 @@
 import { toBase64 } from "../bytes.js";
 import { enums, messages } from "./schema.js";
 
-const [varint, fixed64, delimited, fixed32] = [0, 1, 2, 5];
+export const [varint, fixed64, delimited, fixed32] = [0, 1, 2, 5];
 
 const numbers = { uint32: Number, uint64: String, int64: (x) => String(BigInt.asIntN(64, x)), bool: Boolean };
 // A text may begin with a byte order mark, which its digest covers.
 const texts = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
-const fieldsOf = Object.fromEntries(Object.entries(messages).map(([message, list]) => {
+/** For each message, a map from a field's number to its {name, repeats, type}. */
+export const fieldsOf = Object.fromEntries(Object.entries(messages).map(([message, list]) => {
   const fields = [...list.matchAll(/(\d+) (\w+) (\*?)(\w+)/g)];
   return [message, new Map(fields.map(([, number, name, repeats, type]) => [Number(number), { name, repeats, type }]))];
 }));

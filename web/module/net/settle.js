@@ -1,0 +1,31 @@
+// Settles which network to believe.
+
+import { Evidence } from "../log/evidence.js";
+import { checked, Refusal } from "../refusal.js";
+import { Link } from "./gateways.js";
+import { read } from "./read.js";
+
+const trimmed = (url) => url.replace(/\/+$/, "");
+
+/** Takes a genesis or a request. */
+export function urlsOf({ gateways }) {
+  return (gateways ?? []).map(({ url }) => trimmed(url));
+}
+
+/** Takes the options of connect. Returns what checks the network's claims, whom to ask, and the link to them. */
+export async function settle({ gateways = [], networkId, genesis, trustGateway, roundTripMs, ...options }) {
+  if (!genesis && (gateways.length === 0 || !(networkId || trustGateway))) {
+    throw new TypeError("connect needs genesis, or else gateways and one of networkId and trustGateway");
+  }
+  gateways = gateways.map(trimmed);
+  const link = new Link();
+  if (roundTripMs) link.noteRoundTrip(roundTripMs);
+  const trust = (text) => {
+    const evidence = checked(() => new Evidence(text));
+    if (networkId && evidence.id !== networkId.toLowerCase()) throw new Refusal("WrongNetwork", `this is network ${evidence.id}, not ${networkId}`);
+    return evidence;
+  };
+  const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
+  const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
+  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], link };
+}

@@ -1,0 +1,60 @@
+/** Creates Quorumglass polls and issues their passes. Whoever runs this holds the organiser's key, so keep it off voters' pages. */
+
+import type { ConnectOptions, Question, Retrying } from "./quorumglass.js";
+
+/** key is the text of a key file. Its account pays for polls, and it signs their passes. */
+export function connectOrganiser(options: ConnectOptions & { key: string }): Promise<Organiser>;
+
+export interface Organiser {
+  /**
+   * Returns once the signed log shows the request. The poll has its key a moment later. If this
+   * call fails, the poll may exist all the same: look at "quorumglass poll list" before you ask again.
+   */
+  createPoll(plan: Plan, options?: Retrying): Promise<Issuer>;
+  /** Returns a poll that was created earlier with this key. */
+  poll(id: number, options?: Retrying): Promise<Issuer>;
+}
+
+/** The fields of the API's JobSpec. docs/requesters.md says how to choose them. */
+export interface Plan {
+  title?: string;
+  description?: string;
+  organiser?: string;
+  contact?: string;
+  /** One that has no kind is a pick. */
+  questions: Partial<Question>[];
+  shuffle?: boolean;
+  /** Leaves the poll out of the explorer's lists. That does not make it secret. */
+  unlisted?: boolean;
+
+  rollSize: number;
+  /** By default the roll and a tenth more. */
+  maxVoters?: number;
+  /** The cap on the sum of all ballots' weights. By default it is maxVoters, so raise it if there are weights. */
+  maxWeight?: number;
+  /** With fewer ballots, nothing is decrypted. By default a twentieth of the roll, from 3 to 100. */
+  minBallots?: number;
+  minWeight?: number;
+  groups?: string[];
+  /** A group with fewer ballots is withheld. By default 20. */
+  groupMinimum?: number;
+
+  opensMs?: number;
+  closesMs: number;
+  keygenWindowMs?: number;
+  decryptWindowMs?: number;
+  committee: number;
+  threshold: number;
+  fee: number;
+}
+
+export interface Issuer {
+  readonly id: number;
+  /** How many there are, spare ones included. They run from 0. */
+  readonly voterNumbers: number;
+  /**
+   * Makes a pass, offline. Whoever has it can vote. Only the first ballot of a voter number counts,
+   * however many passes it has. The second link, if the poll has another gateway, is for when the first is down.
+   */
+  issue(serial: number, terms?: { weight?: number; group?: string }): { pass: string; link: string; secondLink?: string };
+}
