@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"slices"
 	"syscall"
@@ -43,12 +44,13 @@ const timeTheForm = `window.shown = new Promise(resolve => new MutationObserver(
 	if (document.querySelector("main[data-screen=questions]")) requestAnimationFrame(() => setTimeout(() => resolve(performance.now())));
 }).observe(document, {subtree: true, attributeFilter: ["data-screen"]}))`
 
-// longestChain counts the most requests that each began after the last had ended.
-const longestChain = `shown.then(end => {
-	let inARow = 0, free = 0;
-	const requests = performance.getEntries().filter(e => e.responseEnd > 0 && e.responseEnd < end);
-	for (const r of requests.sort((a, b) => a.responseEnd - b.responseEnd)) if (r.startTime >= free - 1) inARow++, free = r.responseEnd;
-	return inARow;
+// countWaves counts the requests in a row before the form, given the latency: those that began
+// within that time of each other cannot have waited for one another. The form does not wait for the worker.
+const countWaves = `shown.then(end => {
+	let waves = 0, began = -Infinity;
+	const requests = performance.getEntries().filter(e => e.responseEnd > 0 && e.startTime < end && !e.name.endsWith("/worker.js"));
+	for (const r of requests) if (r.startTime >= began + %v) waves++, began = r.startTime;
+	return waves;
 })`
 
 // BenchmarkLinkToForm times a first visit, with the CPU slowed four times, on two of DevTools' networks.
@@ -75,7 +77,7 @@ func BenchmarkLinkToForm(b *testing.B) {
 				page.do(chromedp.Navigate(line.url + link))
 				waits = append(waits, evaluate[float64](page, "shown"))
 				size, requests = max(size, line.bytesReceived()), max(requests, len(line.methods()))
-				inARow = max(inARow, evaluate[int](page, longestChain))
+				inARow = max(inARow, evaluate[int](page, fmt.Sprintf(countWaves, test.conditions.Latency)))
 				page.do(chromedp.Navigate("about:blank"))
 			}
 			b.ReportMetric(0, "ns/op")

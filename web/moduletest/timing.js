@@ -75,7 +75,7 @@ function compare(samples) {
     });
     const error = Math.sqrt(a.spread + b.spread);
     return { t: Math.abs(b.mean - a.mean) / error, gap: b.mean - a.mean, error };
-  });
+  }).filter(({ t }) => !Number.isNaN(t)); // a gross leak leaves a crop with one class
   return { ...results.reduce((a, b) => (b.t > a.t ? b : a)), error: Math.min(...results.map(({ error }) => error)) };
 }
 
