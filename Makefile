@@ -27,9 +27,10 @@ test: $(AXE)
 $(AXE): web/browsertest/package-lock.json
 	-if command -v npm >/dev/null; then cd web/browsertest && npm ci --ignore-scripts --no-audit --no-fund; fi
 
-# Looks for time that depends on a secret. It takes eight minutes and a quiet core.
+# Looks for time that depends on a secret. It takes thirteen minutes and a quiet core.
 test-timing:
 	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
+	node web/moduletest/timing.js 30
 
 lint:
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "not formatted: $$unformatted"; exit 1; }

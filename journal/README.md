@@ -44,7 +44,8 @@ before this repository and is not in it.
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
 | [what-a-check-establishes](what-a-check-establishes.md) | a false sum, and what the quick check and the audit may claim |
-| [web-pages](web-pages.md) | the voting page and the explorer |
+| [web-pages](web-pages.md) | the voting page and the explorer, in version 1 |
+| [plain-javascript](plain-javascript.md) | the page without WebAssembly: three requests in a row, and a prover in doubles |
 
 | Speed and scale | |
 |---|---|

@@ -154,5 +154,8 @@ func (o *outage) inLineAtTheClose(t *testing.T) {
 	page := o.browser.open(t, desktop, fmt.Sprint(o.gateway, "/polls/", poll.Job.Id))
 	page.await("#shut-out", "Voters who came in time may have been shut out")
 	wantAll(t, page.text("main"), "Cut short", "Held")
+	if result, err := o.client.Result(t.Context(), poll.Job.Id); err == nil {
+		wantAll(t, page.text("#shut-out"), "boathouse become?: 1", result.ShutOut.Sentences()[1])
+	}
 	page.inspect("shut-out")
 }

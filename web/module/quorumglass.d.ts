@@ -170,7 +170,8 @@ export interface Result {
   trusted: readonly string[];
   /** The members on whose word the ballots were taken. The operator's key is in hex. */
   signers: { member: number; operator: string; batches: number }[];
-  shut_out: ShutOut;
+  /** Only if voters may have been shut out. */
+  shut_out?: ShutOut;
 }
 
 /** Each has only the fields that its kind gives. */
@@ -209,8 +210,8 @@ export interface ShutOut {
   unserved: boolean;
 }
 
-/** Returns no sentences unless voters may have been shut out. Show them beside the margin. */
-export function shutOutSentences(signs: ShutOut): string[];
+/** Puts the signs, if there are any, in words. Show them beside the margin. */
+export function shutOutSentences(signs?: ShutOut): string[];
 
 export class Refusal extends Error {
   private constructor();

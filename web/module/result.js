@@ -24,6 +24,7 @@ export function resultOf(job) {
     const own = nextBlock(summary.weight);
     return summary.withheld ? summary : { ...summary, questions: own };
   });
+  const signs = shutOutOf(job);
   return {
     poll: Number(job.id),
     title: spec.title ?? "",
@@ -34,7 +35,7 @@ export function resultOf(job) {
     ...(groups && { groups }),
     trusted,
     signers: signersOf(job),
-    shut_out: shutOutOf(job),
+    ...(signs && { shut_out: signs }),
   };
 }
 

@@ -13,13 +13,14 @@ export function holdsOf({ requested, sealed, notes = [] }) {
   });
 }
 
+/** Returns nothing unless voters may have been shut out. One silent gateway is no sign, since a voter who waits is in line at two. */
 export function shutOutOf(job) {
   const { closesMs, opensMs = 0 } = job.requested.spec;
   const neededSince = Math.max(closesMs - lastMinuteMs, opensMs, Number(job.keyed.timeMs) + keyNewsMs);
   const holds = holdsOf(job);
   const [released, others] = [holds.filter(({ release }) => release), holds.filter(({ release }) => !release)];
   const list = (name, chosen) => chosen.length > 0 && { [name]: chosen.map(({ url }) => url) };
-  return {
+  const signs = {
     cut_short: job.sealed?.cutShort ?? false,
     ...list("held", others.filter(({ ending }) => ending === "held")),
     ...list("lapsed", others.filter(({ ending }) => ending === "lapsed")),
@@ -28,11 +29,12 @@ export function shutOutOf(job) {
     turned_away: released.reduce((sum, { release }) => sum + (release.turnedAway ?? 0), 0),
     unserved: holds.length > 0 && released.every(({ release }) => Number(release.servingSinceMs ?? 0) > neededSince),
   };
+  return signs.cut_short || signs.left_in_line > 0 || signs.turned_away > 0 || signs.unserved ? signs : undefined;
 }
 
-/** Tells the signs to a reader, if voters may have been shut out. One silent gateway is no sign, since a voter who waits is in line at two. */
-export function shutOutSentences({ cut_short: isCutShort, held, lapsed, left_in_line: left, unknown, turned_away: turnedAway, unserved }) {
-  if (!(isCutShort || left > 0 || turnedAway > 0 || unserved)) return [];
+export function shutOutSentences(signs) {
+  if (!signs) return [];
+  const { held, lapsed, left_in_line: left, unknown, turned_away: turnedAway, unserved } = signs;
   return [
     "Voters who came in time may have been shut out.",
     held && `Time ran out before these gateways had released the poll: ${held.join(", ")}.`,

@@ -15,14 +15,20 @@ export function cast(ballot, gateways, link, check, { signal, onProgress } = {})
   const { poll, serial } = termsOf(ballot);
   const policy = new Policy(poll, serial, gateways.length, { roundTrip: link.roundTrip, upload: link.uploadOf(ballot.length) });
   const errors = new Map();
-  let [sendings, progress] = [0, undefined];
+  let [progress, isFirstTry, isSetBack] = [undefined, true, false];
 
   const hear = (gateway, error, now) => {
     if (!(error instanceof Refusal)) throw error;
     errors.set(gateway, error);
+    isSetBack = true;
     if (error.reason === "FalseAnswer") policy.lied(gateway, now);
     else if (error.isSilence) policy.broke(gateway, now);
     else policy.refused(gateway, now, error.reason);
+  };
+
+  const tell = (state) => {
+    if (state !== progress) onProgress?.(state);
+    [progress, isSetBack] = [state, false];
   };
 
   const attempt = ({ gateway, isCopy }, driver) => async (hangUp, report) => {
@@ -40,11 +46,9 @@ export function cast(ballot, gateways, link, check, { signal, onProgress } = {})
     sends.forEach((send) => driver.start(send.gateway, attempt(send, driver)));
 
     // Asking a gateway to say "in line" again is no setback, so that stands until something fails.
-    sendings += sends.length;
-    const isTroubled = progress === "inLine" ? errors.size > 0 : sendings > 1;
-    const latest = policy.isInLine ? "inLine" : isTroubled ? "retrying" : progress;
-    if (latest !== progress) onProgress?.(latest);
-    progress = latest;
+    if (policy.isInLine) tell("inLine");
+    else if (sends.length > 0 && !isFirstTry && (isSetBack || progress !== "inLine")) tell("retrying");
+    isFirstTry = false;
     return wake;
   }, signal);
 }

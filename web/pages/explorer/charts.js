@@ -10,16 +10,10 @@ export function rowsOf({ options, blank }) {
   return blank === undefined ? options : [...options, { option: "(blank)", total: blank, isBlank: true }];
 }
 
-/** By how many votes the first leads the second, in a question that is decided by counting votes. */
-export function marginOf({ kind, options }) {
-  if (options.length < 2) return undefined;
-  if (kind === "ranking") {
-    const first = options.findIndex(({ place }) => place === 1);
-    const leads = options.map(({ beats }, other) => (other === first ? Infinity : options[first].beats[other] - beats[first]));
-    return Math.min(...leads.map(Math.abs));
-  }
-  const [first, second] = options.map(({ total }) => total).sort((a, b) => b - a);
-  return kind === "pick" ? first - second : undefined;
+/** The narrowest gap between two options: head to head in a ranking, and otherwise in their totals. It is Infinity for one option. */
+export function marginOf({ options }) {
+  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : options[a].total - options[b].total);
+  return options.reduce((least, _, a) => Math.min(least, ...options.slice(0, a).map((_, b) => Math.abs(gap(a, b)))), Infinity);
 }
 
 export function chart(question, weight) {
@@ -54,8 +48,8 @@ function spreadOf({ answered, median, variance }, weight) {
 const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
 
 function pick(question, weight) {
-  const margin = marginOf(question);
-  const note = margin === 0 ? "The first two are tied." : margin && `The first leads by ${count(margin, "vote")}.`;
+  const [first, second] = question.options.map(({ total }) => total).sort((a, b) => b - a);
+  const note = second !== undefined && (first === second ? "The first two are tied." : `The first leads by ${count(first - second, "vote")}.`);
   return [note, bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
 }
 

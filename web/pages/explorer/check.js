@@ -5,7 +5,7 @@ import { h, notice } from "../common/dom.js";
 
 const timeoutMs = 120_000;
 
-/** Checks the very result that the page shows. Returns {verdict}, which draws what was found, and the log's own {shutOut}. */
+/** Checks the very result that the page shows. Returns {verdict}, which draws what was found, and the {proven} result. */
 export async function check(id, shown) {
   const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
@@ -20,7 +20,7 @@ export async function check(id, shown) {
       `Members ${proven.signers.map(({ member }) => member).join(", ")} of the committee below signed for the ballots. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
-    return { verdict: () => notice("good", "These figures are in the signed log", text()), shutOut: proven.shut_out };
+    return { verdict: () => notice("good", "These figures are in the signed log", text()), proven };
   } catch (error) {
     if (["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason)) return refuse(error.message);
     return { verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${error.message})`) };

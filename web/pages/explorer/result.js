@@ -11,8 +11,8 @@ import { shutOutNotice } from "./seal.js";
 const checking = () => notice("busy", "Checking", "Fetching the proofs.");
 
 export function resultCard(job, view, draw) {
-  // A gateway may log its note at any time, so the check's own reading of the seal is the newer.
-  const result = { ...resultOf(job), ...(view.shutOut && { shut_out: view.shutOut }) };
+  // A gateway may log its note at any time, so once there is a checked result, that is shown.
+  const result = view.proven ?? resultOf(job);
   const name = `poll-${result.poll}-result`;
   const onclick = async () => {
     if (view.verdict === checking) return;

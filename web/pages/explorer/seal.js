@@ -11,9 +11,9 @@ const endings = { released: ["good", "Released"], lapsed: ["warn", "Fell silent"
 /** Gives the signs, if there are any, beside the margin of a result's questions. */
 export function shutOutNotice(signs, questions = []) {
   const [first, ...others] = shutOutSentences(signs);
-  const margins = questions.map(marginOf).filter((margin) => margin !== undefined);
-  const closest = margins.length > 0 && ` The ${margins.length > 1 ? "closest " : ""}margin is ${count(Math.min(...margins), "vote")}.`;
-  return first && h("div", { id: "shut-out" }, notice("warn", [first, closest], others.join(" ")));
+  if (!first) return null;
+  const margins = questions.filter((question) => marginOf(question) < Infinity).map((question) => h("li", quoted(question.text || "Question"), `: ${number(marginOf(question))}`));
+  return h("div", { id: "shut-out" }, notice("warn", first, others.join(" "), margins.length > 0 && [" The narrowest margin between two options:", h("ul", margins)]));
 }
 
 export function sealCard(job) {

@@ -69,11 +69,11 @@ export class Booth {
 
   /** For a voter who cannot vote now, but may have. */
   async #lookUp() {
-    const receipt = await this.#network.findReceipt(this.#voter.poll, this.#voter.serial, retrying);
-    if (this.#poll.failure) {
+    if (this.#pass && this.#poll.failure) {
       this.#forget();
       return screens.failed(this.#poll);
     }
+    const receipt = await this.#network.findReceipt(this.#voter.poll, this.#voter.serial, retrying);
     if (receipt) return this.#finish(this.#pass ? "used" : "found", receipt);
     throw new Refusal(this.#pass ? "TooLate" : "NoReceipt", "the ledger has no receipt for this voter");
   }

@@ -15,6 +15,7 @@ const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
 const pollLink = (id, key) => h("a.button", { href: `/polls/${id}` }, say(key));
 const dock = (status, button) => h("div.dock", h("p", status), button);
+const whyFailed = ({ failure }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network");
 const notCast = (poll) => say(poll.isPreview ? "preview" : "notCast");
 
 function folded(summary, ...contents) {
@@ -113,6 +114,7 @@ export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file 
   const address = location.origin + addressOf({ poll: poll.id, serial });
   show(kind, () => [
     { above: kind !== "used" && h("div.seal"), heading: say(kind), lead: say(kind === "used" ? "used.text" : "counted.text") },
+    poll.failure && notice("warn", say("failed"), whyFailed(poll)),
     h("div.card.stack.tight",
       h("h2", titleOf(poll)),
       facts(...organiserOf(poll), [say("poll.number"), poll.id], [say("voter.number"), serial], [say("receipt.time"), sayDate(countedMs)]),
@@ -125,7 +127,7 @@ export function receipt(kind, poll, { serial, countedMs, fingerprint: hex, file 
 
 export function failed(poll) {
   show("failed", () => [
-    { above: eyebrow(titleOf(poll)), heading: say("failed"), lead: say(canSay(`failed.${poll.failure}`) ? `failed.${poll.failure}` : "failed.network") },
+    { above: eyebrow(titleOf(poll)), heading: say("failed"), lead: whyFailed(poll) },
     facts(...organiserOf(poll)),
     pollLink(poll.id, "seePoll"),
   ]);
