@@ -46,6 +46,8 @@ type question[T any] struct {
 	urgent bool
 	// noRetry takes a gateway's own Unavailable for a refusal like any other.
 	noRetry bool
+	// askAll believes no refusal while some gateway has yet to be asked.
+	askAll bool
 	// doubt, if set, picks out the answers that carry no proof and so need a
 	// second gateway as their witness.
 	doubt func(T) bool
@@ -120,7 +122,7 @@ func (in *inquiry[T]) weigh(from int, value T, err error) hedge.Verdict {
 	case reason == api.Reason_REASON_OVERLOADED, reason == api.Reason_REASON_UNAVAILABLE && !in.noRetry:
 		in.hopeful[from] = true
 		return hedge.Retry
-	case proven || in.witnessed(a):
+	case proven || (in.witnessed(a) && !in.askAll):
 		for _, other := range in.unwitnessed {
 			if !in.agree(a, other) {
 				health.Shun(other.from)

@@ -162,6 +162,7 @@ func (c *Client) Ballots(ctx context.Context, id uint64, batch *api.Batch) ([][]
 		first:    rand.Uint64(),
 		patience: bulkPatience,
 		noRetry:  true,
+		askAll:   true, // a member may be in reach of only one of them
 		put: func(ctx context.Context, g *gateway) ([][]byte, error) {
 			response, err := g.ballots.GetBallots(ctx, &api.GetBallotsRequest{Job: id, Batch: batch.GetNumber()})
 			if err != nil {

@@ -114,7 +114,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: one replica could make a transfer and tell its author that it was refused, so that they paid again. Test: `dishonest-replica --acts authors`, which had 4 of 7 transfers so refused.
 - operator, rules: members that left exited when their last poll ended, and five of eleven took a quarter of its ballots with them. [Now](handing-over.md) they hand over first. Test: `TestFiveOfElevenLeaveAndThreeMoreDisksAreLost`.
 - piecestore: with its file deleted or cut under it, a running operator went on writing to the old one and signing; with its folder deleted, it never stored again. Found by reading. Test: `TestEveryDamageToADataFolderIsMended`.
-- operator: it dropped a poll's pieces on one replica's word that the poll had ended, or that a batch was never accepted. Found by reading. No test has a replica tell that lie.
+- operator: it dropped a poll's pieces on one replica's word that the poll had ended, or that a batch was never accepted. Found by reading. Test: `TestNoPieceIsDroppedOnOneReplicasWord`.
 - piecestore: two flips in one header made it look like a later version's, and the poll's file could never be opened again. Found by `TestEveryDamageToADataFolderIsMended`. Test: `TestDamageIsNotTakenForALaterVersion`.
 - ballot: turning answers into counters indexed by the vote. [Now](slots-and-questions.md) nothing branches on one. Test: `TestTimingOfAnswers`, with `make test-timing`.
 - field: on 386, arm and riscv64, Lattigo's NTT branched on secrets. Found by the prototype. [Ours](short-proof.md#an-ntt-of-our-own) has no comparison; no test runs on those machines.

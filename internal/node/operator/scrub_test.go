@@ -1,11 +1,17 @@
 package operator_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
@@ -100,5 +106,59 @@ func TestEveryDamageToADataFolderIsMended(t *testing.T) {
 			}
 			p.expectBallots()
 		})
+	}
+}
+
+// A shredder is a replica that says, in two ways, that a job's pieces may go.
+type shredder struct {
+	apiconnect.LedgerServiceClient
+	// expire has it say that the job ended long ago, and otherwise that it ended with other batches.
+	expire *atomic.Bool
+	told   *atomic.Int64
+}
+
+func (s shredder) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	in, err := s.LedgerServiceClient.WatchJobs(ctx, request)
+	for err == nil && in.Receive() {
+		err = out.Send(in.Msg())
+	}
+	return err
+}
+
+func (s shredder) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	response, err := s.LedgerServiceClient.GetJob(ctx, request)
+	if job := response.GetJob(); job != nil && request.WithKeepers {
+		job.Stage, job.Final = api.Stage_STAGE_COMPLETE, &api.Final{TimeMs: time.Now().UnixMilli(), Turnout: job.Turnout}
+		if s.expire.Load() {
+			job.Final.TimeMs = 1
+		}
+		s.told.Add(1)
+	}
+	return response, err
+}
+
+func (s shredder) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	response, err := s.LedgerServiceClient.ListBatches(ctx, request)
+	for _, batch := range response.GetBatches() {
+		batch.Certificate.Entries[0].Serial += 100
+		batch.Certificate.Signatures = nil
+	}
+	return response, err
+}
+
+func TestNoPieceIsDroppedOnOneReplicasWord(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(2, 1)
+	s := shredder{n.replicaClient(0), new(atomic.Bool), new(atomic.Int64)}
+	*n.flags = []string{"--repair-every", "60ms", "--ledgers", n.serveAs(0, s, new(atomic.Bool))}
+	n.restart(func(*devnet.Node) {}, p.members[0])
+	for _, expire := range []bool{false, true} {
+		s.expire.Store(expire)
+		before := s.told.Load()
+		n.eventually("the lie was told again and again", func() bool { return s.told.Load() >= before+4 })
+		if !p.hasAllPieces(p.members[0]) {
+			t.Fatalf("pieces were dropped; the job was said to have expired: %v", expire)
+		}
 	}
 }
