@@ -294,3 +294,16 @@ Somebody who wrote none of them compared each with what it replaced.
   `TestBatchesAreSpacedUnlessHurryingHelps`, which had lacked the second.
 - **`testACopySaysWhetherTheFirstGatewayIsAlive`** asserts the same requests in its two old cases. It now also checks which are still held, and has a third case.
 - **`TestOldWriteAheadLogsAreDeleted`** allowed one spare log for a while, and is back as it was.
+
+## When members began to dial out
+
+Nobody who did not write these changes has checked them yet.
+
+| Test | Change, and why |
+|---|---|
+| `TestAddressIsUpdated` | Removed: operators have no address. `members.TestTheLatestStreamIsUsed` and `stream.TestADeadStreamIsReplacedNearAClose` have a member that moves |
+| `TestCertify` | It poses as a gateway. An operator outside the committee is now required to have no stream, where it was required to refuse. A cancelled poll's batch gets `NotFound`, or finds the stream closed, where it got `TooLate` |
+| the trial `flood` | The siege of the members' ports has nothing to connect to. In its place 4,500 connections are held to the gateway's port for members. `TestAPollsOwnGateway` floods a member from a hostile gateway |
+| the trials `dishonest-members` and `dishonest-gateway` | Each has one more gateway, which is killed for its key: members take batches from nobody else |
+| the trial `repair` | It looks for repaired pieces in a copy of the folder, where it asked the member. The audit that follows still reads them from the members |
+| `TestEveryDamageToADataFolderIsMended` | Its first version wiped a second replica of three before the first had caught up, and the ledger rightly stayed shut. It now waits for that |
