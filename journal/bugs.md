@@ -117,6 +117,6 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - operator: it dropped a poll's pieces on one replica's word that the poll had ended, or that a batch was never accepted. Found by reading. Test: `TestNoPieceIsDroppedOnOneReplicasWord`.
 - piecestore: two flips in one header made it look like a later version's, and the poll's file could never be opened again. Found by `TestEveryDamageToADataFolderIsMended`. Test: `TestDamageIsNotTakenForALaterVersion`.
 - ballot: turning answers into counters indexed by the vote. [Now](slots-and-questions.md) nothing branches on one. Test: `TestTimingOfAnswers`, with `make test-timing`.
-- field: on 386, arm and riscv64, Lattigo's NTT branched on secrets. Found by the prototype. [Ours](short-proof.md#an-ntt-of-our-own) has no comparison; no test runs on those machines.
+- field: on 386, arm and riscv64, Lattigo's NTT branched on secrets. Found by the prototype. [Ours](short-proof.md#an-ntt-of-our-own) has no comparison. The tests pass with `GOARCH=386`; its timing there is not tested.
 - web: the page knew only its own gateway, and the module tried each for 45 s. Tests: `TestOutages`, `moduletest.TestVectors`.
 - web: [the page](plain-javascript.md) took 27 uncacheable requests, each against the rate limit, so phones behind a carrier's address failed to load it. Tests: `TestPagesCostNoAllowance`, `TestPages/VoteOnAPhone`.
