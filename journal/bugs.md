@@ -120,3 +120,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - field: on 386, arm and riscv64, Lattigo's NTT branched on secrets. Found by the prototype. [Ours](short-proof.md#an-ntt-of-our-own) has no comparison. The tests pass with `GOARCH=386`; its timing there is not tested.
 - web: the page knew only its own gateway, and the module tried each for 45 s. Tests: `TestOutages`, `moduletest.TestVectors`.
 - web: [the page](plain-javascript.md) took 27 uncacheable requests, each against the rate limit, so phones behind a carrier's address failed to load it. Tests: `TestPagesCostNoAllowance`, `TestPages/VoteOnAPhone`.
+- rules: skipped entries that share one ciphertext needed one attachment, so a batch could skip more than it counted, which the audit calls a broken rule. Test: `TestRandomEntries`.

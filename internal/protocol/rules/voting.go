@@ -121,8 +121,8 @@ func (j *openJob) sort(entries []ballot.Entry) (sorting, error) {
 // match returns the attached ciphertext of each skipped entry.
 func (sorted sorting) match(command *rulespb.Batch) ([][]byte, error) {
 	// A batch must add a ballot, or a certificate could be logged again and again. And
-	// it must add as many as it attaches, which bounds what clashes cost the ledger.
-	if len(sorted.fresh) < max(1, len(command.Clashing)) {
+	// it must add as many as it skips or attaches, which bounds what clashes cost the ledger.
+	if len(sorted.fresh) < max(1, len(sorted.skipped), len(command.Clashing)) {
 		return nil, refuseEntries(sorted.skipped, api.Reason_REASON_ALREADY_VOTED, "too few of these ballots are new to job %d", command.Job)
 	}
 	attached := make(map[bfv.Digest][]byte)
