@@ -29,6 +29,10 @@ type cosigning struct {
 	// held is the last mark from before the gate opened, or nil.
 	held   *cosign.Head
 	latest atomic.Pointer[published]
+	// marked is the size at the last mark. While latest falls short of it,
+	// shortSince is when that began or latest last moved. Otherwise it is nil.
+	marked     uint64
+	shortSince atomic.Pointer[time.Time]
 }
 
 // A published checkpoint is the replica's latest until replaced is closed. The
@@ -94,7 +98,7 @@ func (n *node) mark(head cosign.Head) {
 		c.held = &head
 		return
 	}
-	c.held = nil
+	c.held, c.marked = nil, uint64(head.N)
 	c.core.Mark(head)
 }
 
@@ -133,6 +137,7 @@ func (n *node) cosign(ctx context.Context) error {
 			n.refuseFrom(fault.From, "signatures", fault.Err)
 		}
 		c.publish()
+		c.noteShortfall()
 	}
 }
 
@@ -150,7 +155,26 @@ func (c *cosigning) publish() {
 	}
 	cosigned := state.Cosigned{Size: uint64(latest.Head.N), Checkpoint: c.format.Encode(latest)}
 	c.latest.Store(&published{Cosigned: cosigned, replaced: make(chan struct{})})
+	c.shortSince.Store(nil)
 	close(before.replaced)
+}
+
+func (c *cosigning) noteShortfall() {
+	if c.shortSince.Load() == nil && !c.latest.Load().covers(c.marked) {
+		c.shortSince.Store(new(time.Now()))
+	}
+}
+
+// healthy is ready, for the replica's keeper. Replicas whose floors have split
+// still agree on entries, and would otherwise look well while no proof comes.
+func (n *node) healthy() error {
+	if err := n.ready(); err != nil {
+		return err
+	}
+	if since := n.cosigning.shortSince.Load(); since != nil && time.Since(*since) > barrierTimeout {
+		return errNotCosigned
+	}
+	return nil
 }
 
 func (p *published) covers(size uint64) bool { return p.Checkpoint != "" && p.Size >= size }

@@ -80,6 +80,7 @@ func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	eventually(t, "the replica says why it does not sign", func() bool { return c.metric(2, "replica_faults_total") > 0 })
 	_, err = c.client.GetCheckpoint(hedge.Pin(c.ctx, 0), new(api.GetCheckpointRequest))
 	wantRefusal(t, "a checkpoint with a signer short", err, api.Reason_REASON_UNAVAILABLE)
+	eventually(t, "the others say that they are not ready", func() bool { return c.metric(0, "ready")+c.metric(1, "ready") == 0 })
 	if got := c.floorOf(2); got != other {
 		t.Errorf("the floor has moved to %v", got)
 	}
@@ -91,6 +92,7 @@ func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	if got := c.tree(c.checkpoint()); got.N <= signed.N {
 		t.Errorf("the checkpoint is still of %d leaves", got.N)
 	}
+	eventually(t, "they are ready again", func() bool { return c.metric(0, "ready")+c.metric(1, "ready") == 2 })
 }
 
 // faultsOf returns how often one replica has refused a kind of message from another.

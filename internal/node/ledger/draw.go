@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,13 +26,18 @@ const (
 var errFalsePart = errors.New("its part of a beacon does not verify")
 
 type heardParts struct {
-	from int
-	data []byte
+	from  int
+	parts []drawing.Part
 }
 
 func (n *node) hearParts(from int, data []byte) {
+	parts, err := drawing.Decode(data)
+	if err != nil {
+		n.refuseFrom(from, "beacon part", err)
+		return
+	}
 	select {
-	case n.parts <- heardParts{from, data}:
+	case n.parts <- heardParts{from, parts}:
 	default: // they are repeated
 	}
 }
@@ -105,19 +111,12 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 }
 
 func (d *drawer) tell(parts []drawing.Part) {
-	if len(parts) > 0 {
-		d.replica.Tell(partsTopic, drawing.Encode(parts))
+	for some := range slices.Chunk(parts, drawing.MaxParts) {
+		d.replica.Tell(partsTopic, drawing.Encode(some))
 	}
 }
 
-func (d *drawer) receive(heard heardParts) {
-	parts, err := drawing.Decode(heard.data)
-	if err != nil {
-		d.refuseFrom(heard.from, "beacon part", err)
-		return
-	}
-	d.table.Receive(heard.from, parts)
-}
+func (d *drawer) receive(heard heardParts) { d.table.Receive(heard.from, heard.parts) }
 
 func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job) {
 	for _, record := range waiting {

@@ -153,7 +153,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Metrics.MustRegister(n.collectors()...)
 	}
 	if cfg.Ready != nil {
-		cfg.Ready(n.ready)
+		cfg.Ready(n.healthy)
 	}
 
 	server := transport.NewServer(n.handler(), n.secrets.identity)

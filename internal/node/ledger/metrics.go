@@ -85,7 +85,7 @@ func (n *node) collectors() []prometheus.Collector {
 		n.metrics.writes, n.metrics.durations, n.metrics.spared, n.metrics.refusedCommands,
 		n.metrics.floorSyncs, n.metrics.cosignWaits, n.metrics.peerRefusals,
 		gauge("cosigned_leaves", "The size of the latest checkpoint that has Q signatures.", func() uint64 { return n.cosigning.latest.Load().Size }),
-		boolean("ready", "Whether the replica is open and in touch with a quorum.", func() bool { return n.ready() == nil }),
+		boolean("ready", "Whether the replica is open, in touch with a quorum, and getting checkpoints.", func() bool { return n.healthy() == nil }),
 		boolean("leader", "Whether the replica leads.", n.leads),
 		counter("elections_total", "Leaders seen by this process, the first included.", func() uint64 { return status().Elections }),
 		counter("overloaded_total", "Requests turned away for want of memory.", n.gate.Refused),

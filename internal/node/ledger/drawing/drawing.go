@@ -138,6 +138,9 @@ func (t *Table) Beacon(job uint64) *api.Beacon {
 // On the wire a part is its job's number, in 8 bytes, and then its point.
 const partSize = 8 + beacon.Size
 
+// MaxParts bounds one message.
+const MaxParts = 1024
+
 // Encode returns parts as they are sent.
 func Encode(parts []Part) (data []byte) {
 	for _, part := range parts {
@@ -148,7 +151,7 @@ func Encode(parts []Part) (data []byte) {
 
 // Decode undoes Encode. The result shares data's memory.
 func Decode(data []byte) (parts []Part, err error) {
-	if len(data)%partSize != 0 {
+	if len(data)%partSize != 0 || len(data) > MaxParts*partSize {
 		return nil, errors.New("the message is malformed")
 	}
 	for encoded := range slices.Chunk(data, partSize) {
