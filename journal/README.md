@@ -13,6 +13,7 @@ before this repository and is not in it.
 | [vector-instructions](vector-instructions.md) | AVX-512 and AVX2 for the field and the hash |
 | [cryptography-review](cryptography-review.md) | an adversarial review of the scheme, and of anchors |
 | [draw-and-beacon](draw-and-beacon.md) | the draw and its randomness |
+| [threshold-beacon](threshold-beacon.md) | a beacon that no replica holds, and a founding with no trusted machine |
 
 | The ledger | |
 |---|---|
@@ -20,6 +21,7 @@ before this repository and is not in it.
 | [replica-engine](replica-engine.md) | driving raft from a core with no I/O |
 | [recovery-gate](recovery-gate.md) | coming back with an old or empty disk |
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |
+| [cosigning](cosigning.md) | Q signatures on each checkpoint: which sizes, floors, forks, and the cost |
 | [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |
 | [blobs](blobs.md) | keeping bulky data out of the log |
 | [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |

@@ -121,3 +121,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - web: the page knew only its own gateway, and the module tried each for 45 s. Tests: `TestOutages`, `moduletest.TestVectors`.
 - web: [the page](plain-javascript.md) took 27 uncacheable requests, each against the rate limit, so phones behind a carrier's address failed to load it. Tests: `TestPagesCostNoAllowance`, `TestPages/VoteOnAPhone`.
 - rules: skipped entries that share one ciphertext needed one attachment, so a batch could skip more than it counted, which the audit calls a broken rule. Test: `TestRandomEntries`.
+- ledger: one replica's keys and a gateway gave verified receipts for ballots that were thrown away. [Now](cosigning.md) a checkpoint takes Q. Tests: `testOneReplicaSignsNoReceipt`, `checkpoint.TestItTakesQDifferentSigners`.
+- ledger: any one replica held the beacon's key, and could [steer a draw](threshold-beacon.md); one machine made every replica's keys. Tests: `founding.TestFewerThanKSharesAreNotTheKey`, `TestRunbook`.
