@@ -63,7 +63,9 @@ func TestChurnReachesEveryCase(t *testing.T) {
 
 // playWithChurn is like playRandomly, but its operators keep leaving and coming back.
 func playWithChurn(t *rapid.T) *world {
-	p := &player{world: newWorld(t, newGenesis(bfv.Toy, 6)), rapid: t}
+	g := newGenesis(bfv.Toy, 6)
+	g.RetentionMs = 1000 // one that has kept ballots cannot leave before they expire
+	p := &player{world: newWorld(t, g), rapid: t}
 	for i := range 5 {
 		p.must(p.register(fmt.Sprint("op", i+1), 10, 1))
 	}
