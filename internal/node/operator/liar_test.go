@@ -132,13 +132,13 @@ func (l *liar) GetOperator(ctx context.Context, request *api.GetOperatorRequest)
 }
 
 func (l *liar) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
-	decoy, err := l.LedgerServiceClient.GetJob(ctx, &api.GetJobRequest{Id: l.decoy})
-	if err != nil {
-		return nil, err
+	if request.Job == invented {
+		request.Job = l.victim.Id
+	} else {
+		request.Job = l.decoy
+		l.tell("slices")
 	}
-	member := decoy.Job.MemberNumber(l.victim.Drawn.Committee[request.Members[0]-1].Operator)
-	l.tell("slices")
-	return l.LedgerServiceClient.GetSlices(ctx, &api.GetSlicesRequest{Job: l.decoy, Members: []uint32{uint32(member)}, Dealt: request.Dealt})
+	return l.LedgerServiceClient.GetSlices(ctx, request)
 }
 
 // Submit looks for anything that came of a lie. The ledger refuses it, but the liar has seen it.
@@ -197,7 +197,13 @@ func (n *network) serveAs(i int, service apiconnect.LedgerServiceHandler, shut *
 // the log's head, and says that they have left.
 func TestOneLiar(t *testing.T) {
 	n := start(t, devnet.Config{Ledgers: 3}, 2)
-	decoy, p := n.open(2, 2, time.Hour, patience), n.open(2, 2, briefly, 2*patience)
+	// Slices are laid out by member number, so the decoy needs the victim's order.
+	decoys := make(map[*devnet.Node]uint64)
+	for len(decoys) < 2 {
+		decoy := n.open(2, 2, time.Hour, patience)
+		decoys[decoy.members[0]] = decoy.id
+	}
+	p := n.open(2, 2, briefly, 2*patience)
 	p.vote(1, 3)
 	network, err := records.NewNetwork(n.Genesis)
 	n.check(err)
@@ -205,7 +211,7 @@ func TestOneLiar(t *testing.T) {
 	n.check(err)
 	l := &liar{
 		LedgerServiceClient: n.replicaClient(0), t: t, network: network, told: make(map[string]int),
-		victim: p.job(), decoy: decoy.id, total: ballot.Ciphertext.Bytes(),
+		victim: p.job(), decoy: decoys[p.members[0]], total: ballot.Ciphertext.Bytes(),
 	}
 	var shut atomic.Bool
 	shut.Store(true)
