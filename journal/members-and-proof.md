@@ -54,5 +54,13 @@ A member signs a batch only if it holds the pinned epoch key or the poll's openi
 
 ## At the close
 
+A member probes its replica five times around a close, and reads the poll elsewhere only once the seal is certainly overdue. Our first version went on reading every 3 s while a poll was held open: a thousand
+reads a second in a rush of 300 polls (computed), just when the network is starved.
+
 One spare gives its share at once, and two if they have anchors. Spares' and backups' delays are at least five round trips. Shares and results go straight to the leader if it is
 10 ms or more away. The earlier prototype moved the watch to the leader as well. We do not: once a checkpoint needs Q signatures, a follower has them no later than the leader does (reasoned).
+
+## Checked
+
+`TestOneLiar` fails if a member skips the proof of its slice, or takes a watch's record as proved. At first it caught neither: the liar's false slices were malformed half the time, and it served them for its invented
+poll too, so one check hid the lack of the other.

@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,9 +12,7 @@ import (
 
 const (
 	// boxIdle is how long a job's box outlives its last batch.
-	boxIdle = 2 * time.Minute
-	// maxLoading bounds what strangers can make this operator ask of the ledger.
-	maxLoading  = 256
+	boxIdle     = 2 * time.Minute
 	loadTimeout = 10 * time.Second
 	// remembered is how many verified ballots a box remembers at least. A batch
 	// that is certified again comes back within moments.
@@ -24,43 +21,35 @@ const (
 
 // A ballotBox is what it takes to verify one job's ballots.
 type ballotBox struct {
-	// loaded is closed once err or the three fields after it are set.
-	loaded   chan struct{}
-	err      error
-	poll     *ballot.Poll
-	member   int
-	closesMs int64
+	// loaded is closed once err or the two fields after it are set.
+	loaded chan struct{}
+	err    error
+	poll   *ballot.Poll
+	member int
 
-	closed atomic.Bool
-	idle   *time.Timer
+	idle *time.Timer
 
 	mu            sync.Mutex
 	recent, older map[uint32]ballot.Entry // verified ballots, by serial
 }
 
-// box returns the box of a job whose batches this member may sign now.
+// box returns the box of a job whose batches this member may sign now. It is asked
+// only for jobs that are proved open, which bounds the boxes.
 func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 	c.mu.Lock()
 	box := c.boxes[job]
-	if box == nil && c.loading < maxLoading {
+	if box == nil {
 		box = c.addBox(job)
-		c.loading++
 		go c.load(job, box)
 	}
 	c.mu.Unlock()
-	if box == nil {
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this member is looking up too many jobs")
-	}
 	select {
 	case <-box.loaded:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	switch {
-	case box.err != nil:
+	if box.err != nil {
 		return nil, box.err
-	case box.closed.Load():
-		return nil, errClosed(job)
 	}
 	if err := c.seats.mayCertify(job); err != nil {
 		return nil, err
@@ -85,13 +74,11 @@ func errClosed(job uint64) error {
 func (c *certifier) load(job uint64, box *ballotBox) {
 	ctx, cancel := context.WithTimeout(context.Background(), loadTimeout)
 	defer cancel()
-	if box.err = c.fill(ctx, job, box); box.err != nil {
+	box.err = c.fill(ctx, job, box)
+	if box.err != nil {
 		c.drop(job, box)
 	}
 	close(box.loaded)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.loading--
 }
 
 // fill takes the job's key only with the log's proof. It does not wait for the
@@ -110,7 +97,7 @@ func (c *certifier) fill(ctx context.Context, id uint64, box *ballotBox) error {
 		return err
 	})
 	job := record.Proved
-	box.member, box.closesMs = job.MemberNumber(c.public), job.Spec().GetClosesMs()
+	box.member = job.MemberNumber(c.public)
 	switch {
 	case err != nil:
 		return err
@@ -132,16 +119,13 @@ func (c *certifier) drop(job uint64, box *ballotBox) {
 	}
 }
 
-// close saves the work of verifying ballots that the ledger would refuse. An empty
-// box takes the place of the job's, and turns late batches away without its key.
+// close lets go of a sealed job's key and ballots.
 func (c *certifier) close(job uint64) {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if box := c.boxes[job]; box != nil && !box.closed.Swap(true) {
-		box.idle.Stop()
-		empty := c.addBox(job)
-		empty.closed.Store(true)
-		close(empty.loaded)
+	box := c.boxes[job]
+	c.mu.Unlock()
+	if box != nil {
+		c.drop(job, box)
 	}
 }
 

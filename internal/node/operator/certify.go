@@ -26,9 +26,8 @@ type certifier struct {
 	*node
 	repairer *repairer
 
-	mu      sync.Mutex
-	boxes   map[uint64]*ballotBox
-	loading int
+	mu    sync.Mutex
+	boxes map[uint64]*ballotBox
 }
 
 func newCertifier(n *node, repairer *repairer) *certifier {

@@ -8,14 +8,15 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 const (
 	// checkAhead of a deadline, and a few round trips, is time to move to another replica.
 	checkAhead = 700 * time.Millisecond
-	// checksBeforeDoubt is how often an overdue replica is only probed. After that
-	// the seat reads the poll elsewhere too.
-	checksBeforeDoubt = 4
+	// checks is how often the replica is probed around a deadline. By then a
+	// missed keepalive would show as much.
+	checks = 5
 	// confirmsPerWindow leaves time to send a dropped write again.
 	confirmsPerWindow = 4
 )
@@ -40,14 +41,21 @@ func (s *Seat) keepLookout() {
 	if !s.reached(l.at) {
 		return
 	}
-	closing := s.round.stage == api.Stage_STAGE_VOTING
-	s.actions = append(s.actions, Action{Kind: Check, ToLeader: closing && l.looks == 0 && s.leaderIsFar()})
-	if l.looks > checksBeforeDoubt {
+	voting, due := s.round.stage == api.Stage_STAGE_VOTING, s.deadline()
+	if l.looks < checks {
+		s.actions = append(s.actions, Action{Kind: Check, ToLeader: voting && l.looks == 0 && s.leaderIsFar()})
+	} else {
 		s.askElsewhere()
 	}
-	// A poll may be held open for minutes, and its seal must not then go unnoticed for long.
-	l.at = s.now.Add(max(0, s.deadline().Sub(s.now)) + pause(min(l.looks, checksBeforeDoubt)))
-	l.looks++
+	// A poll that is held open is a sign of load, so its members do not add to that.
+	if voting && l.looks+1 >= checks {
+		due = time.UnixMilli(records.SealsBy(s.proved.Spec()))
+	}
+	wait := pause(l.looks)
+	if due.After(s.now) {
+		wait = due.Sub(s.now) + firstPause
+	}
+	l.at, l.looks = s.now.Add(wait), l.looks+1
 	s.reached(l.at)
 }
 
