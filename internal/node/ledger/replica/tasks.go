@@ -27,7 +27,7 @@ func (l *loop) apply(applies []core.Apply) event {
 	var results []any
 	for i, a := range applies {
 		for _, e := range a.Entries {
-			entries = append(entries, Entry{Index: e.Index, Time: e.Time, Outage: e.Outage, Command: e.Command, Sender: e.Sender})
+			entries = append(entries, entryOf(e))
 			proposals = append(proposals, e.Proposal)
 		}
 		if !a.Savepoint && i < len(applies)-1 {
@@ -84,4 +84,8 @@ func (l *loop) fetchBlobs(from []int) event {
 func (l *loop) fetchFailed(err error) event {
 	l.r.cfg.Logger.Debug("copying from a peer failed", "error", err)
 	return func(n *core.Node) { n.FetchFailed(err) }
+}
+
+func entryOf(e core.Entry) Entry {
+	return Entry{Index: e.Index, Time: e.Time, Outage: e.Outage, Command: e.Command, Sender: e.Sender}
 }

@@ -112,15 +112,31 @@ func (n *Node) issue(pending pendingApply) {
 	n.out.Applies = append(n.out.Applies, pending.Apply)
 }
 
-// entryOf gives a committed record its ledger time. That depends on the log
-// alone, so it is the same on every replica, whatever leaders' clocks did.
-func (n *Node) entryOf(index uint64, r record) Entry {
-	previous := n.handed.Time
-	n.handed.Time = max(previous, r.stamp)
-	entry := Entry{Index: index, Time: time.Unix(0, n.handed.Time), Command: r.command, Sender: int(r.sender)}
-	if gap := time.Duration(n.handed.Time - previous); previous != 0 && gap >= minOutage {
+// pass moves ledger time on to a committed record, and returns it as an Entry. That
+// depends on the log alone, so it is the same on every replica, whatever leaders' clocks did.
+func (p *Progress) pass(index uint64, r record) Entry {
+	previous := p.Time
+	p.Time = max(previous, r.stamp)
+	entry := Entry{Index: index, Time: time.Unix(0, p.Time), Command: r.command, Sender: int(r.sender)}
+	if gap := time.Duration(p.Time - previous); previous != 0 && gap >= minOutage {
 		entry.Outage = gap
 	}
+	return entry
+}
+
+// Replay returns what the application would be given, if entries after from were committed.
+func Replay(from Progress, log []*raftpb.Entry) (entries []Entry) {
+	for _, e := range log {
+		r, _ := decodeRecord(e.Data)
+		if r.kind == kindTick || r.kind == kindCommand {
+			entries = append(entries, from.pass(e.GetIndex(), r))
+		}
+	}
+	return entries
+}
+
+func (n *Node) entryOf(index uint64, r record) Entry {
+	entry := n.handed.pass(index, r)
 	if r.kind == kindCommand && r.origin == n.boot && n.proposals.claim(r.id, r.command) {
 		entry.Proposal = r.id
 	}

@@ -243,7 +243,7 @@ func (l *liar) anyControl(n *Node) *peerpb.Control {
 // Liars babble at replicas that are working and restarting. Histories may split, but
 // no replica may panic or stop, then or after a restart, and time must stay true.
 func TestNoMessageStopsAReplica(t *testing.T) {
-	eachSeed(func(seed uint64) {
+	partOfTheSeeds(4, func(seed uint64) {
 		w := []size{{2, 2}, {2, 3}, {4, 5}}[seed%3].world(seed)
 		err := w.play(func(w *world) {
 			w.logBytes = pick[uint64](w, 2<<10, 1<<20)

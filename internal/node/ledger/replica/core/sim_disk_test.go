@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 )
 
 // An image is all that a disk holds. Copies may share entries, which are never
@@ -12,6 +14,7 @@ type image struct {
 	State
 	entries  []*raftpb.Entry // after Base
 	digest   uint64          // the application's state: a hash of all it applied
+	head     cosign.Head     // of its log of commands
 	snapshot savedState      // the last that was signed
 	blobs    uint64          // a bit for each blob held
 	damaged  bool            // in a place that only copying reads
@@ -21,6 +24,7 @@ type image struct {
 type savedState struct {
 	Progress
 	digest uint64
+	head   cosign.Head
 }
 
 func (im *image) write(w Write) {

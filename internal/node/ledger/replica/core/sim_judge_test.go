@@ -57,6 +57,9 @@ func (j *judge) apply(m *machine, im *image, a Apply) {
 		im.Applied.Index, im.Applied.Time = e.Index, e.Time.UnixNano()
 		im.digest = mix(im.digest, e.Index, uint64(e.Time.UnixNano()), uint64(e.Outage), j.applyCommand(m, e))
 		j.record(m, e.Index, im.digest)
+		if m.w.notary != nil {
+			m.log(im, e)
+		}
 		if e.Index > j.last {
 			j.last, j.entries = e.Index, append(j.entries, e)
 		}

@@ -5,17 +5,21 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 )
 
 // A machine stands in for package replica: it drives a Node.
 type machine struct {
-	w       *world
-	id      int
-	disk    disk
-	backups []image
-	bad     bool // its disk was swapped, and it has not passed the gate since
-	skew    time.Duration
-	barred  []int
+	w         *world
+	id        int
+	disk      disk
+	backups   []image
+	bad       bool // its disk was swapped, and it has not passed the gate since
+	skew      time.Duration
+	floor     cosign.Head // what its keys folder holds
+	oldFloors []cosign.Head
+	barred    []int
 	*process
 	node *Node // nil while it is down
 }
@@ -27,7 +31,8 @@ type process struct {
 	deferred []func(*Node)
 	wakeAt   time.Duration
 
-	draft savedState // at the last savepoint applied
+	cosigner *cosign.Cosigner // nil in a world with no notary
+	draft    savedState       // at the last savepoint applied
 
 	writes            []Write
 	applies           []Apply
@@ -69,6 +74,9 @@ func (m *machine) boot() {
 		CacheBytes:   4 * entryOverhead,
 		MessageBytes: 200,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
+	if w.notary != nil {
+		m.startCosigner()
+	}
 	m.step(func(n *Node) {
 		n.Saved(m.disk.snapshot.Index, 0)
 		if m.disk.damaged {
@@ -142,10 +150,12 @@ func (m *machine) resume() {
 	if m.node == nil || !m.paused {
 		return
 	}
-	deferred := m.deferred
+	deferred, p := m.deferred, m.process
 	m.paused, m.deferred = false, nil
 	for _, event := range deferred {
-		m.step(event)
+		if m.process == p { // it may have started afresh, to rebuild
+			m.step(event)
+		}
 	}
 }
 
@@ -179,6 +189,9 @@ func (m *machine) step(event func(*Node)) {
 	m.bad = m.bad && !m.open()
 	for _, message := range out.Messages {
 		w.send(message)
+	}
+	if w.notary != nil {
+		m.stepCosigner()
 	}
 	if out.Rebuild {
 		w.judge.rebuilds++
@@ -227,7 +240,7 @@ func (m *machine) apply(applies []Apply) {
 			for _, a := range applies {
 				m.w.judge.apply(m, im, a)
 				if a.Savepoint {
-					m.draft = savedState{im.Applied, im.digest}
+					m.draft = savedState{im.Applied, im.digest, im.head}
 					m.gatherSignatures(m.draft)
 				}
 			}
@@ -289,7 +302,7 @@ func (m *machine) fetchSnapshot(fetch SnapshotFetch) {
 		at := source.snapshot.Progress
 		m.disk.changeAndSync(func(im *image) {
 			im.Base, im.Last, im.Applied, im.entries, im.digest = at.Position, at.Position, at, nil, source.snapshot.digest
-			im.snapshot = source.snapshot
+			im.snapshot, im.head = source.snapshot, source.snapshot.head
 		})
 		m.w.judge.snapshots++
 		n.Saved(at.Index, 0)

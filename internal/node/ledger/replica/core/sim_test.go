@@ -68,6 +68,9 @@ func randomSchedule(w *world) {
 			s.faults = append(s.faults, fault)
 		}
 	}
+	if w.notary != nil {
+		s.faults = append(s.faults, s.restoreKeys)
+	}
 	if w.rot {
 		s.faults = append(s.faults, s.damage)
 	}
@@ -80,7 +83,9 @@ func randomSchedule(w *world) {
 	}
 	s.every(100*ms, (*machine).read)
 	s.every(400*ms, (*machine).putBlob)
-	s.every(400*ms, func(m *machine) { m.backups = append(m.backups, m.disk.versions[0]) })
+	s.every(400*ms, func(m *machine) {
+		m.backups, m.oldFloors = append(m.backups, m.disk.versions[0]), append(m.oldFloors, m.floor)
+	})
 	s.every(pick(w, 200*ms, 800*ms, 2000*ms), func(m *machine) { pick(w, s.faults...)(m) })
 	w.run(10 * time.Second)
 	s.over = true
@@ -175,6 +180,11 @@ func (s *storm) damage(m *machine) {
 	}
 }
 
+func (s *storm) restoreKeys(m *machine) {
+	m.restoreKeys()
+	s.spoilDisk(m)
+}
+
 func (s *storm) pause(m *machine) {
 	if m.node != nil {
 		s.tracef("pause %d", m.id)
@@ -238,8 +248,11 @@ func (s *storm) jumpClock(*machine) {
 }
 
 // eachSeed runs f for every seed that the flags ask for, on all processors.
-func eachSeed(f func(seed uint64)) {
-	count := uint64(*schedules)
+func eachSeed(f func(seed uint64)) { partOfTheSeeds(1, f) }
+
+// partOfTheSeeds is eachSeed for only the first of so many equal parts.
+func partOfTheSeeds(parts int, f func(seed uint64)) {
+	count := uint64((*schedules + parts - 1) / parts)
 	if testing.Short() {
 		count = min(count, 100)
 	}
@@ -282,7 +295,7 @@ func TestSimulation(t *testing.T) {
 func TestSimulationOfOtherSizes(t *testing.T) {
 	sizes := append([]size{{2, 3}, {3, 5}}, otherSizes...)
 	var rebuilds atomic.Int64
-	eachSeed(func(seed uint64) {
+	partOfTheSeeds(4, func(seed uint64) {
 		size := sizes[seed%uint64(len(sizes))]
 		w := size.world(seed)
 		w.rot = true

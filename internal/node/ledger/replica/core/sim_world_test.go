@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -38,6 +39,7 @@ type world struct {
 	weather  weather
 	logBytes uint64
 	logAge   time.Duration
+	notary   *notary // if set, the machines cosign
 	signers  int
 	rot      bool // random schedules damage disks too
 
@@ -197,6 +199,9 @@ func (w *world) heal() {
 			violated("replica %d does not catch up: %+v", m.id, m.node.Status())
 		}
 	}
+	if w.notary != nil {
+		w.requireCheckpoints()
+	}
 	if !w.logOnly {
 		w.judge.checkBlobs(w.machines)
 	}
@@ -208,6 +213,7 @@ func (w *world) play(scenario func(*world)) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			err = fmt.Errorf("at %v: %v", w.now, r)
+			w.tracef("%s", debug.Stack())
 		}
 	}()
 	scenario(w)

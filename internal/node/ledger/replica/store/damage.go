@@ -76,11 +76,11 @@ func (s *Store) GiveUp(why error) error {
 }
 
 // setAside keeps the latest database to have been given up, for people to look at.
-func (s *Store) setAside() {
+func (s *Store) setAside(name string) {
 	disk := s.cfg.Disk
 	if _, err := disk.Stat(s.path(dbName)); err == nil {
-		disk.Check(disk.RemoveAll(s.path(asideName)))
-		disk.Check(disk.Rename(s.path(dbName), s.path(asideName)))
+		disk.Check(disk.RemoveAll(s.path(name)))
+		disk.Check(disk.Rename(s.path(dbName), s.path(name)))
 	}
 	disk.SyncDir(s.cfg.Dir)
 }

@@ -24,13 +24,14 @@ var ErrWrongDisk = errors.New("replica: the data folder belongs to another netwo
 
 // Names within the data folder.
 const (
-	lockName     = "LOCK"
-	dbName       = "db"
-	asideName    = "db.corrupt"
-	corruptName  = "CORRUPT" // left by a run that gave the database up
-	promisesName = "PROMISES"
-	scratchName  = "incoming.db"
-	incomingName = "incoming.sst"
+	lockName        = "LOCK"
+	dbName          = "db"
+	asideName       = "db.corrupt"
+	beforeResetName = "db.before-reset"
+	corruptName     = "CORRUPT" // left by a run that gave the database up
+	promisesName    = "PROMISES"
+	scratchName     = "incoming.db"
+	incomingName    = "incoming.sst"
 )
 
 // A Stamp says whose disk this is.
@@ -45,6 +46,8 @@ type Config struct {
 	// Replaceable says that peers can refill the folder, so that a corrupt
 	// database may be set aside for a blank one.
 	Replaceable bool
+	// AsItIs opens a database that is known to have lost its last writes.
+	AsItIs bool
 }
 
 // A Store is an open data folder. Write and InstallSnapshot must not overlap.
@@ -75,20 +78,21 @@ type Store struct {
 // All of that state is durable: Pebble flushes what it recovers before it opens.
 func Open(cfg Config) (*Store, core.State, error) {
 	s := &Store{cfg: cfg, damaged: make(chan struct{})}
-	if err := cfg.Disk.MakeDir(cfg.Dir); err != nil {
-		return nil, core.State{}, err
-	}
-	lock, err := cfg.Disk.Lock(s.path(lockName))
+	lock, err := Lock(cfg.Disk, cfg.Dir)
 	if err != nil {
-		return nil, core.State{}, fmt.Errorf("replica: locking %s (is another replica using it?): %w", cfg.Dir, err)
+		return nil, core.State{}, err
 	}
 	s.lock = lock
 
-	promised := s.readPromises()
+	s.promised = s.readPromises()
+	promised := s.promised
+	if cfg.AsItIs {
+		promised = promises{}
+	}
 	state, err := s.open(promised)
 	if cfg.Replaceable && isDamage(err) {
 		cfg.Logger.Error("the database is damaged; starting an empty one", "kept_as", s.path(asideName), "error", err)
-		state, err = s.replace(promised.Vote, promised.Last)
+		state, err = s.replace(asideName, promised.Vote, promised.Last)
 	}
 	if err != nil {
 		lock.Close()
@@ -97,18 +101,50 @@ func Open(cfg Config) (*Store, core.State, error) {
 		}
 		return nil, core.State{}, err
 	}
-	s.promise()
+	if !cfg.AsItIs {
+		s.promise()
+	}
 	return s, state, nil
+}
+
+// Lock keeps other processes out of a folder, which it makes if need be.
+func Lock(disk *Disk, dir string) (io.Closer, error) {
+	if err := disk.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	lock, err := disk.Lock(disk.PathJoin(dir, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("replica: locking %s (is a replica running in it?): %w", dir, err)
+	}
+	return lock, nil
+}
+
+// Reset sets a folder's database aside, for an empty one that has a vote and owes a log.
+func Reset(cfg Config, vote core.Vote, owed core.Position) error {
+	s, state, err := Open(cfg)
+	if err != nil {
+		return err
+	}
+	if state == (core.State{Vote: vote, Owed: owed}) {
+		return s.Close() // it has been done already
+	}
+	if err := s.db.Close(); err != nil {
+		return errors.Join(err, s.lock.Close())
+	}
+	if _, err := s.replace(beforeResetName, vote, owed); err != nil {
+		return errors.Join(err, s.lock.Close())
+	}
+	return s.Close()
 }
 
 func (s *Store) path(name string) string { return s.cfg.Disk.PathJoin(s.cfg.Dir, name) }
 
 // replace begins an empty database, which knows the last one's vote and where its
 // log ended. If a crash cuts that short, the next Open does it again.
-func (s *Store) replace(vote core.Vote, owed core.Position) (core.State, error) {
+func (s *Store) replace(aside string, vote core.Vote, owed core.Position) (core.State, error) {
 	disk := s.cfg.Disk
 	s.GiveUp(errCorrupt)
-	s.setAside()
+	s.setAside(aside)
 	s.damaged, s.damageOnce = make(chan struct{}), sync.Once{}
 	state, err := s.openDatabase(0)
 	if err != nil {

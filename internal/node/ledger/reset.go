@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/authority"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// ErrMayLose refuses a reset that is not proved to keep all that was confirmed.
+var ErrMayLose = errors.New("this plan may lose what was confirmed")
+
+// Stopped is the folders of a replica that is not running. Its methods are the
+// three steps of a reset, which package reset explains.
+type Stopped struct {
+	genesis  *genesis.Genesis
+	keysDir  string
+	key      ed25519.PrivateKey
+	number   int // from 1
+	settings replica.Config
+}
+
+// OpenStopped fails if the replica is running.
+func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) (*Stopped, error) {
+	secrets, err := loadSecrets(keysDir, g)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stopped{genesis: g, keysDir: keysDir, key: secrets.identity, settings: replicaConfig(g, dataDir, secrets.identity)}
+	s.number = 1 + slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, keyfile.Public(s.key)) })
+	s.settings.Signers, s.settings.Logger = g.Signers, log
+	return s, replica.CheckStopped(s.settings)
+}
+
+// Report signs the replica's floor. One that is missing or damaged counts as restored.
+func (s *Stopped) Report(restored bool) (reset.Report, error) {
+	head, err := floor.Read(s.keysDir)
+	if err != nil && !errors.Is(err, floor.ErrDamaged) {
+		return reset.Report{}, err
+	}
+	report := reset.Report{Replica: s.number, Floor: reset.HeadOf(head), Restored: restored || head.N == 0, Made: time.Now().UTC().Truncate(time.Second)}
+	report.Sign(s.genesis, s.key)
+	return report, nil
+}
+
+// Plan reads the whole data folder, and proposes it as the copy to start from.
+func (s *Stopped) Plan(reports []reset.Report) (reset.Plan, error) {
+	checker, err := authority.New(s.genesis)
+	if err != nil {
+		return reset.Plan{}, err
+	}
+	settings := s.settings
+	settings.Application = state.New(s.genesis, checker, func(replica.Entry, error) {})
+	plan := reset.Plan{Source: s.number, Reports: reports, Proofs: map[int]tlog.TreeProof{}}
+	plan.Restart, err = replica.Inspect(settings, func(db pebble.Reader) error { return proveFloors(db, &plan) })
+	plan.Sign(s.genesis, s.key)
+	return plan, err
+}
+
+func proveFloors(db pebble.Reader, plan *reset.Plan) error {
+	log, err := merklelog.Open(db)
+	if err != nil {
+		return err
+	}
+	plan.Copy = reset.HeadOf(log.Tree())
+	for _, report := range plan.Reports {
+		path, err := merklelog.At(db, log.Size()).Extends(uint64(report.Floor.Size))
+		if err != nil {
+			return err
+		}
+		for _, hash := range path {
+			plan.Proofs[report.Replica] = append(plan.Proofs[report.Replica], tlog.Hash(hash))
+		}
+	}
+	return nil
+}
+
+// Apply readies the folders to start as a plan says. If it is cut short, do it again.
+func (s *Stopped) Apply(plan reset.Plan, acceptLoss bool) (reset.Verdict, error) {
+	verdict, err := plan.Judge(s.genesis)
+	if err != nil {
+		return verdict, err
+	}
+	if verdict.Liars < 0 && !acceptLoss {
+		return verdict, ErrMayLose
+	}
+	now, err := s.Report(false)
+	if err != nil {
+		return verdict, err
+	}
+	reported, present := plan.ReportOf(s.number)
+	if !present || (now.Floor != reported.Floor && now.Floor != verdict.Kept) {
+		return verdict, fmt.Errorf("the plan does not hold replica %d's floor as it is now; make a new one", s.number)
+	}
+	if err := replica.Reset(s.settings, plan.Restart, plan.Source == s.number); err != nil {
+		return verdict, err
+	}
+	return verdict, s.moveFloor(verdict.Kept)
+}
+
+// moveFloor puts the floor at the largest on the copy, so that the source can serve no less.
+// That is the only way in which a replica ever leaves its floor.
+func (s *Stopped) moveFloor(to reset.Head) error {
+	scratch, err := os.MkdirTemp(s.keysDir, "reset")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	file, _, err := floor.Open(scratch)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.Write(tlog.Tree{N: to.Size, Hash: to.Root}), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(filepath.Join(scratch, floor.Name), filepath.Join(s.keysDir, floor.Name)); err != nil {
+		return err
+	}
+	return durable.SyncDir(s.keysDir)
+}

@@ -1,0 +1,116 @@
+package reset
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// A history is a log whose leaves are its letters.
+type history string
+
+func (h history) hashes() tlog.HashReader {
+	var stored []tlog.Hash
+	reader := tlog.HashReaderFunc(func(indexes []int64) (hashes []tlog.Hash, _ error) {
+		for _, index := range indexes {
+			hashes = append(hashes, stored[index])
+		}
+		return hashes, nil
+	})
+	for i := range len(h) {
+		more, _ := tlog.StoredHashes(int64(i), []byte{h[i]}, reader)
+		stored = append(stored, more...)
+	}
+	return reader
+}
+
+func (h history) head() Head {
+	root, _ := tlog.TreeHash(int64(len(h)), h.hashes())
+	return Head{int64(len(h)), root}
+}
+
+type network struct {
+	*genesis.Genesis
+	keys []ed25519.PrivateKey
+}
+
+func newNetwork(signers, replicas int) network {
+	n := network{Genesis: genesis.New("test", "toy")}
+	n.Signers = signers
+	for range replicas {
+		public, key, _ := ed25519.GenerateKey(nil)
+		n.Replicas, n.keys = append(n.Replicas, genesis.Replica{Key: genesis.Hex(public)}), append(n.keys, key)
+	}
+	return n
+}
+
+// plan has the first replica offer a copy, with a proof for every floor, right or wrong.
+func (n network) plan(copy history, floors ...history) Plan {
+	p := Plan{Source: 1, Copy: copy.head(), Proofs: map[int]tlog.TreeProof{}}
+	for i, floor := range floors {
+		report := Report{Replica: i + 1, Floor: floor.head()}
+		report.Sign(n.Genesis, n.keys[i])
+		p.Reports = append(p.Reports, report)
+		p.Proofs[i+1], _ = tlog.ProveTree(int64(len(copy)), int64(len(floor)), copy.hashes())
+	}
+	p.Sign(n.Genesis, n.keys[0])
+	return p
+}
+
+func TestVerdicts(t *testing.T) {
+	for _, test := range []struct {
+		signers, replicas int
+		floors            []history
+		want              string
+	}{
+		{1, 1, []history{"abcd"}, "on [1] off [] liars 0 kept 4"},
+		{1, 1, []history{"abcde"}, "on [] off [1] liars -1 kept 0"},
+		{2, 3, []history{"abc", "abcd", "a"}, "on [1 2 3] off [] liars 1 kept 4"},
+		{2, 3, []history{"abc", "abcde", "a"}, "on [1 3] off [2] liars 0 kept 3"},
+		{2, 3, []history{"abc", "abcde"}, "on [1] off [2] liars -1 kept 3"},
+		{4, 5, []history{"abc", "abc", "abx", "abxy"}, "on [1 2] off [3 4] liars 0 kept 3"},
+		{5, 7, []history{"abc", "ab", "abcd", "ax", "abc", "a"}, "on [1 2 3 5 6] off [4] liars 2 kept 4"},
+	} {
+		n := newNetwork(test.signers, test.replicas)
+		v, err := n.plan("abcd", test.floors...).Judge(n.Genesis)
+		if got := fmt.Sprintf("on %v off %v liars %d kept %d", v.On, v.Off, v.Liars, v.Kept.Size); err != nil || got != test.want {
+			t.Errorf("%v: got %q (%v), want %q", test.floors, got, err, test.want)
+		}
+	}
+}
+
+func TestTheSourceCannotSpeakForOthers(t *testing.T) {
+	n := newNetwork(2, 3)
+	for name, alter := range map[string]func(*Plan){
+		"a floor lowered":     func(p *Plan) { p.Reports[1].Floor = history("a").head() },
+		"a floor given twice": func(p *Plan) { p.Reports[1] = p.Reports[0] },
+		"too few floors":      func(p *Plan) { p.Reports = p.Reports[:1] },
+		"no such replica":     func(p *Plan) { p.Reports[1].Replica = 4 },
+		"another's plan":      func(p *Plan) { p.Source = 2 },
+	} {
+		p := n.plan("abcd", "abc", "abcde")
+		alter(&p)
+		p.Sign(n.Genesis, n.keys[0])
+		if v, err := p.Judge(n.Genesis); err == nil {
+			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
+
+func FuzzPlan(f *testing.F) {
+	n := newNetwork(2, 3)
+	text, _ := json.Marshal(n.plan("abcd", "abc", "ab"))
+	f.Add(text)
+	f.Fuzz(func(_ *testing.T, text []byte) {
+		var p Plan
+		if json.Unmarshal(text, &p) == nil {
+			p.Sign(n.Genesis, n.keys[0])
+			p.Judge(n.Genesis)
+		}
+	})
+}

@@ -1,0 +1,168 @@
+package ledger
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+)
+
+// Keepers follow the runbook's reset, with the real command.
+type keepers struct {
+	*rig
+	binary, genesisPath, dir string
+	flags                    []string // for every replica that starts
+}
+
+func newKeepers(t *testing.T, replicas, signers int) *keepers {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	k := &keepers{binary: devnettest.Binary(t), dir: t.TempDir()}
+	network := devnettest.Start(t, devnet.Config{
+		Binary:     k.binary,
+		Ledgers:    replicas,
+		FoundFlags: []string{"--signers", fmt.Sprint(signers)},
+		Flags:      func(*devnet.Node) []string { return append([]string{"--log-mib", "1"}, k.flags...) },
+	})
+	k.rig = &rig{bank: openBank(newWorld(t, network.Genesis, network.Treasury)), nodes: network.Ledgers}
+	k.genesisPath = network.GenesisPath
+	k.awaitTraffic()
+	return k
+}
+
+// reset runs one step for a replica, and requires it to succeed or fail, and to say something.
+func (k *keepers) reset(replica int, succeeds bool, says string, args ...string) {
+	k.t.Helper()
+	node := k.nodes[replica]
+	cmd := exec.Command(k.binary, append([]string{"ledger", "reset", "--genesis", k.genesisPath, "--keys", node.KeysDir, "--data", node.DataDir}, args...)...)
+	cmd.Dir = k.dir
+	out, err := cmd.CombinedOutput()
+	if (err == nil) != succeeds || !strings.Contains(string(out), says) {
+		k.t.Fatalf("reset %v at replica %d ended with %v, and was to say %q:\n%s", args, replica+1, err, says, out)
+	}
+}
+
+// floors stops the replicas, and returns the arguments of a plan with their floors.
+func (k *keepers) floors(replicas ...int) []string {
+	args := []string{"plan", "plan.json"}
+	for _, i := range replicas {
+		k.nodes[i].Kill()
+		args = append(args, fmt.Sprintf("floor-%d.json", i+1))
+		k.reset(i, true, "last signed", "floor", args[len(args)-1])
+	}
+	return args
+}
+
+func (k *keepers) start(replicas ...int) {
+	for _, i := range replicas {
+		k.check(k.nodes[i].Start())
+	}
+}
+
+func TestOneSoundCopyBringsANetworkBack(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.reset(0, false, "is a replica running", "floor", "floor-1.json")
+	k.nodes[0].Kill()
+	k.awaitTraffic() // all of which the other two have
+	for _, node := range k.nodes {
+		node.Kill()
+	}
+	k.wipe(k.nodes[0])
+	k.wipe(k.nodes[1])
+	k.start(0, 1, 2)
+	time.Sleep(time.Second)
+	if k.status(0).GetOpen() || k.status(1).GetOpen() {
+		t.Fatal("the replicas did not wait for their keepers")
+	}
+
+	plan := k.floors(0, 1, 2)
+	k.reset(0, false, "the data folder is empty", plan...)
+	k.reset(2, false, "takes the floors of 2 replicas", "plan", "plan.json", "floor-3.json")
+	k.reset(2, true, "Nothing that was confirmed is lost", plan...)
+	for _, i := range []int{0, 1, 2, 1, 2} { // doing it again does no harm
+		k.reset(i, true, "Start this replica once", "apply", "plan.json")
+	}
+	k.start(0, 1, 2)
+	k.awaitTraffic()
+	k.audit()
+}
+
+func TestAResetSaysWhenItLosesWhatWasConfirmed(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.close()
+	pay := func() { k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil)) }
+	kept := k.checkpoint()
+	k.checkExtends(2, kept)
+	k.nodes[2].Kill()
+	pay()
+	lost := k.tree(k.checkpoint())
+
+	plan := k.floors(0, 1, 2)
+	k.wipe(k.nodes[0])
+	k.wipe(k.nodes[1])
+	k.reset(2, true, fmt.Sprint("MAY BE LOST: a replica signed a log of size ", lost.N), plan...)
+	for i := range 3 {
+		k.reset(i, false, "--accept-loss", "apply", "plan.json")
+		k.reset(i, true, "MAY BE LOST", "apply", "plan.json", "--accept-loss")
+	}
+	k.start(0, 1, 2)
+	pay()
+	for i := range 3 {
+		k.checkExtends(i, kept)
+	}
+}
+
+// A liar has had one replica sign another history, and has left. Without that
+// replica's signature there are too few.
+func TestAResetJoinsSplitFloors(t *testing.T) {
+	k := newKeepers(t, 5, 4)
+	k.nodes[4].Kill()
+	k.awaitTraffic()
+	for _, node := range k.nodes {
+		node.Kill()
+	}
+	stray, head, err := floor.Open(k.nodes[3].KeysDir)
+	k.check(err)
+	k.check(stray.Write(tlog.Tree{N: head.N + 1, Hash: tlog.RecordHash([]byte("another history"))}))
+	k.check(stray.Close())
+
+	// Whichever has applied the most has every floor but the stray one.
+	plan, source := k.floors(0, 1, 2, 3), 0
+	for i := range 3 {
+		if must(floor.Read(k.nodes[i].KeysDir)).N > must(floor.Read(k.nodes[source].KeysDir)).N {
+			source = i
+		}
+	}
+	k.reset(source, true, "Floors on it: [1 2 3]. Off it: [4]. Unknown: [5].\nNothing that was confirmed is lost, unless more than 1", plan...)
+	k.reset(4, false, "does not hold replica 5's floor", "apply", "plan.json")
+	for i := range 4 {
+		k.reset(i, true, "--bar 5", "apply", "plan.json")
+	}
+	k.flags = []string{"--bar", "5"}
+	k.start(0, 1, 2, 3)
+	k.awaitTraffic()
+
+	// The absentee comes back as a restored replica does, and the bar is lifted one at a time.
+	k.wipe(k.nodes[4])
+	k.check(os.Remove(filepath.Join(k.nodes[4].KeysDir, floor.Name)))
+	k.flags = nil
+	k.start(4)
+	for i := range 4 {
+		k.nodes[i].Kill()
+		k.start(i)
+	}
+	k.settle()
+	k.awaitTraffic()
+	k.audit()
+}
