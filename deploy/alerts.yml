@@ -35,6 +35,15 @@ groups:
         expr: increase(quorumglass_ledger_replica_faults_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has refused the {{ $labels.kind }} of replica {{ $labels.replica }}."}
+      - alert: ReplicaDamaged
+        expr: quorumglass_ledger_damaged == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a damaged database, and cannot be spared to rebuild it."}
+      - alert: ReplicasDisagree
+        expr: increase(quorumglass_ledger_state_disputes_total[1h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} and another replica hold different states."}
       - alert: ReplicaLacksBlobs
         expr: quorumglass_ledger_missing_blobs > 0
         for: 10m

@@ -23,6 +23,10 @@ before this repository and is not in it.
 | [coming-back](coming-back.md) | how soon the network serves again after an outage |
 | [cosigning](cosigning.md) | Q signatures on each checkpoint: which sizes, floors, forks, and the cost |
 | [ledger-time](ledger-time.md) | one time from several clocks, and how an outage shows |
+| [damaged-disks](damaged-disks.md) | scrubbing, rebuilding, and what a lost database had promised |
+| [lying-peer](lying-peer.md) | screening raft's messages; what it takes to fork, by simulation |
+| [signed-snapshots](signed-snapshots.md) | a snapshot that one liar cannot poison |
+| [reset](reset.md) | starting again from one copy, and proving what that loses |
 | [blobs](blobs.md) | keeping bulky data out of the log |
 | [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |
 | [ledger-node](ledger-node.md) | where a replica's work goes |

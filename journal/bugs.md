@@ -123,3 +123,9 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - rules: skipped entries that share one ciphertext needed one attachment, so a batch could skip more than it counted, which the audit calls a broken rule. Test: `TestRandomEntries`.
 - ledger: one replica's keys and a gateway gave verified receipts for ballots that were thrown away. [Now](cosigning.md) a checkpoint takes Q. Tests: `testOneReplicaSignsNoReceipt`, `checkpoint.TestItTakesQDifferentSigners`.
 - ledger: any one replica held the beacon's key, and could [steer a draw](threshold-beacon.md); one machine made every replica's keys. Tests: `founding.TestFewerThanKSharesAreNotTheKey`, `TestRunbook`.
+- replica: [one flipped bit and one new disk](damaged-disks.md) stopped three replicas for good. Tests: `TestOneFlippedBitAndOneNewDisk`, `TestDamagedDataFolders`.
+- replica: a truncated table file ended every start. Test: `TestATruncatedTable`.
+- replica: a write-ahead log or manifest that was cut short lost writes in silence, and a deleted blob file was never fetched again. Tests: `TestDamagedDataFolders`, `TestScrubbingRepairsBlobsThatNobodyReads`.
+- replica: a leader that was cut off from its peers passed for serving for 2 s. Test: `core.TestAReplicaThatIsCutOffSaysSo`.
+- replica: [one message from a peer](lying-peer.md) could stop a process, hang it, use up the terms, or move time on by a century. Tests: `core.TestNoMessageStopsAReplica` and the rest of `liar_test.go`, `peer.TestItTakesAMajorityToSupersedeAProcess`.
+- replica: [a snapshot](signed-snapshots.md) was taken on its source's word. Test: `TestAPoisonedSnapshotIsRefused`.

@@ -102,6 +102,9 @@ func TestALostSnapshotIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLog, quickScrub)
 	c.write(0, 50, 10_000)
+	for _, p := range c.processes {
+		c.eventually("the first snapshot", func() error { return unless(p.Status().Snapshot > 0, "there is none") })
+	}
 	c.stop(0, 1)
 	for i := range 2 {
 		flipMiddleByte(t, c.configs[i].Dir+"/SNAPSHOT")

@@ -103,6 +103,14 @@ func (n *Node) ping() {
 	}
 }
 
+// readClockOf pings a peer whose clock is not known. The gate calls it before it asks
+// for entries, so that it has an estimate to check their stamps by.
+func (n *Node) readClockOf(peer int) {
+	if n.now.Mono >= n.clock.readings[peer].expires {
+		n.pingPeer(peer)
+	}
+}
+
 func (n *Node) pingPeer(peer int) {
 	ping := &peerpb.Ping{Boot: n.boot, Sent: int64(n.now.Mono)}
 	n.send(peer, &peerpb.Control{Kind: &peerpb.Control_Ping{Ping: ping}})

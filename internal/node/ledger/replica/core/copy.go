@@ -95,7 +95,7 @@ func (n *Node) sendLogChunk(to int, request *peerpb.LogRequest) {
 	l := n.log
 	after := min(max(request.GetAfter(), l.base.Index), l.last.Index)
 	previous, entries, err := l.offer(after, n.applied.Index, n.cfg.MessageBytes)
-	chunk := &peerpb.LogChunk{Id: request.GetId()}
+	chunk := &peerpb.LogChunk{Id: request.GetId(), Committed: n.handed.Index}
 	if err == nil { // or else it shows no log at all, and the asker goes to another
 		chunk.Last, chunk.Previous, chunk.Compacted = l.last.wire(), previous.wire(), after == l.base.Index
 	}
@@ -110,9 +110,17 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 	if g == nil || g.stage != copyingLog || chunk.GetId() != g.request || from != g.source {
 		return
 	}
-	previous := position(chunk.GetPrevious())
-	if position(chunk.GetLast()).Behind(g.target) || previous.Index < n.applied.Index {
-		n.passOver("the log being copied has changed")
+	previous, entries := position(chunk.GetPrevious()), chunk.GetEntries()
+	short := position(chunk.GetLast()).Behind(g.target)
+	if short && previous != n.log.last {
+		// A log that falls short of the target may add to this one, but replace only what
+		// it knows to be committed. It is of use when the best log is damaged near its start.
+		known := chunk.GetCommitted() - min(chunk.GetCommitted(), previous.Index)
+		entries = entries[:min(uint64(len(entries)), known)]
+	}
+	needsSnapshot := chunk.GetCompacted() && previous.Index > n.log.last.Index
+	if previous.Index < n.applied.Index || (short && len(entries) == 0 && !needsSnapshot) {
+		n.passOver("no replica gives the rest of the best log")
 		return
 	}
 	held, err := n.log.contains(previous)
@@ -120,7 +128,7 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 	case err != nil:
 		n.fail(err)
 	case held:
-		n.merge(previous, chunk.GetEntries())
+		n.merge(previous, entries)
 	case previous.Index == n.applied.Index:
 		n.restartGate(fmt.Sprintf("replica %d contradicts entry %d, which was applied here", g.source+1, previous.Index))
 	case chunk.GetCompacted():
@@ -132,7 +140,7 @@ func (n *Node) receiveLogChunk(from int, chunk *peerpb.LogChunk) {
 }
 
 // passOver goes on with another source, or gives this attempt up if none is left.
-// Any will do: a snapshot holds only what is committed, and a log is checked against the target.
+// Any will do: a snapshot holds only what is committed, and copying ends only at the target.
 func (n *Node) passOver(why string) {
 	g := n.gate
 	g.passed = append(g.passed, g.source)

@@ -85,3 +85,33 @@ func TestALostDatabaseCountsAsBlankUnlessItsPromisesAreKept(t *testing.T) {
 		}
 	}
 }
+
+// The best log is damaged near its start, and the sound one lacks its end. A replica
+// that needs both once asked each in turn for the whole, for ever.
+func TestALogIsCopiedInPartsFromTwoSources(t *testing.T) {
+	for seed := range uint64(10) {
+		err := newWorld(seed, 5).play(func(w *world) {
+			s := direct(w)
+			w.isolate(d)
+			w.isolate(e)
+			for range 5 {
+				w.machines[a].commit(moment)
+			}
+			w.run(moment)
+			w.isolate(a)
+			w.machines[a].propose()
+			for _, m := range w.machines[c:] {
+				m.crash()
+			}
+			w.machines[a].damage()
+			w.machines[c].swapDisk(blankDisk)
+			w.run(2*quorumCheckInterval + moment) // a steps down
+			w.cut = [MaxMembers][MaxMembers]bool{}
+			w.bootAll()
+			s.finish()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}

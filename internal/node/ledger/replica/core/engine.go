@@ -111,9 +111,7 @@ func (n *Node) receiveRaft(from int, m *raftpb.Message) {
 		n.drainEngine() // so that n.log is all that raft has
 	}
 	if err := n.screenAgainstEngine(m); err != nil {
-		if err != errLate {
-			n.complain(from, err)
-		}
+		n.complain(from, err)
 		return
 	}
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap

@@ -201,6 +201,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 		n.startGate()
 	default:
 		g.answers[from] = status
+		n.readClockOf(from)
 		if status.GetOpen() {
 			n.recoversBy = 0 // others may be serving, so nobody should wait for this one
 		}

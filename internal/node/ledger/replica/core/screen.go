@@ -34,8 +34,8 @@ var (
 	errUnheld    = errors.New("it counts on entries that this replica does not have")
 	errFuture    = errors.New("it is stamped in the future, by this replica's estimate of ledger time")
 	errFlood     = errors.New("too much is waiting for the disk")
-	// errLate is for what an honest peer sends, too, around a change of leader.
-	errLate = errors.New("it is for another leader")
+	// errUntimely is for what an honest peer may send too, just after a start or a change of leader.
+	errUntimely = errors.New("it is too early or too late")
 )
 
 // TermLimit is the highest term that a replica takes from a peer. It rises by
@@ -46,6 +46,9 @@ func (n *Node) termLimit() uint64 { return max(TermLimit(n.Time()), n.vote.Term)
 
 // complain logs a refusal with its sender, unless one of that sender's has just been.
 func (n *Node) complain(from int, err error) {
+	if err == errUntimely {
+		return
+	}
 	n.refused++
 	if p := &n.members[from]; n.now.Mono >= p.complainAt {
 		p.complainAt = n.now.Mono + complaintInterval
@@ -146,10 +149,17 @@ func screenRun[E logEntry](n *Node, previous Position, lastTerm uint64, entries 
 		}
 		term = e.GetTerm()
 		if r, ok := decodeRecord(e.GetData()); ok && r.stamp > latest {
-			return errFuture
+			return n.stampError()
 		}
 	}
 	return nil
+}
+
+func (n *Node) stampError() error {
+	if !n.clock.agreed {
+		return errUntimely
+	}
+	return errFuture
 }
 
 // screenAgainstEngine checks a message against the state of raft, which is running.
@@ -167,15 +177,15 @@ func (n *Node) screenAgainstEngine(m *raftpb.Message) error {
 		}
 	case raftpb.MsgHeartbeatResp:
 		if current && len(m.Context) > 0 && (n.leading == nil || readsOf(m) > n.leading.readsSent) {
-			return errLate
+			return errUntimely
 		}
 	case raftpb.MsgReadIndex:
 		if status.Lead != status.ID {
-			return errLate
+			return errUntimely
 		}
 	case raftpb.MsgReadIndexResp, raftpb.MsgTimeoutNow:
 		if !current || status.Lead != m.GetFrom() {
-			return errLate
+			return errUntimely
 		}
 	}
 	return nil

@@ -214,6 +214,11 @@ func (w *world) play(scenario func(*world)) (err error) {
 		if r := recover(); r != nil {
 			err = fmt.Errorf("at %v: %v", w.now, r)
 			w.tracef("%s", debug.Stack())
+			for _, m := range w.machines {
+				if m.node != nil {
+					w.tracef("%d has %+v, damaged %v, a snapshot at %d, and says %+v", m.id, m.disk.State, m.disk.damaged, m.disk.snapshot.Index, m.node.Status())
+				}
+			}
 		}
 	}()
 	scenario(w)

@@ -10,7 +10,9 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
@@ -24,6 +26,10 @@ const (
 
 	frameHeader  = 5
 	maxFrameSize = 8 << 20
+	// maxParts bounds the messages within one. Each takes fifty times more memory than an
+	// empty one does in a frame, and a replica never sends more than its MiB of ticks.
+	maxParts = 1 << 16
+	maxDepth = 8
 )
 
 var errFrame = errors.New("malformed frame")
@@ -63,12 +69,40 @@ func (f *frameReader) next() (m core.Message, err error) {
 	switch header[0] {
 	case frameRaft:
 		m.Raft = new(raftpb.Message)
-		return m, proto.Unmarshal(f.buffer, m.Raft)
+		return m, unmarshal(f.buffer, m.Raft)
 	case frameControl:
 		m.Control = new(peerpb.Control)
-		return m, proto.Unmarshal(f.buffer, m.Control)
+		return m, unmarshal(f.buffer, m.Control)
 	}
 	return m, fmt.Errorf("%w: kind %d", errFrame, header[0])
+}
+
+func unmarshal(data []byte, m proto.Message) error {
+	if countParts(data, m.ProtoReflect().Descriptor(), maxDepth) > maxParts {
+		return fmt.Errorf("%w: it has too many parts", errFrame)
+	}
+	return proto.Unmarshal(data, m)
+}
+
+// countParts counts the messages in an encoding, as far as that can be read.
+func countParts(data []byte, of protoreflect.MessageDescriptor, depth int) (parts int) {
+	if depth == 0 {
+		return maxParts
+	}
+	for len(data) > 0 && parts <= maxParts {
+		number, kind, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		field := of.Fields().ByNumber(number)
+		if kind == protowire.BytesType && field != nil && field.Message() != nil {
+			_, _, tagSize := protowire.ConsumeTag(data)
+			inner, _ := protowire.ConsumeBytes(data[tagSize:])
+			parts += 1 + countParts(inner, field.Message(), depth-1)
+		}
+		data = data[size:]
+	}
+	return parts
 }
 
 const (

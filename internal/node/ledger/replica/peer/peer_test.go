@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -54,6 +55,31 @@ func TestOutboxOfAStalledPeerIsBounded(t *testing.T) {
 	}
 	if full > bulkyLimit>>20 || len(o.queue) == full || o.bytes > outboxLimit+messageOverhead {
 		t.Errorf("it took %d bulky and %d small messages, %d bytes", full, len(o.queue)-full, o.bytes)
+	}
+}
+
+func TestAFrameOfEmptyEntriesIsRefused(t *testing.T) {
+	for count, want := range map[int]error{40_000: nil, 2_000_000: errFrame} {
+		chunk := &peerpb.LogChunk{Entries: slices.Repeat([]*peerpb.Entry{{}}, count)}
+		for _, m := range []core.Message{
+			{Raft: &raftpb.Message{Entries: slices.Repeat([]*raftpb.Entry{{}}, count)}},
+			{Control: &peerpb.Control{Kind: &peerpb.Control_LogChunk{LogChunk: chunk}}},
+		} {
+			frame, _ := appendFrame(nil, m)
+			if _, err := (&frameReader{r: bytes.NewReader(frame)}).next(); !errors.Is(err, want) {
+				t.Errorf("%d entries: %v", count, err)
+			}
+		}
+	}
+}
+
+// One peer's word once ended the process.
+func TestItTakesAMajorityToSupersedeAProcess(t *testing.T) {
+	n := New(t.Context(), Config{Identities: make([]ed25519.PublicKey, 5), Configured: make([]string, 5)})
+	for i, member := range []int{1, 1, 2, 2, 3} {
+		if got := n.supersededAt(member); got != (member == 3) {
+			t.Errorf("after %d answers it is %v", i+1, got)
+		}
 	}
 }
 

@@ -568,6 +568,7 @@ type LogChunk struct {
 	Previous      *Position              `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`    // the entry before the first one here
 	Compacted     bool                   `protobuf:"varint,4,opt,name=compacted,proto3" json:"compacted,omitempty"` // the sender has nothing up to previous but a snapshot
 	Entries       []*Entry               `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Committed     uint64                 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"` // the last index that the sender knows to be
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +636,13 @@ func (x *LogChunk) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *LogChunk) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
 }
 
 type Entry struct {
@@ -940,13 +948,14 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\xdc\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xfa\x01\n" +
 	"\bLogChunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x121\n" +
 	"\x04last\x18\x02 \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04last\x129\n" +
 	"\bprevious\x18\x03 \x01(\v2\x1d.quorumglass.peer.v1.PositionR\bprevious\x12\x1c\n" +
 	"\tcompacted\x18\x04 \x01(\bR\tcompacted\x124\n" +
-	"\aentries\x18\x05 \x03(\v2\x1a.quorumglass.peer.v1.EntryR\aentries\"/\n" +
+	"\aentries\x18\x05 \x03(\v2\x1a.quorumglass.peer.v1.EntryR\aentries\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"t\n" +
