@@ -3,9 +3,15 @@ package ledger
 import (
 	"bufio"
 	"bytes"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -95,11 +101,76 @@ func TestEveryWayToAStateGivesTheSameKeys(t *testing.T) {
 	checkHistoryIsChecked(t, holes[0].db.Load())
 }
 
+// A miser breaks off each snapshot a little way into its history, and notes where each began.
+type miser struct {
+	http.RoundTripper
+	asked chan<- string
+}
+
+func (m miser) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := m.RoundTripper.RoundTrip(r)
+	if err != nil || !strings.HasSuffix(r.URL.Path, "/snapshot") {
+		return response, err
+	}
+	const proofSize, history = 8 + 8 + 32 + 7*64, 4 << 10
+	whole, _ := io.ReadAll(response.Body)
+	response.Body.Close()
+	if len(whole) > proofSize {
+		whole = whole[:min(len(whole), proofSize+int(binary.BigEndian.Uint64(whole[8:]))+history)]
+		m.asked <- r.URL.Query().Get("from")
+	}
+	response.Body = io.NopCloser(bytes.NewReader(whole))
+	return response, nil
+}
+
+// History once came in one piece or not at all, and all of it even to a replica that had most.
+func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	holes, asked := make([]*peephole, 3), make(chan string, 1000)
+	for i, r := range c.replicas {
+		r.stop()
+		holes[i] = new(peephole)
+		r.adjust = func(cfg *replica.Config) {
+			dial := cfg.NewClient
+			holes[i].Application, cfg.Application, cfg.LogBytes = cfg.Application, holes[i], 8<<10
+			cfg.NewClient = func(peer ed25519.PublicKey) *http.Client {
+				client := dial(peer)
+				client.Transport = miser{client.Transport, asked}
+				return client
+			}
+		}
+		c.start(i)
+	}
+	for _, wipe := range []bool{true, false} {
+		c.settle()
+		had := c.tree(c.checkpoint()).N
+		c.checkExtends(2, c.checkpoint())
+		c.replicas[2].stop()
+		for range 400 {
+			c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil))
+		}
+		if wipe {
+			had = 0
+			must(0, os.RemoveAll(filepath.Join(c.replicas[2].dir, "data")))
+		}
+		for len(asked) > 0 {
+			<-asked
+		}
+		c.start(2)
+		c.settle()
+		if first := <-asked; first != fmt.Sprint(had) || len(asked) < 2 {
+			t.Errorf("with %d leaves, it asked from %s, and then %d times more", had, first, len(asked))
+		}
+		eventually(t, "it has the same keys", func() bool { return maps.Equal(keysOf(holes[0].db.Load()), keysOf(holes[2].db.Load())) })
+	}
+}
+
 func checkHistoryIsChecked(t *testing.T, db *pebble.DB) {
 	var history state.History
 	var sent bytes.Buffer
 	head, w := must(history.Head(db)), bufio.NewWriter(&sent)
-	must(0, history.Send(w, db, head))
+	must(0, history.Send(w, db, 0, head))
 	must(0, w.Flush())
 	receive := func(data []byte) error {
 		scratch := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))

@@ -60,6 +60,27 @@ func Open(db pebble.Reader) (*Appender, error) {
 	return a, nil
 }
 
+// CopyEdge gives an empty database all that Open needs to continue the log in another,
+// and returns that log's size.
+func CopyEdge(to *pebble.DB, from pebble.Reader) (uint64, error) {
+	size, err := storedSize(from)
+	if err != nil {
+		return 0, err
+	}
+	batch := to.NewBatch()
+	defer batch.Close()
+	for end := size; end > 0; end &= end - 1 {
+		roots, closer, err := from.Get(key(HashPrefix, end-1))
+		if err != nil {
+			return 0, fmt.Errorf("reading the hashes of leaf %d: %w", end-1, err)
+		}
+		if err := errors.Join(batch.Set(key(HashPrefix, end-1), roots, nil), closer.Close()); err != nil {
+			return 0, err
+		}
+	}
+	return size, batch.Commit(pebble.NoSync)
+}
+
 func storedSize(db pebble.Reader) (size uint64, err error) {
 	iter, err := db.NewIter(&pebble.IterOptions{LowerBound: []byte{HashPrefix}, UpperBound: []byte{HashPrefix + 1}})
 	if err != nil {

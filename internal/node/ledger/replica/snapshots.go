@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,31 +23,38 @@ const (
 
 // A History is the part of an application's keys that only ever grows, and that a
 // short head can vouch for. A snapshot holds just the head, so that making one does
-// not take longer as the network grows old. The rest is sent when it is asked for.
+// not take longer as the network grows old. A peer is sent only the rest that it lacks.
 type History interface {
 	// Tables returns the first bytes of the history's keys.
 	Tables() []byte
 	// Head sums up the history in db.
 	Head(db pebble.Reader) ([]byte, error)
-	// Send writes the history as far as a head. The one in db may have grown since.
-	Send(w *bufio.Writer, db pebble.Reader, head []byte) error
-	// Receive adds to db the keys that there were at a head, and no others. It reads
-	// from a peer that may be lying, and must fail unless they are right.
-	Receive(r *bufio.Reader, db *pebble.DB, head []byte) error
+	// Resume readies staged, which is empty or as Receive left it, to take what follows
+	// the history in db. It returns the place from which that is still to be sent.
+	Resume(staged *pebble.DB, db pebble.Reader) (from uint64, err error)
+	// Send writes the history from a place up to a head. The one in db may have grown since.
+	Send(w *bufio.Writer, db pebble.Reader, from uint64, head []byte) error
+	// Receive adds to staged the keys that there were at a head. It reads from a peer that
+	// may be lying, and must fail unless they are right. If it fails with ErrCutShort, what
+	// it has added is kept for the next attempt.
+	Receive(r *bufio.Reader, staged *pebble.DB, head []byte) error
 }
 
-// WriteField and ReadField frame the records of a History.
+// WriteField and ReadField frame the records of a History. ReadField fails with
+// ErrCutShort if the stream does.
 var (
-	WriteField = store.WriteField
-	ReadField  = store.ReadField
+	WriteField  = store.WriteField
+	ReadField   = store.ReadField
+	ErrCutShort = store.ErrCutShort
 )
 
 type noHistory struct{}
 
-func (noHistory) Tables() []byte                                  { return nil }
-func (noHistory) Head(pebble.Reader) ([]byte, error)              { return nil, nil }
-func (noHistory) Send(*bufio.Writer, pebble.Reader, []byte) error { return nil }
-func (noHistory) Receive(*bufio.Reader, *pebble.DB, []byte) error { return nil }
+func (noHistory) Tables() []byte                                          { return nil }
+func (noHistory) Head(pebble.Reader) ([]byte, error)                      { return nil, nil }
+func (noHistory) Resume(*pebble.DB, pebble.Reader) (uint64, error)        { return 0, nil }
+func (noHistory) Send(*bufio.Writer, pebble.Reader, uint64, []byte) error { return nil }
+func (noHistory) Receive(*bufio.Reader, *pebble.DB, []byte) error         { return nil }
 
 func shelfConfig(cfg Config, self int, disk *store.Disk) snapshot.Config {
 	shelf := snapshot.Config{Disk: disk, Dir: cfg.Dir, Logger: cfg.Logger, Network: cfg.Network, Self: self, Signers: cfg.Signers, Key: cfg.Key}
@@ -77,16 +85,17 @@ func (r *Replica) save(index uint64) {
 	r.shelf.Save(index, r.store.Cut(r.cfg.History.Tables(), head))
 }
 
-func (r *Replica) serveSnapshot(w http.ResponseWriter, _ *http.Request) {
+func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {
+	from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
 	r.loop.snapshotsOut.Add(1)
 	defer r.loop.snapshotsOut.Add(-1)
 	// The peer refuses one that is cut short, and goes to another replica.
-	if err := r.sendSnapshot(w); err != nil {
+	if err := r.sendSnapshot(w, from); err != nil {
 		r.cfg.Logger.Warn("sending a snapshot failed", "error", err)
 	}
 }
 
-func (r *Replica) sendSnapshot(w io.Writer) error {
+func (r *Replica) sendSnapshot(w io.Writer, from uint64) error {
 	file, err := r.shelf.OpenKept()
 	if err != nil {
 		return err
@@ -100,18 +109,19 @@ func (r *Replica) sendSnapshot(w io.Writer) error {
 	if err := file.Send(buffered); err != nil {
 		return err
 	}
-	return errors.Join(r.cfg.History.Send(buffered, r.store.DB(), head), buffered.Flush())
+	return errors.Join(r.cfg.History.Send(buffered, r.store.DB(), from, head), buffered.Flush())
 }
 
 func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 	r := l.r
-	file, at, err := r.receiveSnapshot(fetch)
+	file, incoming, err := r.stageSnapshot(fetch)
 	if err != nil {
 		r.cfg.Logger.Warn("could not take a snapshot from a replica", "replica", fetch.From+1, "error", err)
 		return l.fetchFailed(err)
 	}
 	r.cfg.Application.Unload()
-	r.store.InstallSnapshot(at)
+	at := incoming.Progress
+	incoming.Install()
 	r.shelf.Adopt(file)
 	r.cfg.Logger.Info("installed a snapshot", "from", fetch.From+1, "index", at.Index)
 	if err := r.cfg.Application.Load(r.store.DB()); err != nil {
@@ -122,23 +132,56 @@ func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 	return func(n *core.Node) { n.SnapshotInstalled(at, deadline) }
 }
 
-// receiveSnapshot checks a peer's snapshot and its history, and readies them for installing.
-func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch) (*snapshot.File, core.Progress, error) {
-	body, err := r.network.Do(r.ctx, fetch.From, "GET", "snapshot", nil)
+// stageSnapshot readies a peer's snapshot for installing. If the transfer breaks, the history
+// that has come is kept. If it takes so long that the peers' logs have moved on, the next
+// snapshot needs only the history since. So a replica can return however much there is.
+func (r *Replica) stageSnapshot(fetch core.SnapshotFetch) (*snapshot.File, *store.Incoming, error) {
+	own, err := r.cfg.History.Head(r.store.DB())
+	r.store.Check(err)
+	staged, err := r.store.OpenStaging(own)
 	if err != nil {
-		return nil, core.Progress{}, err
+		return nil, nil, err
+	}
+	file, incoming, err := r.receiveSnapshot(fetch, staged)
+	resumable := errors.Is(err, ErrCutShort) && staged.Flush() == nil
+	staged.Close()
+	if !resumable {
+		r.store.DropStaging()
+	}
+	return file, incoming, err
+}
+
+func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (*snapshot.File, *store.Incoming, error) {
+	from, err := r.cfg.History.Resume(staged, r.store.DB())
+	if err != nil {
+		return nil, nil, err
+	}
+	// Until history comes, a failure says nothing against what is staged.
+	body, err := r.network.Do(r.ctx, fetch.From, "GET", fmt.Sprint("snapshot?from=", from), nil)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
 	defer body.Close()
 	stream := bufio.NewReaderSize(body, streamBuffer)
 	file, err := r.shelf.Receive(stream, fetch.AtLeast)
 	if err != nil {
-		return nil, core.Progress{}, err
+		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
-	at, err := r.store.ReceiveSnapshot(file.Body(), func(db *pebble.DB, head []byte) error {
-		return r.cfg.History.Receive(stream, db, head)
-	})
+	incoming, err := r.completeSnapshot(file, stream, staged)
 	if err != nil {
 		r.shelf.Reject(file)
 	}
-	return file, at, err
+	return file, incoming, err
+}
+
+func (r *Replica) completeSnapshot(file *snapshot.File, history *bufio.Reader, staged *pebble.DB) (*store.Incoming, error) {
+	state := bufio.NewReaderSize(file.Body(), streamBuffer)
+	head, err := store.ReadHead(state)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.cfg.History.Receive(history, staged, head); err != nil {
+		return nil, err
+	}
+	return r.store.Prepare(state, r.cfg.History.Tables(), staged)
 }

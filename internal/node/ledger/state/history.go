@@ -45,9 +45,21 @@ func (History) Head(db pebble.Reader) ([]byte, error) {
 	return binary.BigEndian.AppendUint64(log.Head().Root, log.Size()), nil
 }
 
+// Resume implements [replica.History]. A place is a number of leaves.
+func (History) Resume(staged *pebble.DB, db pebble.Reader) (uint64, error) {
+	log, err := merklelog.Open(staged)
+	if err != nil {
+		return 0, err
+	}
+	if log.Size() > 0 {
+		return log.Size(), nil
+	}
+	return merklelog.CopyEdge(staged, db)
+}
+
 // Send implements [replica.History].
-func (History) Send(w *bufio.Writer, db pebble.Reader, head []byte) error {
-	return eachLeaf(db, 0, lastNumber(head), func(_ uint64, leaf []byte) error { return replica.WriteField(w, leaf) })
+func (History) Send(w *bufio.Writer, db pebble.Reader, from uint64, head []byte) error {
+	return eachLeaf(db, from, lastNumber(head), func(_ uint64, leaf []byte) error { return replica.WriteField(w, leaf) })
 }
 
 func eachLeaf(db pebble.Reader, from, to uint64, visit func(index uint64, leaf []byte) error) error {
@@ -56,35 +68,44 @@ func eachLeaf(db pebble.Reader, from, to uint64, visit func(index uint64, leaf [
 }
 
 // Receive implements [replica.History]. It decodes no leaf until all are known to be true.
-func (h History) Receive(r *bufio.Reader, db *pebble.DB, head []byte) error {
-	size, log := lastNumber(head), new(merklelog.Appender)
+func (h History) Receive(r *bufio.Reader, staged *pebble.DB, head []byte) error {
+	log, err := merklelog.Open(staged)
+	if err != nil {
+		return err
+	}
+	size := lastNumber(head)
 	for log.Size() < size {
-		if err := receiveLeaves(r, db, log, min(size, log.Size()+historyBatch)); err != nil {
+		if err := receiveLeaves(r, staged, log, min(size, log.Size()+historyBatch)); err != nil {
 			return err
 		}
 	}
 	if !bytes.HasPrefix(head, log.Head().Root) {
 		return errHistory
 	}
-	for from := uint64(0); from < size; from += historyBatch {
-		if err := h.reindex(db, from, from+historyBatch); err != nil {
-			return err
-		}
+
+	first := size
+	err = eachLeaf(staged, 0, size, func(index uint64, _ []byte) error {
+		first = index
+		return errStop
+	})
+	for from := first; err == nil && from < size; from += historyBatch {
+		err = h.reindex(staged, from, from+historyBatch)
 	}
-	return nil
+	return err
 }
 
+// receiveLeaves stores those that it has read, even if it cannot read them all.
 func receiveLeaves(r *bufio.Reader, db *pebble.DB, log *merklelog.Appender, until uint64) (err error) {
 	batch := db.NewBatch()
 	defer batch.Close()
 	var leaf []byte
-	for log.Size() < until {
+	for err == nil && log.Size() < until {
 		leaf, err = replica.ReadField(r, leaf, maxLeafSize)
-		if err := errors.Join(err, log.Append(batch, leaf)); err != nil {
-			return err
+		if err == nil {
+			err = log.Append(batch, leaf)
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return errors.Join(err, batch.Commit(pebble.NoSync))
 }
 
 // reindex runs the same code as applying did, and keeps what that writes to the history's tables.

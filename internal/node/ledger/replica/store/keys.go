@@ -50,6 +50,11 @@ func encode(value any) []byte {
 	return data
 }
 
+func decode(data []byte, value any) bool {
+	n, err := binary.Decode(data, binary.BigEndian, value)
+	return err == nil && n == len(data)
+}
+
 // load reads a value that encode wrote. It leaves value alone if there is none.
 func load(r pebble.Reader, key []byte, value any) (found bool, err error) {
 	data, closer, err := r.Get(key)
@@ -60,7 +65,7 @@ func load(r pebble.Reader, key []byte, value any) (found bool, err error) {
 		return false, err
 	}
 	defer closer.Close()
-	if n, err := binary.Decode(data, binary.BigEndian, value); err != nil || n != len(data) {
+	if !decode(data, value) {
 		return false, fmt.Errorf("%w: key %x has %d bytes", errCorrupt, key, len(data))
 	}
 	return true, nil

@@ -30,8 +30,8 @@ const (
 	beforeResetName = "db.before-reset"
 	corruptName     = "CORRUPT" // left by a run that gave the database up
 	promisesName    = "PROMISES"
-	scratchName     = "incoming.db"
-	incomingName    = "incoming.sst"
+	stagingName     = "history.staging"
+	incomingName    = "incoming"
 )
 
 // A Stamp says whose disk this is.
@@ -50,7 +50,7 @@ type Config struct {
 	AsItIs bool
 }
 
-// A Store is an open data folder. Write and InstallSnapshot must not overlap.
+// A Store is an open data folder. Write and Incoming.Install must not overlap.
 // Methods that return no error stop the Disk instead.
 type Store struct {
 	cfg     Config
@@ -145,6 +145,7 @@ func (s *Store) replace(aside string, vote core.Vote, owed core.Position) (core.
 	disk := s.cfg.Disk
 	s.GiveUp(errCorrupt)
 	s.setAside(aside)
+	s.DropStaging()
 	s.damaged, s.damageOnce = make(chan struct{}), sync.Once{}
 	state, err := s.openDatabase(0)
 	if err != nil {
@@ -180,7 +181,6 @@ func (s *Store) open(promised promises) (core.State, error) {
 // openDatabase opens one that must have at least so many writes.
 func (s *Store) openDatabase(writes uint64) (core.State, error) {
 	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(incomingName)))
-	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(scratchName)))
 	s.options = s.pebbleOptions()
 	s.options.ErrorIfNotExists = writes > 0 // or Pebble would delete the tables of one that has lost its marker
 	db, err := openPebble(s.path(dbName), s.options)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -53,7 +54,13 @@ func fill(s *Store, name string, through core.Position) {
 	s.Write([]core.Write{{Vote: &core.Vote{Term: 9, For: 1}}}) // syncs the Commit
 }
 
-func noHistory(*pebble.DB, []byte) error { return nil }
+func prepare(s *Store, snapshot []byte) (*Incoming, error) {
+	r := bufio.NewReader(bytes.NewReader(snapshot))
+	if _, err := ReadHead(r); err != nil {
+		return nil, err
+	}
+	return s.Prepare(r, nil, nil)
+}
 
 func snapshotOf(t testing.TB, s *Store) []byte {
 	var snapshot bytes.Buffer
@@ -124,11 +131,11 @@ func TestSnapshotInstallIsAtomic(t *testing.T) {
 	fill(s, "old", core.Position{Term: 2, Index: 60})
 	old := snapshotOf(t, s)
 	close(armed)
-	progress, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), noHistory)
+	incoming, err := prepare(s, snapshot)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.InstallSnapshot(progress)
+	incoming.Install()
 	finished := fs.CrashClone(vfs.CrashCloneCfg{})
 	s.Close()
 	crashes <- finished
@@ -157,12 +164,12 @@ func FuzzReceiveSnapshot(f *testing.F) {
 	fill(s, "x", core.Position{Term: 1, Index: 5})
 	whole := snapshotOf(f, s)
 	for _, cut := range []int{0, 1, 30, len(whole) - 1} {
-		if _, err := s.ReceiveSnapshot(bytes.NewReader(whole[:cut]), noHistory); !errors.Is(err, errSnapshot) {
+		if _, err := prepare(s, whole[:cut]); err == nil {
 			f.Errorf("a snapshot cut at %d: %v", cut, err)
 		}
 	}
 	f.Add(whole)
-	f.Fuzz(func(t *testing.T, data []byte) { s.ReceiveSnapshot(bytes.NewReader(data), noHistory) })
+	f.Fuzz(func(t *testing.T, data []byte) { prepare(s, data) })
 }
 
 // Damage that opening does not notice stops the run that meets it. The next run
@@ -216,7 +223,7 @@ func TestALaterFormatIsRefused(t *testing.T) {
 	fill(s, "a", core.Position{Term: 1, Index: 5})
 	snapshot := snapshotOf(t, s)
 	snapshot[0]++
-	if _, err := s.ReceiveSnapshot(bytes.NewReader(snapshot), noHistory); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
+	if _, err := prepare(s, snapshot); !errors.Is(err, errSnapshot) || snapshot[0] != formatVersion+1 {
 		t.Errorf("a snapshot of format %d: %v", snapshot[0], err)
 	}
 	if err := errors.Join(s.db.Set(stampKey, []byte{formatVersion + 1, 0}, pebble.Sync), s.Close()); err != nil {
