@@ -134,6 +134,7 @@ func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
 		r.adjust = func(cfg *replica.Config) {
 			dial := cfg.NewClient
 			holes[i].Application, cfg.Application, cfg.LogBytes = cfg.Application, holes[i], 8<<10
+			cfg.LogAge = 200 * time.Millisecond
 			cfg.NewClient = func(peer ed25519.PublicKey) *http.Client {
 				client := dial(peer)
 				client.Transport = miser{client.Transport, asked}
@@ -159,12 +160,18 @@ func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
 		}
 		c.start(2)
 		c.settle()
-		if first := <-asked; first != fmt.Sprint(had) || len(asked) < 2 {
-			t.Errorf("with %d leaves, it asked from %s, and then %d times more", had, first, len(asked))
+		if times := len(asked); times < 3 {
+			t.Errorf("it asked for a snapshot %d times", times)
+		} else if first := <-asked; first != fmt.Sprint(had) {
+			t.Errorf("with %d leaves, it asked for those from %s", had, first)
 		}
 		eventually(t, "it has the same keys", func() bool { return maps.Equal(keysOf(holes[0].db.Load()), keysOf(holes[2].db.Load())) })
 	}
 }
+
+type quietPebble struct{ pebble.Logger }
+
+func (quietPebble) Infof(string, ...any) {}
 
 func checkHistoryIsChecked(t *testing.T, db *pebble.DB) {
 	var history state.History
@@ -173,7 +180,7 @@ func checkHistoryIsChecked(t *testing.T, db *pebble.DB) {
 	must(0, history.Send(w, db, 0, head))
 	must(0, w.Flush())
 	receive := func(data []byte) error {
-		scratch := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem()}))
+		scratch := must(pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietPebble{pebble.DefaultLogger}}))
 		defer scratch.Close()
 		return history.Receive(bufio.NewReader(bytes.NewReader(data)), scratch, head)
 	}
