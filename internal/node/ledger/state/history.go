@@ -32,7 +32,7 @@ type History struct{}
 func (History) Tables() []byte {
 	return []byte{
 		merklelog.LeafPrefix, merklelog.HashPrefix,
-		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(noteLeaves),
+		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(freedLeaves), byte(noteLeaves), byte(noteLeaves),
 	}
 }
 
