@@ -143,6 +143,7 @@ func TestAReplicaFetchesOnlyTheHistoryThatItLacks(t *testing.T) {
 		}
 		c.start(i)
 	}
+	c.accept(c.signed(c.treasury, transfer(newKey(), 1), nil))
 	for _, wipe := range []bool{true, false} {
 		c.settle()
 		had := c.tree(c.checkpoint()).N

@@ -133,6 +133,20 @@ func TestFiveReplicasRestartOneWhileAnotherIsDown(t *testing.T) {
 
 func smallLog(cfg *Config) { cfg.LogBytes = 64 << 10 }
 
+// outrun writes until these replicas have dropped the log as far as it went before.
+func (c *cluster) outrun(members ...int) {
+	c.t.Helper()
+	c.write(members[0], 50, 10_000)
+	behind := c.processes[members[0]].Status().Applied
+	for _, i := range members {
+		c.eventually("waiting for a later snapshot", func() error {
+			c.write(members[0], 1, 10_000)
+			return unless(c.processes[i].Status().Snapshot > behind, "there is none")
+		})
+	}
+	c.write(members[0], 20, 10_000) // several times what smallLog keeps
+}
+
 func TestSnapshots(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLog)
@@ -142,7 +156,7 @@ func TestSnapshots(t *testing.T) {
 		if wipe {
 			c.wipe(2)
 		}
-		c.write(0, 50, 10_000)
+		c.outrun(0, 1)
 		c.start(2)
 		c.check()
 		if book := c.processes[2].book; locked(book, &book.loads) < 2 {

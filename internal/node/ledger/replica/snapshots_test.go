@@ -59,7 +59,7 @@ func TestAPoisonedSnapshotIsRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3, smallLog)
-			c.write(0, 50, 10_000)
+			c.outrun(0, 1)
 			c.stop(2)
 			c.wipe(2)
 			var poisoned atomic.Int64
@@ -88,7 +88,7 @@ func TestOneSourceWillDo(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLog)
 	c.stop(2)
-	c.write(0, 50, 10_000)
+	c.outrun(0, 1)
 	c.stop(0, 1)
 	c.configs[0].Members = append([]Member{}, c.configs[0].Members...)
 	c.configs[0].Members[1].Barred = true
@@ -101,10 +101,7 @@ func TestOneSourceWillDo(t *testing.T) {
 func TestALostSnapshotIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, smallLog, quickScrub)
-	c.write(0, 50, 10_000)
-	for _, p := range c.processes {
-		c.eventually("the first snapshot", func() error { return unless(p.Status().Snapshot > 0, "there is none") })
-	}
+	c.outrun(0, 1)
 	c.stop(0, 1)
 	for i := range 2 {
 		flipMiddleByte(t, c.configs[i].Dir+"/SNAPSHOT")
