@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -56,17 +54,6 @@ func (c *Client) Transfer(ctx context.Context, key ed25519.PrivateKey, to ed2551
 func (c *Client) Leave(ctx context.Context, key ed25519.PrivateKey) error {
 	_, err := c.submit(ctx, key, &api.Write{Action: &api.Write_Leave{Leave: &api.Leave{}}}, nil)
 	return err
-}
-
-// Request asks for a poll, paying its fee from key's account, and returns the
-// poll's number once the log shows the request. After an Unavailable error the
-// poll may yet exist: look for it with [Client.Jobs] before asking again.
-// What the spec leaves at zero is filled in by [WithDefaults].
-func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
-	spec = WithDefaults(c.Genesis(), spec)
-	return c.submit(ctx, key, &api.Write{Action: &api.Write_Request{Request: spec}}, c.proveJob(func(job *api.Job) bool {
-		return bytes.Equal(job.GetRequested().GetRequester(), keyfile.Public(key)) && proto.Equal(job.Spec(), spec)
-	}))
 }
 
 // Cancel ends a poll that key requested and refunds its fee. It is refused once
@@ -121,10 +108,18 @@ func (c *Client) proveTransfer(ctx context.Context, g *gateway, id [32]byte, out
 // known to be applied: by proof or, if prove is nil, on the word of two. It
 // returns the number of the job that the write concerns, if any.
 func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write, prove prover) (uint64, error) {
-	signed, err := records.SignWrite(key, c.network.ID, time.Now().Add(writeLifetime), w)
+	signed, err := c.sign(key, w)
 	if err != nil {
 		return 0, err
 	}
+	return c.offer(ctx, signed, prove)
+}
+
+func (c *Client) sign(key ed25519.PrivateKey, w *api.Write) (*api.SignedWrite, error) {
+	return records.SignWrite(key, c.network.ID, time.Now().Add(writeLifetime), w)
+}
+
+func (c *Client) offer(ctx context.Context, signed *api.SignedWrite, prove prover) (uint64, error) {
 	q := question[uint64]{first: rand.Uint64(), doubt: func(uint64) bool { return prove == nil }}
 	q.put = func(ctx context.Context, g *gateway) (uint64, error) {
 		response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: signed})

@@ -61,3 +61,19 @@ func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (
 		return revocations, nil
 	})
 }
+
+// Voted returns the voter numbers that the log shows to have been counted, in some
+// of a poll's batches from the one numbered from. Call it again with next, until next is from.
+func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (serials []uint32, next uint32, err error) {
+	proof, err := c.Batches(ctx, id, from)
+	if err != nil || proof == nil {
+		return nil, from, err
+	}
+	events, err := c.network.Events(proof)
+	for _, event := range events {
+		for _, entry := range records.Counted(event.GetBatch()) {
+			serials = append(serials, entry.GetSerial())
+		}
+	}
+	return serials, from + uint32(len(events)), err
+}

@@ -16,7 +16,7 @@ import (
 )
 
 type creation struct {
-	plan   plan
+	plan   pollFlags
 	issuer issuer
 	noWait bool
 }
@@ -67,7 +67,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		return err
 	}
 	spec = client.WithDefaults(c.Genesis(), spec)
-	if expected := spec.GetRollSize() + cr.plan.Spare.Number; expected < spec.GetMinBallots() {
+	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < spec.GetMinBallots() {
 		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", spec.GetMinBallots(), count(expected, "voter"))
 	}
 	s.warnIfToy(c.Genesis())

@@ -11,36 +11,16 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
-
-// votePath leads to a gateway's voting page. The credential follows in the
-// fragment, which browsers do not send to the server.
-const votePath = "/vote#"
-
-func votingLink(gateway string, pass client.Pass) string {
-	return strings.TrimRight(gateway, "/") + votePath + pass.Text()
-}
-
-// votingLinks returns a pass's link, and a second for when that one's gateway is
-// down, unless there is no other. Voters take the gateways in turn, and each
-// gateway's voters take the others in turn.
-func votingLinks(gateways []string, pass client.Pass) (link, second string) {
-	n, serial := uint64(len(gateways)), uint64(pass.Serial)
-	first := (pass.Job + serial) % n
-	if n > 1 {
-		second = votingLink(gateways[(first+1+serial/n%(n-1))%n], pass)
-	}
-	return votingLink(gateways[first], pass), second
-}
 
 // An issuer writes credentials to a CSV file.
 type issuer struct {
@@ -111,7 +91,7 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *
 	for n, v := range voters {
 		group, _ := v.GroupIn(spec.GetGroups())
 		pass := c.IssueInGroup(i.registrar, id, first+uint32(n), v.Weight, group)
-		link, second := votingLinks(i.sites, pass)
+		link, second := plan.Links(i.sites, pass)
 		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -143,8 +144,8 @@ func (d *demo) request(ctx context.Context, voters int, voting time.Duration, te
 	return d.client.Request(ctx, d.network.Treasury, &api.JobSpec{
 		Title:           text,
 		Questions:       []*api.Question{{Text: text, Options: options, Min: 1, Max: 1}},
-		Committee:       defaultCommittee,
-		Threshold:       majority(defaultCommittee),
+		Committee:       plan.DefaultCommittee,
+		Threshold:       plan.Majority(plan.DefaultCommittee),
 		Registrar:       keyfile.Public(d.network.Treasury),
 		MaxVoters:       uint32(voters),
 		MaxWeight:       uint64(voters),

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 )
 
 // The documents' commands are tested as they stand in the Markdown. A file's
@@ -61,7 +62,7 @@ func TestDocumentedCommandsRun(t *testing.T) {
 		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			_, settings := networkEnv(t, binary, defaultCommittee)
+			_, settings := networkEnv(t, binary, plan.DefaultCommittee)
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
 			shell := exec.CommandContext(ctx, "sh", "-exc", closingTime.ReplaceAllString(script, "${1}"+closes))

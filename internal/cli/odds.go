@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 )
 
@@ -35,12 +36,12 @@ make the poll fail by staying silent. Operators that are down are such a faction
 The figures hold while no one operator has much of the stake.`,
 		Args: cobra.NoArgs,
 	}
-	cmd.Flags().Uint32Var(&v.Committee, "committee", defaultCommittee, "how many members")
+	cmd.Flags().Uint32Var(&v.Committee, "committee", plan.DefaultCommittee, "how many members")
 	cmd.Flags().Uint32Var(&v.Threshold, "threshold", 0, thresholdHelp)
 	cmd.Flags().Float64SliceVar(&percents, "percent", []float64{1, 5, 10, 20, 33}, "the faction's `percentages` of all stake")
 	cmd.Flags().Lookup("percent").DefValue = "1,5,10,20,33"
 	return userCommand(cmd, func(_ context.Context, s *session, _ []string) error {
-		v.Threshold = cmp.Or(v.Threshold, majority(v.Committee))
+		v.Threshold = cmp.Or(v.Threshold, plan.Majority(v.Committee))
 		for _, percent := range percents {
 			odds, err := sortition.OddsOf(int(v.Committee), int(v.Threshold), percent/100)
 			if err != nil {

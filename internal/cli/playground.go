@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
@@ -67,7 +68,7 @@ func (d *demo) invite(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	link := votingLink(d.gateways[0], pass(0))
+	link := plan.Link(d.gateways[0], pass(0))
 	code, err := qrcode.New(link, qrcode.Low)
 	if err != nil {
 		return err

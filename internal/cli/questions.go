@@ -4,38 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/crypto/question"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// kindNames is indexed by the kinds' numbers in the API.
-var kindNames = []string{"pick", "scale", "number", "budget", "quadratic", "ranking", "borda"}
-
-// A questionPlan is a question as its organiser writes it.
-type questionPlan struct {
-	Text        string   `yaml:"text"`
-	Description string   `yaml:"description"`
-	Kind        string   `yaml:"kind"`
-	Options     []string `yaml:"options"`
-	// Min, Max and Variance are nil if unset, which is not the same as zero.
-	Min      *uint32  `yaml:"min"`
-	Max      *uint32  `yaml:"max"`
-	Score    uint32   `yaml:"score"`
-	Labels   []string `yaml:"labels"`
-	Optional bool     `yaml:"optional"`
-	Variance *bool    `yaml:"variance"`
-	Ties     bool     `yaml:"ties"`
-}
-
-func (p *questionPlan) addFlags(flags *pflag.FlagSet) {
+func addQuestionFlags(flags *pflag.FlagSet, p *plan.Question) {
 	flags.StringVar(&p.Text, "question", "", "the question (default the title)")
-	flags.StringVar(&p.Kind, "kind", "", "how it is answered: "+strings.Join(kindNames, ", ")+" (default pick)")
+	flags.StringVar(&p.Kind, "kind", "", "how it is answered: "+strings.Join(plan.Kinds, ", ")+" (default pick)")
 	flags.StringArrayVar(&p.Options, "option", nil, "one of the question's options; repeat it for each")
 	p.Min = flags.Uint32("min", 0, "the fewest picks (default 1; 0 allows a blank vote), the lowest value, or the least of a budget to spend")
 	p.Max = flags.Uint32("max", 0, "the most picks (default 1), the highest value, the budget, or the credits")
@@ -47,7 +28,7 @@ func (p *questionPlan) addFlags(flags *pflag.FlagSet) {
 }
 
 // questions returns the file's questions, or else the one from the flags.
-func (p *plan) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
+func (p *pollFlags) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
 	plans, flagged := p.Questions, p.flagged
 	byFlags := len(flagged.Options) > 0 || len(flagged.Labels) > 0 || flagged.Kind != ""
 	switch {
@@ -66,71 +47,13 @@ func (p *plan) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
 			flagged.Variance = nil
 		}
 		flagged.Text = cmp.Or(flagged.Text, p.Title)
-		plans = []questionPlan{flagged}
+		plans = []plan.Question{flagged}
 	}
-	questions := make([]*api.Question, len(plans))
-	for i, plan := range plans {
-		var err error
-		if questions[i], err = plan.question(); err != nil {
-			return nil, usagef("question %d %v", i+1, err)
-		}
+	questions, err := plan.Questions(plans)
+	if err != nil {
+		return nil, usageError{err}
 	}
 	return questions, nil
-}
-
-func (p questionPlan) question() (*api.Question, error) {
-	implied := "pick"
-	if p.Score > 0 || len(p.Labels) > 0 {
-		implied = "scale"
-	}
-	name := strings.ToLower(cmp.Or(p.Kind, implied))
-	kind := slices.Index(kindNames, name)
-	switch {
-	case kind < 0:
-		return nil, fmt.Errorf("is of the kind %q, which is none of %s", p.Kind, strings.Join(kindNames, ", "))
-	case p.Score > 0 && (name != "scale" || p.Max != nil):
-		return nil, fmt.Errorf("has a score, which stands for a scale with that max: give one or the other")
-	}
-	q := &api.Question{
-		Text: p.Text, Description: strings.TrimSpace(p.Description), Kind: api.Question_Kind(kind), Options: p.Options, Labels: p.Labels,
-		Optional: p.Optional, Variance: or(p.Variance, name == "number"), Ties: p.Ties,
-	}
-	switch {
-	case name == "pick":
-		q.Min = or(p.Min, 1)
-		q.Max = or(p.Max, max(q.Min, 1))
-	case len(p.Labels) > 0 && p.Score == 0:
-		q.Min = or(p.Min, 1)
-		q.Max = or(p.Max, q.Min+uint32(len(p.Labels))-1)
-	default:
-		q.Min, q.Max = or(p.Min, 0), or(p.Max, p.Score)
-	}
-	if q.Max == 0 && name != "pick" && !records.Question(q).Ranks() {
-		return nil, fmt.Errorf("is of the kind %s, which needs a max", name)
-	}
-	return q, checkChoice(q)
-}
-
-func or[T any](given *T, otherwise T) T {
-	if given == nil {
-		return otherwise
-	}
-	return *given
-}
-
-// checkChoice refuses what the network would run, but nobody means to ask.
-func checkChoice(q *api.Question) error {
-	if q.Kind == api.Question_KIND_UNSPECIFIED && len(q.Options) == 1 && q.Min == 1 {
-		return fmt.Errorf("leaves no choice but %q: give each option separately, or a min of 0", q.Options[0])
-	}
-	for what, names := range map[string][]string{"option": q.Options, "label": q.Labels} {
-		for i, name := range names {
-			if name != "" && slices.Contains(names[:i], name) {
-				return fmt.Errorf("has the %s %q twice", what, name)
-			}
-		}
-	}
-	return nil
 }
 
 // A questionView is a question as voters are shown it.
@@ -155,8 +78,8 @@ func newQuestionViews(spec *api.JobSpec) (views []questionView) {
 			Text: plain(q.GetText()), Description: plain(strings.ReplaceAll(q.GetDescription(), "\n", " ")), Kind: "unknown",
 			Options: make([]string, rule.Options), Min: rule.Min, Max: rule.Max, Optional: rule.Optional, Ties: rule.Ties, rule: rule,
 		}
-		if int(rule.Kind) < len(kindNames) {
-			v.Kind = kindNames[rule.Kind]
+		if int(rule.Kind) < len(plan.Kinds) {
+			v.Kind = plan.Kinds[rule.Kind]
 		}
 		for i, option := range q.GetOptions() {
 			v.Options[i] = plain(option)

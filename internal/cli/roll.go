@@ -30,7 +30,7 @@ type rollSource struct {
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {
 	flags.Uint32Var(&r.Voters, "voters", 0, "how many passes to issue, each of weight 1")
-	flags.StringVar(&r.Roll, "roll", "", `issue one for each row of this CSV `+"`file`"+` instead; see "quorumglass roll check --help"`)
+	flags.StringVar(&r.Roll, "roll", "", `issue one for each row of this CSV or XLSX `+"`file`"+` instead; see "quorumglass roll check --help"`)
 	r.addColumnFlags(flags)
 }
 
@@ -182,7 +182,7 @@ func rollCommand() *cobra.Command {
 		Short: "Show the passes that a roll would get, with no network",
 		Long: `Show the passes that a roll would get, or every row that stands in the way.
 
-A roll is a CSV file with commas, semicolons or tabs. Its header names the columns
+A roll is an XLSX workbook, or CSV with commas, semicolons or tabs. Its header names the columns
 email, name, weight and group, in any order and case; it needs one of the first two.
 Other columns are ignored, unless a flag chooses them. Without a weight column,
 every voter has weight 1.`,

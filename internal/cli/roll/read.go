@@ -38,7 +38,7 @@ type reading struct {
 }
 
 func (r *reading) voter(row Row) Voter {
-	v := Voter{Row: row.Number, Name: row.cell(r.layout.Name), Email: row.cell(r.layout.Email), Weight: 1, Group: row.cell(r.layout.Group)}
+	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: 1, Group: row.Cell(r.layout.Group)}
 	width := len(r.sheet.Rows[0].Cells)
 	if len(row.Cells) > width && slices.ContainsFunc(row.Cells[width:], isFilled) {
 		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
@@ -47,7 +47,7 @@ func (r *reading) voter(row Row) Voter {
 	}
 	r.checkIdentity(v)
 	if r.layout.Weight != 0 {
-		v.Weight = r.weight(v.Row, row.cell(r.layout.Weight))
+		v.Weight = r.weight(v.Row, row.Cell(r.layout.Weight))
 	}
 	if earlier, ok := r.groups[fold(v.Group)]; !ok {
 		r.groups[fold(v.Group)] = v
@@ -74,6 +74,7 @@ func (r *reading) checkIdentity(v Voter) {
 		r.problems.add(v.Row, saveAsCSV, "the file is not Unicode, so the letters of %q are a guess", v.Email)
 	case repeated && v.Email != "":
 		r.problems.add(v.Row, "delete one of the rows, or give each voter an address of their own", "%s is also in row %d", v.Email, earlier)
+		r.problems[len(r.problems)-1].Repeat = true
 	case repeated:
 		r.problems.add(v.Row, "delete one of the rows, or tell the two apart by name or address", "%q is also in row %d", v.Name, earlier)
 	default:

@@ -87,6 +87,8 @@ type Problem struct {
 	Row  int    `json:"row,omitempty"`
 	What string `json:"problem"`
 	Fix  string `json:"fix"`
+	// Repeat says that the row's voter is in an earlier row too.
+	Repeat bool `json:"-"`
 }
 
 func (p Problem) String() string {

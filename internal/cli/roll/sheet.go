@@ -31,7 +31,7 @@ const (
 // A Sheet is the rows of a file that are not empty.
 type Sheet struct {
 	Rows []Row
-	// Encoding and Separator say how text was read. They are empty for a [NewSheet].
+	// Encoding and Separator say how text was read. They are empty for a workbook.
 	Encoding, Separator string
 }
 
@@ -42,27 +42,31 @@ type Row struct {
 	Cells  []string
 }
 
-// cell takes a column's number from 1, and gives nothing for one that is not there.
-func (r Row) cell(column int) string {
+// Cell takes a column's number from 1, and gives nothing for one that is not there.
+func (r Row) Cell(column int) string {
 	if column < 1 || column > len(r.Cells) {
 		return ""
 	}
 	return r.Cells[column-1]
 }
 
-// NewSheet takes the cells of a workbook's sheet, from its row 1 on.
+// NewSheet takes cells from row 1 on.
 func NewSheet(rows [][]string) *Sheet {
-	s, width := new(Sheet), 0
+	s := new(Sheet)
 	for i, cells := range rows {
 		s.add(i+1, cells)
-		width = max(width, len(cells))
 	}
-	if len(s.Rows) > 0 {
-		// In text, a row longer than the first was split in the wrong place. Here none can be.
-		first := &s.Rows[0]
-		first.Cells = append(first.Cells, make([]string, width-len(first.Cells))...)
-	}
+	s.widenFirst()
 	return s
+}
+
+// widenFirst makes the first row as long as any. In text, a longer row was split
+// in the wrong place. In a workbook none can be.
+func (s *Sheet) widenFirst() {
+	for _, row := range s.Rows {
+		first := &s.Rows[0]
+		first.Cells = append(first.Cells, make([]string, max(0, len(row.Cells)-len(first.Cells)))...)
+	}
 }
 
 func (s *Sheet) add(number int, cells []string) {
@@ -75,6 +79,12 @@ func (s *Sheet) add(number int, cells []string) {
 	}
 }
 
+// Set changes a cell, as a person who mends the row would.
+func (r *Row) Set(column int, text string) {
+	r.Cells = append(r.Cells, make([]string, max(0, column-len(r.Cells)))...)
+	r.Cells[column-1] = tidy(text)
+}
+
 func isFilled(cell string) bool { return cell != "" }
 
 // tidy also trims the invisible characters that come with text pasted from the web.
@@ -83,8 +93,11 @@ func tidy(cell string) string {
 	return strings.Join(strings.Fields(cell), " ")
 }
 
-// Parse reads text with commas, semicolons or tabs between its cells.
+// Parse reads an XLSX workbook, or text with commas, semicolons or tabs between its cells.
 func Parse(data []byte) (*Sheet, error) {
+	if bytes.HasPrefix(data, []byte("PK\x03\x04")) {
+		return parseWorkbook(data)
+	}
 	text, encoding, err := decode(data)
 	if err != nil {
 		return nil, err
@@ -111,8 +124,8 @@ func Parse(data []byte) (*Sheet, error) {
 func decode(data []byte) (text, encoding string, err error) {
 	begins := func(prefix string) bool { return bytes.HasPrefix(data, []byte(prefix)) }
 	switch {
-	case begins("PK\x03\x04"), begins("\xd0\xcf\x11\xe0"):
-		return "", "", refuse(0, saveAsCSV, "this is a workbook, and not text")
+	case begins("\xd0\xcf\x11\xe0"):
+		return "", "", refuse(0, saveAsCSV, "this is a workbook of an old kind, or one with a password")
 	case begins("\xff\xfe"), begins("\xfe\xff"):
 		encoding = UTF16
 		data, err = xunicode.UTF16(xunicode.LittleEndian, xunicode.ExpectBOM).NewDecoder().Bytes(data)

@@ -1,0 +1,33 @@
+package plan
+
+import (
+	"testing"
+	"time"
+	_ "time/tzdata"
+)
+
+func TestParseTime(t *testing.T) {
+	berlin, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	now := time.Date(2027, 3, 25, 18, 0, 0, 0, berlin) // the clocks go forward on the 28th
+	for text, want := range map[string]string{
+		"90m":                       "2027-03-25T18:30:00Z",
+		"7d":                        "2027-04-01T16:00:00Z",
+		"1d12h":                     "2027-03-27T05:00:00Z",
+		"2027-01-11 18:00":          "2027-01-11T17:00:00Z",
+		"2027-07-11 18:00":          "2027-07-11T16:00:00Z",
+		"2030-05-01T18:00:00-04:00": "2030-05-01T22:00:00Z",
+		"":                          "",
+		"7":                         "",
+		"7days":                     "",
+		"2027-01-11":                "",
+	} {
+		then, err := ParseTime(text, now)
+		got := then.UTC().Format(time.RFC3339)
+		if (err != nil) != (want == "") || (err == nil && got != want) {
+			t.Errorf("%q gives %s, %v; want %q", text, got, err, want)
+		}
+	}
+}
