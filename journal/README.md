@@ -29,6 +29,7 @@ before this repository and is not in it.
 | [reset](reset.md) | starting again from one copy, and proving what that loses |
 | [blobs](blobs.md) | keeping bulky data out of the log |
 | [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |
+| [batches-a-second](batches-a-second.md) | how many batches the ledger takes, and when gateways use followers |
 | [ledger-node](ledger-node.md) | where a replica's work goes |
 
 | Operators, gateways and clients | |

@@ -32,7 +32,7 @@ Replicas group entries differently, and must give the same verdicts.
 | **Verify ahead; a pass is final, a failure is judged again at its turn** | chosen |
 
 It works because a check rests only on what is written once. The one trap was a job that becomes final within a group: a replica that looked
-earlier would say `BadCertificate`, and one that looked later `TooLate`. Judging failures again ends that, and a test applies one log in some fifty groupings.
+earlier would say `BadCertificate`, and one that looked later `TooLate`. Judging failures again ends that, and a test applies one log in some thirty groupings.
 A plain forgery is not looked at again until its turn, or a group of them would cost their number squared.
 
 ## Attestations in the push

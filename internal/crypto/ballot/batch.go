@@ -162,7 +162,7 @@ func (b Batch) Claims(members []bfv.Member, threshold int, signatures []Signatur
 			return nil, fmt.Errorf("%w: member %d appears twice", ErrBadCertificate, s.Member)
 		}
 		signed[s.Member-1] = true
-		claims = append(claims, signature.Claim{Key: members[s.Member-1].Identity, Message: message, Signature: s.Bytes})
+		claims = append(claims, signature.Claim{Key: members[s.Member-1].Identity, Message: message, Signature: s.Bytes, Recurs: true})
 	}
 	return claims, nil
 }

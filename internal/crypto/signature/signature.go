@@ -9,14 +9,25 @@
 package signature
 
 import (
+	"slices"
+
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
 
 var rule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true}}
 
 // A Claim is that the holder of a key signed a message.
-type Claim struct{ Key, Message, Signature []byte }
+type Claim struct {
+	Key, Message, Signature []byte
+	// Recurs says that the key will sign much more, as a member's does and a
+	// voter's does not. That changes only the speed.
+	Recurs bool
+}
+
+// unpacked keeps the recurring keys of a busy network, ready for use, in some 6 MB.
+var unpacked = cache.NewVerifier(cache.NewLRUCache(4096))
 
 // Holds reports whether the claim is true.
 func (c Claim) Holds() bool {
@@ -31,9 +42,15 @@ func WhichHold(claims []Claim) []bool {
 		return []bool{claims[0].Holds()}
 	}
 	verifier := ed25519.NewBatchVerifierWithCapacity(len(claims))
-	verifier.ForceNoPublicKeyExpansion() // it pays only for keys that are kept
+	if slices.ContainsFunc(claims, func(c Claim) bool { return !c.Recurs }) {
+		verifier.ForceNoPublicKeyExpansion() // it pays only for keys that are kept
+	}
 	for _, c := range claims {
-		verifier.AddWithOptions(c.Key, c.Message, c.Signature, rule)
+		if c.Recurs {
+			unpacked.AddWithOptions(verifier, c.Key, c.Message, c.Signature, rule)
+		} else {
+			verifier.AddWithOptions(c.Key, c.Message, c.Signature, rule)
+		}
 	}
 	_, each := verifier.Verify(nil)
 	return each

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -22,6 +23,17 @@ func flipped(data []byte, at int) []byte {
 	data = slices.Clone(data)
 	data[at] ^= 1
 	return data
+}
+
+func claim(key, message, signature []byte) Claim {
+	return Claim{Key: key, Message: message, Signature: signature}
+}
+
+func recurring(claims ...Claim) []Claim {
+	for i := range claims {
+		claims[i].Recurs = true
+	}
+	return claims
 }
 
 func honestClaim(name int) Claim {
@@ -53,6 +65,9 @@ func TestASignatureFaresTheSameAloneAndInCompany(t *testing.T) {
 		if got := WhichHold([]Claim{honestClaim(1), c, honestClaim(2)}); !slices.Equal(got, []bool{true, want, true}) {
 			t.Errorf("%s, between two true claims: got %v, want %v in the middle", name, got, want)
 		}
+		if got := WhichHold(recurring(honestClaim(1), c, honestClaim(2))); !slices.Equal(got, []bool{true, want, true}) {
+			t.Errorf("%s, with keys that are kept: got %v, want %v in the middle", name, got, want)
+		}
 	}
 	for _, inKey := range curve.EIGHT_TORSION {
 		for _, inCommitment := range curve.EIGHT_TORSION {
@@ -61,12 +76,12 @@ func TestASignatureFaresTheSameAloneAndInCompany(t *testing.T) {
 	}
 	c := honestClaim(0)
 	check("honest", c, true)
-	check("short key", Claim{c.Key[1:], c.Message, c.Signature}, false)
-	check("short signature", Claim{c.Key, c.Message, c.Signature[1:]}, false)
-	check("other message", Claim{c.Key, nil, c.Signature}, false)
+	check("short key", claim(c.Key[1:], c.Message, c.Signature), false)
+	check("short signature", claim(c.Key, c.Message, c.Signature[1:]), false)
+	check("other message", claim(c.Key, nil, c.Signature), false)
 	for at := range c.Signature {
-		check("altered signature", Claim{c.Key, c.Message, flipped(c.Signature, at)}, false)
-		check("altered key", Claim{flipped(c.Key, at/2), c.Message, c.Signature}, false)
+		check("altered signature", claim(c.Key, c.Message, flipped(c.Signature, at)), false)
+		check("altered key", claim(flipped(c.Key, at/2), c.Message, c.Signature), false)
 	}
 
 	// Adding the group's order to the response must not give a ballot a second digest.
@@ -77,7 +92,7 @@ func TestASignatureFaresTheSameAloneAndInCompany(t *testing.T) {
 		carry += int(unreduced[32+i]) + int(b)
 		unreduced[32+i], carry = byte(carry), carry>>8
 	}
-	check("unreduced response", Claim{c.Key, c.Message, unreduced}, false)
+	check("unreduced response", claim(c.Key, c.Message, unreduced), false)
 }
 
 // With a key of small order, the neutral point and a zero sign every message.
@@ -88,11 +103,29 @@ func TestNobodySignsForAKeyOfSmallOrder(t *testing.T) {
 	}
 	for _, point := range curve.EIGHT_TORSION {
 		c := Claim{Key: must(point.MarshalBinary()), Signature: forged}
-		if !SmallOrder(c.Key) || c.Holds() || WhichHold([]Claim{c, honestClaim(1)})[0] {
+		if !SmallOrder(c.Key) || c.Holds() || WhichHold([]Claim{c, honestClaim(1)})[0] || WhichHold(recurring(c, honestClaim(1)))[0] {
 			t.Errorf("key %x is taken", c.Key)
 		}
 	}
 	if SmallOrder(honestClaim(1).Key) || SmallOrder(nil) {
 		t.Error("a sound key, or none, is said to be of small order")
+	}
+}
+
+func BenchmarkWhichHold(b *testing.B) {
+	for _, count := range []int{6, 48, 384} {
+		for _, recurs := range []bool{false, true} {
+			claims := make([]Claim, count)
+			for i := range claims {
+				claims[i] = honestClaim(i)
+				claims[i].Recurs = recurs
+			}
+			b.Run(fmt.Sprintf("%d/recurs=%v", count, recurs), func(b *testing.B) {
+				for b.Loop() {
+					WhichHold(claims)
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/1000/float64(b.N*count), "us/signature")
+			})
+		}
 	}
 }

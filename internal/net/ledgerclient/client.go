@@ -44,6 +44,9 @@ type Client struct {
 	clock      clock
 	surveys    surveys
 	refreshing atomic.Bool
+
+	// Batches up to the one numbered spreadUntil go round the replicas.
+	batchesSent, spreadUntil atomic.Uint64
 	// outage is set during a long one, and closed at its end.
 	outage atomic.Pointer[chan struct{}]
 }

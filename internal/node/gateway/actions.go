@@ -140,10 +140,7 @@ func (w *work) request(a line.Submit) *api.SubmitBatchRequest {
 func (g *gateway) submit(a line.Submit, request *api.SubmitBatchRequest) {
 	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
 	defer cancel()
-	if a.Try > 0 { // the first goes to the leader
-		ctx = hedge.Prefer(ctx, uint64(a.Try))
-	}
-	response, err := g.ledger.SubmitBatch(ctx, request)
+	response, err := g.ledger.SendBatch(ctx, request, a.Try)
 	fates, err := g.fates(request.Job, response.GetProof(), nil, err)
 	if err == nil {
 		g.metrics.batchSize.Observe(float64(len(request.Certificate.Entries)))

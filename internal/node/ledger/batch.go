@@ -12,15 +12,21 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
+
+// A leader with busyQueue requests waiting for a processor asks gateways to use the
+// other replicas too. Its lag would not tell: the door keeps that low.
+const busyQueue = 16
 
 func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest) (response *api.SubmitBatchResponse, err error) {
 	began := time.Now()
 	defer func() { n.metrics.observe("batch", began, err) }()
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
+	busy := n.door.Waiting()+n.pool.Waiting(workpool.Small) >= busyQueue && n.leads()
 
 	if len(request.Certificate.GetEntries()) == 0 {
 		return nil, api.Refuse(api.Reason_REASON_BAD_CERTIFICATE, "the certificate names no ballot")
@@ -37,7 +43,7 @@ func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest)
 		return nil, err
 	}
 	proof, err := n.prove(ctx, leaf)
-	return &api.SubmitBatchResponse{Proof: proof}, err
+	return &api.SubmitBatchResponse{Proof: proof, LeaderBusy: busy}, err
 }
 
 // acknowledge has a batch counted, and returns its leaf.

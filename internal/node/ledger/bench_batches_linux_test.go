@@ -14,7 +14,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 )
 
@@ -26,6 +25,8 @@ func cpuOf(node *devnet.Node) time.Duration {
 	fmt.Sscan(fields[13]+" "+fields[14], &user, &system)
 	return (user + system) * 10 * time.Millisecond
 }
+
+type submitter func(c *ledgerclient.Client, i int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error)
 
 // BenchmarkBatches finds how many batches a second three replicas take, from gateways
 // that keep 256 under way. Each has four ballots and six signatures, for one of 100 jobs.
@@ -46,10 +47,14 @@ func BenchmarkBatches(b *testing.B) {
 	if *leaderCores != "" {
 		must(exec.Command("taskset", "-a", "-p", "-c", *leaderCores, fmt.Sprint(network.Ledgers[leader].Pid())).Output())
 	}
-	gateways := []*ledgerclient.Client{w.client, w.newClient(ledgerclient.Options{}), w.newClient(ledgerclient.Options{}), w.newClient(ledgerclient.Options{})}
+	gateways := make([]*ledgerclient.Client, 4)
+	for i := range gateways {
+		gateways[i] = w.newClient(ledgerclient.Options{FollowLeader: true})
+		must(gateways[i].Status(w.ctx))
+	}
 
 	sent := 0
-	send := func(to func(i int) int) (perSecond, leaderMicros, allMicros float64) {
+	send := func(submit submitter) (perSecond, leaderMicros, allMicros float64) {
 		batches := make([]*api.SubmitBatchRequest, perRound)
 		inParallel(b, perRound, runtime.GOMAXPROCS(0), func(i int) error {
 			first := uint32((sent + i) / jobs * ballotsEach)
@@ -65,18 +70,28 @@ func BenchmarkBatches(b *testing.B) {
 		}
 		began, leaderBefore, allBefore := time.Now(), micros(network.Ledgers[leader]), micros(network.Ledgers...)
 		inParallel(b, perRound, underWay, func(i int) error {
-			_, err := gateways[i%len(gateways)].SubmitBatch(hedge.Prefer(w.ctx, uint64(to(i))), batches[i])
+			_, err := submit(gateways[i%len(gateways)], i, batches[i])
 			return err
 		})
 		return perRound / time.Since(began).Seconds(), micros(network.Ledgers[leader]) - leaderBefore, micros(network.Ledgers...) - allBefore
 	}
-	ways := map[string]func(int) int{"leader": func(int) int { return leader }, "followers": func(i int) int { return leader + 1 + i%2 }}
+	ways := map[string]submitter{
+		"to-leader": func(c *ledgerclient.Client, _ int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+			return c.SubmitBatch(w.at(leader), batch)
+		},
+		"to-followers": func(c *ledgerclient.Client, i int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+			return c.SubmitBatch(w.at(leader+1+i%2), batch)
+		},
+		"as-gateways": func(c *ledgerclient.Client, _ int, batch *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+			return c.SendBatch(w.ctx, batch, 0)
+		},
+	}
 	figures := map[string][]float64{}
 	for range rounds {
-		for name, to := range ways {
-			perSecond, leaderMicros, allMicros := send(to)
+		for name, submit := range ways {
+			perSecond, leaderMicros, allMicros := send(submit)
 			for unit, value := range map[string]float64{"batches/s": perSecond, "leader-us/batch": leaderMicros, "all-us/batch": allMicros} {
-				figures[unit+"-to-"+name] = append(figures[unit+"-to-"+name], value)
+				figures[unit+"-"+name] = append(figures[unit+"-"+name], value)
 			}
 		}
 	}

@@ -1,0 +1,31 @@
+package ledgerclient
+
+import (
+	"context"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// spreadFor is how many batches go round the replicas after the leader has said
+// that it is busy. Its queue comes and goes, so its last word alone would not do.
+const spreadFor = 256
+
+// SendBatch is SubmitBatch at the replica that suits. A first try goes to the leader,
+// which saves a hop. But taking a batch costs as much as ordering and applying it, so
+// while the leader is busy all the replicas take turns. Later tries always do, since
+// any of them may lie.
+func (c *Client) SendBatch(ctx context.Context, request *api.SubmitBatchRequest, try int) (*api.SubmitBatchResponse, error) {
+	number := c.batchesSent.Add(1)
+	switch {
+	case try > 0:
+		ctx = hedge.Prefer(ctx, uint64(try))
+	case number <= c.spreadUntil.Load():
+		ctx = hedge.Prefer(ctx, number)
+	}
+	response, err := c.SubmitBatch(ctx, request)
+	if response.GetLeaderBusy() {
+		c.spreadUntil.Store(c.batchesSent.Load() + spreadFor)
+	}
+	return response, err
+}
