@@ -389,7 +389,10 @@ func (x *GetFatesResponse) GetSerials() []byte {
 type SubmitBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The proof that goes into the receipt of each ballot in the batch.
-	Proof         *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// This replica leads, and the batch found a queue there. The other replicas
+	// should be given their part of the next ones to check.
+	LeaderBusy    bool `protobuf:"varint,2,opt,name=leader_busy,json=leaderBusy,proto3" json:"leader_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +432,13 @@ func (x *SubmitBatchResponse) GetProof() *LogProof {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *SubmitBatchResponse) GetLeaderBusy() bool {
+	if x != nil {
+		return x.LeaderBusy
+	}
+	return false
 }
 
 type GetStatusRequest struct {
@@ -2427,9 +2437,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\aserials\x18\x02 \x03(\rR\aserials\"\\\n" +
 	"\x10GetFatesResponse\x12.\n" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x18\n" +
-	"\aserials\x18\x02 \x01(\fR\aserials\"E\n" +
+	"\aserials\x18\x02 \x01(\fR\aserials\"f\n" +
 	"\x13SubmitBatchResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\"\x12\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x1f\n" +
+	"\vleader_busy\x18\x02 \x01(\bR\n" +
+	"leaderBusy\"\x12\n" +
 	"\x10GetStatusRequest\"\x97\x03\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +

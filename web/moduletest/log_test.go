@@ -126,7 +126,7 @@ func TestSignaturesFareTheSame(t *testing.T) {
 	}
 	for i, got := range ask[bool](t, "signature", claims) {
 		if got.Value != claims[i].Holds() || got.Error != "" {
-			t.Errorf("%x: got %v", claims[i], got)
+			t.Errorf("%+v: got %v", claims[i], got)
 		}
 	}
 }
