@@ -10,8 +10,10 @@ code, in Chromium and Node 20, on a crowded machine (load average 45 to 85 on 32
 |---|--:|--:|
 | bytes, with the prover and the poll's key; in Arabic | 150 KB | 83 KB; 86 KB |
 | requests; in Arabic | 6 | 5; 6 |
-| Slow 4G | 3.5 s | 2.8 s |
-| 3G | 10 s | 8.2 s |
+| requests in a row | 3 | 3 |
+| Slow 4G; median of 3 | 3.5 s | 2.7 s |
+| 3G | 10 s | 8.3 s |
+| then from Cast to the receipt, on each, with one upload | | 1.0 s; 2.8 s |
 
 | From the tap to the finished ballot, on a fresh page; median and worst of 5 | Target | Measured |
 |---|--:|--:|
@@ -26,6 +28,9 @@ On 3G a request costs 2 s and 50 KB cost one, so the depth matters more than the
 - The look-up of an earlier receipt, the translation and the prover travel beside the poll. The form waits for the look-up a second at most: while the ledger is out it hangs, and the voter must still get in line.
 - **The prover is fetched before the form is shown, though the form does not wait for it.** That costs 14 KB, or 0.3 s on 3G. Fetched afterwards, a gateway that died in those seconds would leave a voter with a form and no way to encrypt it. Only that gateway has the script.
 - One hash names the folder of all the scripts and words, so they name each other plainly and the bundler rewrites nothing. An upgrade fetches all 50 KB again.
+
+DevTools charges a request its latency and nothing for a new connection. On a real link the first gateway for a ballot is seldom the page's own, and connecting would use up
+its time to say "in line", so the page connects during the review. That is reasoned, not measured.
 
 The first count of requests in a row gave 2, 3 and 4 for the same page: a script is asked for before its HTML has ended, and a worker starts late on a busy machine. It now counts waves by when they began.
 
@@ -69,6 +74,7 @@ The page's security policy used to allow calls only to its own site. A poll's ga
 
 - **Answers are stored**, in the tab's session and until Cast, so that a reload keeps them. Version 1 stored none. A browser may write a session to its disk, so this trades some secrecy on a shared device for not losing a long survey.
 - **A folded fingerprint weakens the challenge.** A cheating device can see whether the voter unfolded it, and cheat only on those who did not. It could always guess that most would not challenge; now it knows. The guide tells a doubter to look before casting too.
+- With the button always in view, a phone showed one whole question and looked complete. Questions are now numbered "1 of 3".
 - Both steps have their button in the same place, so Cast ignores the first half second.
 - A ranking is made with buttons, not by dragging: one code for finger, keyboard and screen reader.
 - Sentences avoid plurals, so that a translator needs no rules. Only looking at the screenshots showed that an Arabic zero beside a middle dot reads as two dots; digits are now the same as the fields'.

@@ -34,12 +34,13 @@ const StaticPath = "/static/"
 const securityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'; connect-src *; img-src data:; " +
 	"base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types quorumglass-worker"
 
-// Handler serves the pages of a network, given its genesis without the accounts. It
-// prepares no file until one is asked for.
-func Handler(briefGenesis []byte) http.Handler {
+// Handler serves the pages of a network, given its genesis without the accounts, and
+// the key of the gateway that serves them. It prepares no file until one is asked for.
+func Handler(briefGenesis, key []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+StaticPath, Static())
-	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", map[string]string{"genesis": string(briefGenesis)}) }))
+	given := map[string]any{"genesis": string(briefGenesis), "key": key}
+	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", given) }))
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/operators", "/operators/{identity}", "/network"} {
 		mux.Handle("GET "+pattern, explorer)

@@ -25,7 +25,7 @@ func get(handler http.Handler, target string, header http.Header) *httptest.Resp
 }
 
 func TestEncodingsAndCaching(t *testing.T) {
-	handler, folder := Handler([]byte("{}")), static().folder
+	handler, folder := Handler([]byte("{}"), nil), static().folder
 	for target, caching := range map[string]string{
 		"/vote": "no-cache", "/": "no-cache", folder + "vote.js": "immutable", folder + "worker.js": "immutable", folder + "ar.json": "immutable",
 	} {
@@ -56,7 +56,7 @@ func TestEncodingsAndCaching(t *testing.T) {
 func TestGivenDataCannotBecomeMarkup(t *testing.T) {
 	const markup = "</script><img>"
 	preview := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { ServePreview(w, r, &api.JobSpec{Title: markup}) })
-	for _, handler := range []http.Handler{Handler([]byte(markup)), preview} {
+	for _, handler := range []http.Handler{Handler([]byte(markup), nil), preview} {
 		if body := get(handler, "/vote", nil).Body.String(); strings.Contains(body, "<img>") || !strings.Contains(body, `\u003cimg`) {
 			t.Errorf("got %s", body)
 		}

@@ -54,10 +54,11 @@ const countWaves = `shown.then(end => {
 })`
 
 // BenchmarkLinkToForm times a first visit, with the CPU slowed four times, on two of DevTools' networks.
+// It then casts, to show that a slow link does not make the page send its ballot twice.
 func BenchmarkLinkToForm(b *testing.B) {
 	browser := startBrowser(b)
 	n := startNetwork(b, "standard", 10, 4)
-	link := "/vote#" + n.pass(n.open(b, largeMeeting()), 0).Text()
+	poll, serial := n.open(b, largeMeeting()), uint32(0)
 	slow4G := &cdpnetwork.Conditions{Latency: 562.5, DownloadThroughput: 180_000, UploadThroughput: 84_375}
 	slow3G := &cdpnetwork.Conditions{Latency: 2000, DownloadThroughput: 50_000, UploadThroughput: 50_000}
 	for _, test := range []struct {
@@ -65,8 +66,8 @@ func BenchmarkLinkToForm(b *testing.B) {
 		conditions     *cdpnetwork.Conditions
 	}{{"slow4G", "en", slow4G}, {"3G", "en", slow3G}, {"3G-Arabic", "ar", slow3G}} {
 		b.Run(test.name, func(b *testing.B) {
-			var waits []float64
-			var size, requests, inARow int
+			var waits, casts []float64
+			var size, requests, inARow, uploads int
 			for b.Loop() {
 				line := browser.newDevice(b, n.gateway)
 				page := line.browser.open(b, phone, "about:blank")
@@ -74,10 +75,17 @@ func BenchmarkLinkToForm(b *testing.B) {
 				call(page, emulation.SetCPUThrottlingRate, emulation.SetCPUThrottlingRateParams{Rate: 4})
 				call(page, cdpnetwork.EmulateNetworkConditionsByRule, cdpnetwork.EmulateNetworkConditionsByRuleParams{MatchedNetworkConditions: []*cdpnetwork.Conditions{test.conditions}})
 				call(page, cdppage.AddScriptToEvaluateOnNewDocument, cdppage.AddScriptToEvaluateOnNewDocumentParams{Source: timeTheForm})
-				page.do(chromedp.Navigate(line.url + link))
+				serial++
+				page.do(chromedp.Navigate(line.url + "/vote#" + n.pass(poll, serial).Text()))
 				waits = append(waits, evaluate[float64](page, "shown"))
 				size, requests = max(size, line.bytesReceived()), max(requests, len(line.methods()))
 				inARow = max(inARow, evaluate[int](page, fmt.Sprintf(countWaves, test.conditions.Latency)))
+				page.answer()
+				page.encrypt()
+				page.cast()
+				began := time.Now()
+				page.awaitScreen("counted")
+				casts, uploads = append(casts, float64(time.Since(began).Milliseconds())), max(uploads, len(line.sent("cast")))
 				page.do(chromedp.Navigate("about:blank"))
 			}
 			b.ReportMetric(0, "ns/op")
@@ -86,6 +94,8 @@ func BenchmarkLinkToForm(b *testing.B) {
 			b.ReportMetric(float64(size), "bytes")
 			b.ReportMetric(float64(requests), "requests")
 			b.ReportMetric(float64(inARow), "in-a-row")
+			b.ReportMetric(median(casts), "cast-ms")
+			b.ReportMetric(float64(uploads), "uploads")
 		})
 	}
 }

@@ -30,6 +30,8 @@ func TestModuleInNode(t *testing.T) {
 	n.awaitResult(t, closed)
 	liar := newWire(t, n.gateway)
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
+	laggard := newWire(t, n.gateway)
+	laggard.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Proof.Leaves = r.Proof.Leaves[:2] }))
 	made, err := open.Make(n.pass(open, 3), []client.Answer{{}, {1}, {0, 3}})
 	must(t, err)
 	setup, err := json.Marshal(map[string]any{
@@ -37,6 +39,7 @@ func TestModuleInNode(t *testing.T) {
 		"goBallot":      made.Data,
 		"goFingerprint": fmt.Sprintf("%x", client.BallotDigest(made.Data)),
 		"gateway":       n.gateway,
+		"laggard":       laggard.address,
 		"liar":          liar.address,
 		"networkId":     fmt.Sprintf("%x", n.Genesis.ID()),
 		"genesis":       string(n.Genesis.Marshal()),

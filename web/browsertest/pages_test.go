@@ -19,7 +19,7 @@ type world struct {
 	*network
 	browser *browser
 	// Every test of the open poll has serials of its own.
-	openPoll, briefPoll *client.Poll
+	openPoll, briefPoll, briefSurvey *client.Poll
 	// whileOpen is what the gateway said of the brief poll before it closed.
 	whileOpen *api.GetJobResponse
 }
@@ -40,6 +40,8 @@ func TestPages(t *testing.T) {
 	w.whileOpen, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: w.briefPoll.Job.Id, WithProof: true, WithKey: true})
 	must(t, err)
 	w.voteInTownMeeting(t, w.briefPoll)
+	w.briefSurvey = w.open(t, survey(briefly))
+	w.voteInSurvey(t, w.briefSurvey)
 	w.openPoll = w.open(t, townMeeting(time.Hour))
 
 	for _, test := range []struct {
@@ -54,11 +56,12 @@ func TestPages(t *testing.T) {
 		{"Challenge", w.challenge},
 		{"SlowStart", w.slowStart},
 		{"BackAndReload", w.backAndReload},
+		{"ThroughATunnel", w.throughATunnel},
+		{"VoteEarly", w.voteEarly},
 		{"Revoked", w.revoked},
 		{"Languages", w.languages},
 		{"Preview", w.preview},
 		{"Survey", w.survey},
-		{"SurveyResult", w.surveyResult},
 		{"BadLinks", w.badLinks},
 		{"LyingGateway", w.lyingGateway},
 		{"HostileText", w.hostileText},
@@ -67,6 +70,7 @@ func TestPages(t *testing.T) {
 		{"Explore", w.explore},
 		{"VoteLate", w.voteLate},
 		{"VerifyAResult", w.verifyAResult},
+		{"SurveyResult", w.surveyResult},
 		{"TamperedResult", w.tamperedResult},
 	} {
 		t.Run(test.name, func(t *testing.T) {

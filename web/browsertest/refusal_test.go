@@ -38,6 +38,18 @@ func (w *world) voteLate(t *testing.T) {
 	}
 }
 
+func (w *world) voteEarly(t *testing.T) {
+	spec := townMeeting(2 * time.Hour)
+	spec.OpensMs = time.Now().Add(time.Hour).UnixMilli()
+	page := w.phone(t).booth(w.pass(w.open(t, spec), 0))
+	page.await(".notice", "It opens on")
+	page.answer()
+	page.encrypt()
+	page.cast()
+	page.awaitRefusal("This poll is not open yet")
+	wantAll(t, page.stored(), "ballot") // to be sent when the link is opened again
+}
+
 func (w *world) badLinks(t *testing.T) {
 	page := w.browser.open(t, phone, w.gateway+"/vote#"+w.pass(w.openPoll, 6).Text()[:100])
 	page.awaitRefusal("not a whole voting link")

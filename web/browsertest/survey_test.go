@@ -111,8 +111,7 @@ func containsInOrder(a, b string, words ...string) bool {
 	return slices.Equal(orderIn(a), orderIn(b))
 }
 
-func (w *world) surveyResult(t *testing.T) {
-	poll := w.open(t, survey(briefly))
+func (w *world) voteInSurvey(t *testing.T, poll *client.Poll) {
 	other := []client.Answer{{1}, {-1}, {4, -1}, {45, 20}, {0, 50, 50}, {-2, 1}, {1, 2, 3, -1}, {1, 2, 3}}
 	// The island's one voter takes the next smallest group with it.
 	for serial, group := range []uint32{0, 0, 0, 1, 1, 2} {
@@ -122,8 +121,11 @@ func (w *world) surveyResult(t *testing.T) {
 		_, err = w.client.Cast(t.Context(), made.Data)
 		must(t, err)
 	}
-	w.awaitResult(t, poll)
-	id := fmt.Sprint(poll.Job.Id)
+}
+
+func (w *world) surveyResult(t *testing.T) {
+	w.awaitResult(t, w.briefSurvey)
+	id := fmt.Sprint(w.briefSurvey.Job.Id)
 	for _, width := range []int64{phone, desktop} {
 		page := w.phone(t).open(width, "/polls/"+id)
 		page.click("#verify")

@@ -218,6 +218,19 @@ func (w *world) loseTheConnection(t *testing.T) {
 	}
 }
 
+// throughATunnel reaches the gateway at another URL than the poll lists.
+func (w *world) throughATunnel(t *testing.T) {
+	tunnel := newWire(t, w.gateway)
+	page := w.browser.incognito(t, "").open(t, phone, tunnel.address+"/vote#"+w.pass(w.openPoll, 13).Text())
+	page.answer()
+	fingerprint := page.encrypt()
+	page.cast()
+	page.wantReceipt("counted", fingerprint)
+	if len(tunnel.sent("cast")) == 0 {
+		t.Error("the ballot went round the tunnel")
+	}
+}
+
 func (w *world) voteTwice(t *testing.T) {
 	pass := w.pass(w.openPoll, 3)
 	first, second := w.phone(t).booth(pass), w.phone(t).booth(pass)

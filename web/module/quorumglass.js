@@ -31,17 +31,19 @@ class Network {
   #evidence;
   #gateways;
   #link;
+  #reachAt;
   #engine = new Engine();
   /** The gateways of each poll that has been fetched, which never change. */
   #gatewaysOf = new Map();
 
-  constructor({ evidence, gateways, link }) {
+  constructor({ evidence, gateways, link, reachAt }) {
     Object.assign(this, { id: evidence.id, name: evidence.genesis.name, profile: evidence.genesis.profile });
-    [this.#evidence, this.#gateways, this.#link] = [evidence, gateways, link];
+    [this.#evidence, this.#gateways, this.#link, this.#reachAt] = [evidence, gateways, link, reachAt];
   }
 
-  #read(id, ask, options) {
-    return read([...this.#gateways, ...(this.#gatewaysOf.get(id) ?? [])], this.#link, ask, options);
+  #read(id, ask, { turn = 0, ...options } = {}) {
+    const all = [...this.#gateways, ...(this.#gatewaysOf.get(id) ?? [])];
+    return read(all.map((_, i) => all[(i + turn) % all.length]), this.#link, ask, options);
   }
 
   prepare() {
@@ -54,15 +56,16 @@ class Network {
       const response = await call("GetJob", { id, withProof: true, withKey: true, atLeast: "STAGE_VOTING" });
       const record = checked(() => this.#evidence.record(id, response));
       const setting = record.stage === "Voting" && checked(() => this.#evidence.setting(record, response.key));
-      const poll = new Poll(record, setting, this.id, this.#engine);
-      this.#gatewaysOf.set(id, poll.gateways);
-      return poll;
+      const gateways = urlsOf(record.requested, this.#reachAt);
+      this.#gatewaysOf.set(id, gateways);
+      return new Poll({ ...record, gateways }, setting, this.id, this.#engine);
     }, options);
   }
 
   async open(id, options) {
-    for (;;) {
-      const poll = await this.poll(id, options);
+    // Each gateway has its turn, since one could go on showing a true record that is out of date.
+    for (let turn = 0; ; turn++) {
+      const poll = await this.poll(id, { ...options, turn });
       if (poll.stage !== "Drawing" && poll.stage !== "KeyGen") return poll;
       await pause(keyPollMs, options?.signal);
     }
@@ -116,8 +119,8 @@ class Poll {
   #networkId;
   #engine;
 
-  constructor({ id, stage, requested, final }, setting, networkId, engine) {
-    Object.assign(this, { id, stage, failure: final?.failure, gateways: urlsOf(requested) }, describe(requested.spec));
+  constructor({ id, stage, requested, final, gateways }, setting, networkId, engine) {
+    Object.assign(this, { id, stage, failure: final?.failure, gateways }, describe(requested.spec));
     [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromBase64(requested.spec.registrar), fromHex(networkId), engine];
   }
 

@@ -61,9 +61,13 @@ func ask[T, Case any](t *testing.T, method string, cases []Case) (answers []answ
 
 func asJSON(message proto.Message) json.RawMessage { return must(protojson.Marshal(message)) }
 
-func TestVectors(t *testing.T) {
+func TestVectors(t *testing.T) { runTests(t, "vectors.test.js") }
+
+func TestGatewaysThatHangOrLie(t *testing.T) { runTests(t, "gateways.test.js") }
+
+func runTests(t *testing.T, file string) {
 	t.Parallel()
-	if output, err := node(t, "--test", "vectors.test.js").CombinedOutput(); err != nil {
+	if output, err := node(t, "--test", file).CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, output)
 	}
 }

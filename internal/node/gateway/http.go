@@ -43,7 +43,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, atOnce(maxRelaying, "calls", submit))
 	watch := apiconnect.LedgerServiceWatchJobsProcedure
 	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
-	mux.Handle("/", web.Handler(g.genesis.Brief()))
+	mux.Handle("/", web.Handler(g.genesis.Brief(), g.key))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { connect, readPass } from "quorumglass";
 import { connectOrganiser } from "quorumglass/organiser";
 
-const { gateway, liar, networkId, genesis, passes, closedPoll, closedPass, result, goBallot, goFingerprint, key } = JSON.parse(process.env.SETUP);
+const { gateway, liar, laggard, networkId, genesis, passes, closedPoll, closedPass, result, goBallot, goFingerprint, key } = JSON.parse(process.env.SETUP);
 const unreachable = "http://127.0.0.1:1";
 const answers = [[1], [0, 2], [4, 1]];
 
@@ -57,8 +57,8 @@ test("refusals have names", async () => {
   await assert.rejects(network.result(poll.id), { reason: "TooEarly" });
 });
 
-test("gateways that are down or lie are passed over", async () => {
-  const wary = await connect({ gateways: [unreachable, liar, gateway], genesis });
+test("gateways that are down, lag or lie are passed over", async () => {
+  const wary = await connect({ gateways: [unreachable, liar, laggard, gateway], genesis });
   const ballot = await (await wary.open(poll.id)).makeBallot(passes[1], answers);
   assert.equal((await wary.cast(ballot.seal())).fingerprint, ballot.fingerprint);
 });

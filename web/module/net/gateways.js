@@ -4,7 +4,9 @@ import { concat } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 
 const callTimeoutMs = 45_000;
-const largestAnswer = 16 << 20;
+const largestAnswer = 8 << 20;
+/** Ample for a receipt or a refusal. A voter may be paying for each byte. */
+const largestVerdict = 256 << 10;
 /** The smallest answer that says anything of a link's speed. */
 const leastTimed = 8 << 10;
 /** How much slower a phone sends than it receives. */
@@ -49,7 +51,7 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
     const began = performance.now();
     link?.noteRoundTrip(began - sent);
     if (!response.ok) throw await refusalIn(response);
-    const body = await bodyOf(response);
+    const body = await bodyOf(response, largestAnswer);
     link?.noteDownload(Number(response.headers.get("Content-Length") ?? body.length), performance.now() - began);
     return JSON.parse(new TextDecoder().decode(body));
   } catch (error) {
@@ -66,7 +68,7 @@ export async function sendBallot(gateway, ballot, { isCopy, onInLine, signal }) 
     const response = await post(`${gateway}/cast${isCopy ? "?copy" : ""}`, { body: ballot, signal });
     if (!response.ok) throw await refusalIn(response);
     if (response.status === 202) onInLine();
-    return await bodyOf(response);
+    return await bodyOf(response, largestVerdict);
   } catch (error) {
     throw asRefusal(error, gateway);
   }
@@ -76,9 +78,9 @@ function post(url, options) {
   return fetch(url, { method: "POST", credentials: "omit", ...options });
 }
 
-async function bodyOf(response) {
+async function bodyOf(response, limit) {
   const [reader, parts] = [response.body.getReader(), []];
-  for (let size = 0; size <= largestAnswer; size += parts.at(-1).length) {
+  for (let size = 0; size <= limit; size += parts.at(-1).length) {
     const { done, value } = await reader.read();
     if (done) return concat(...parts);
     parts.push(value);
@@ -97,7 +99,7 @@ export function asRefusal(error, gateway) {
 const reasonOfCode = { invalid_argument: "Malformed", resource_exhausted: "TooLarge" };
 
 async function refusalIn(response) {
-  const body = JSON.parse(new TextDecoder().decode(await bodyOf(response)));
+  const body = JSON.parse(new TextDecoder().decode(await bodyOf(response, largestVerdict)));
   const message = String(body.message ?? body.code);
   const reason = body.details?.length > 0 ? /^(\w+): /.exec(message)?.[1] : reasonOfCode[body.code];
   return reason ? new Refusal(reason, message) : new Error(message);

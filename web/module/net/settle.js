@@ -7,13 +7,13 @@ import { read } from "./read.js";
 
 const trimmed = (url) => url.replace(/\/+$/, "");
 
-/** Takes a genesis or a request. */
-export function urlsOf({ gateways }) {
-  return (gateways ?? []).map(({ url }) => trimmed(url));
+/** Takes a genesis or a request, and other URLs for some gateways by their keys in base 64. */
+export function urlsOf({ gateways }, reachAt = {}) {
+  return (gateways ?? []).map(({ key, url }) => trimmed(reachAt[key] ?? url));
 }
 
 /** Takes the options of connect. Returns what checks the network's claims, whom to ask, and the link to them. */
-export async function settle({ gateways = [], networkId, genesis, trustGateway, roundTripMs, ...options }) {
+export async function settle({ gateways = [], networkId, genesis, trustGateway, roundTripMs, reachAt, ...options }) {
   if (!genesis && (gateways.length === 0 || !(networkId || trustGateway))) {
     throw new TypeError("connect needs genesis, or else gateways and one of networkId and trustGateway");
   }
@@ -27,5 +27,5 @@ export async function settle({ gateways = [], networkId, genesis, trustGateway, 
   };
   const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
   const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
-  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], link };
+  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], link, reachAt };
 }

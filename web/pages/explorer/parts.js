@@ -22,7 +22,10 @@ export function stagePill(job) {
 }
 
 export function deadlineOf(job) {
-  return job.final ? `Ended ${since(job.final.timeMs)}` : `${stages[nameOf(job.stage)].deadline} ${until(job.deadlineMs)}`;
+  if (job.final) return `Ended ${since(job.final.timeMs)}`;
+  const stage = nameOf(job.stage);
+  const isSealing = stage === "Voting" && Number(job.deadlineMs) > Number(job.requested.spec.closesMs);
+  return `${isSealing ? "Closed; seal due" : stages[stage].deadline} ${until(job.deadlineMs)}`;
 }
 
 export function heading(title, lead) {

@@ -3,7 +3,7 @@
 import { fromBase64 } from "../../module/bytes.js";
 import { decode } from "../../module/log/wire.js";
 import { nameOf, questionsOf, rollSizeOf } from "../../module/records.js";
-import { shutOutOf } from "../../module/seal.js";
+import { holdsOf, shutOutOf } from "../../module/seal.js";
 import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
 import { committeeCard, lossNotice } from "./committee.js";
@@ -14,17 +14,21 @@ import { resultCard } from "./result.js";
 import { sealCard, shutOutNotice } from "./seal.js";
 import { explainFailure, titleOf } from "./words.js";
 
+/** How long after a poll's end its page looks for its gateways' notes. */
+const notesWaitMs = 60_000;
+
 export function pollPage(main, id) {
+  const view = {};
   let ledger;
   keepFresh(main, 1000, async () => {
     ledger ??= await status();
     const { job } = await ask("GetJob", { id });
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
-    const view = {};
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;
     draw();
-    return !job.final;
+    const awaitsNotes = holdsOf(job).some(({ release, leftInLine }) => !release && leftInLine === undefined);
+    return !job.final || (awaitsNotes && Date.now() - job.final.timeMs < notesWaitMs);
   });
 }
 

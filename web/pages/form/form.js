@@ -37,7 +37,9 @@ export function answersOf(questions, draft) {
 
 /** Returns a form that edits the draft. It calls onSubmit once every question has a legal answer. */
 export function ballotForm(questions, draft, { onChange, onSubmit }, ...ending) {
-  const fields = questions.map((question, i) => questionField(question, draft[i], `q${i}`, onChange));
+  // With the button always in view, the first question could pass for the only one.
+  const position = (i) => questions.length > 1 && h("span.eyebrow", say("form.position", { number: i + 1, count: questions.length }), " ");
+  const fields = questions.map((question, i) => questionField(question, draft[i], `q${i}`, position(i), onChange));
   const onsubmit = (event) => {
     event.preventDefault();
     const wrong = fields.filter((field) => !field.check());
@@ -48,7 +50,7 @@ export function ballotForm(questions, draft, { onChange, onSubmit }, ...ending) 
   return h("form.stack", { onsubmit, autocomplete: "off", novalidate: true }, fields.map((field) => field.element), ending);
 }
 
-function questionField(question, entry, name, onChange) {
+function questionField(question, entry, name, position, onChange) {
   const kind = kinds[question.kind];
   const problem = h("p.problem", { id: `${name}-problem`, role: "alert" });
   const check = () => {
@@ -63,7 +65,7 @@ function questionField(question, entry, name, onChange) {
     if (problem.textContent || kind.complaint(question, entry)?.isUrgent) check();
   };
   const element = h("fieldset.card.stack.tight", { id: name, "aria-describedby": `${name}-hint ${name}-problem` },
-    h("legend", titleOf(question)),
+    h("legend", position, titleOf(question)),
     question.description && h("p.description", { dir: "auto" }, question.description),
     h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
     problem,

@@ -2,7 +2,9 @@
 // entry in the browser's history, so that Back and a reload do what the voter expects.
 
 import { pause } from "../../module/net/gateways.js";
+import { orderOf } from "../../module/net/policy.js";
 import { Refusal } from "../../module/quorumglass.js";
+import { h } from "../common/dom.js";
 import { answersOf, newDraft } from "../form/form.js";
 import { isFinal } from "./refusals.js";
 import * as screens from "./screens.js";
@@ -92,6 +94,7 @@ export class Booth {
     if (this.#isCast) return;
     const answers = history.state?.step > 0 && answersOf(this.#poll.questions, this.#draft);
     if (!answers) return this.#ask();
+    this.#connectEarly();
     const ballot = await this.#poll.makeBallot(this.#pass, answers);
     const step = history.state?.step;
     if (this.#isCast || !step) return;
@@ -104,6 +107,13 @@ export class Booth {
     };
     screens.review(this.#poll, answers, ballot, { cast: this.#guarded(() => this.#cast(ballot)), change: () => history.go(-step), challenge });
   });
+
+  /** A gateway has two round trips to say "in line", and a new connection would use them up. */
+  #connectEarly() {
+    const { gateways } = this.#poll;
+    const [first] = orderOf(this.#voter.poll, this.#voter.serial, gateways.length);
+    document.head.append(h("link", { rel: "preconnect", href: gateways[first], crossorigin: true }));
+  }
 
   #ask() {
     const onChange = () => this.#drawer.writeDraft(this.#draft);

@@ -12,7 +12,8 @@ async function start() {
   const { voter, pass } = readAddress();
   const [loaded] = performance.getEntriesByType("navigation");
   const roundTripMs = loaded && loaded.responseEnd - loaded.requestStart;
-  const network = await connect({ gateways: [location.origin], genesis: given.genesis, roundTripMs });
+  // This gateway can be reached where the page came from, whatever URL it is listed at.
+  const network = await connect({ gateways: [location.origin], reachAt: { [given.key]: location.origin }, genesis: given.genesis, roundTripMs });
   startFrame(network);
 
   const holder = pass && holderOf(pass);

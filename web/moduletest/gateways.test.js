@@ -1,0 +1,94 @@
+// Casting and reading, over real HTTP, against gateways that are only scripts.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, test } from "node:test";
+import { encode } from "../module/log/encode.js";
+import { cast } from "../module/net/cast.js";
+import { Link } from "../module/net/gateways.js";
+import { orderOf } from "../module/net/policy.js";
+import { read } from "../module/net/read.js";
+import { Refusal } from "../module/refusal.js";
+
+const servers = [];
+after(() => servers.forEach((server) => server.close().closeAllConnections()));
+
+async function serve(script) {
+  const server = createServer((request, response) => request.resume().on("end", () => script(response, request)));
+  servers.push(server);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  return `http://127.0.0.1:${server.address().port}`;
+}
+
+const inLineBytes = Uint8Array.of(3 << 3, 1);
+const [good, forged] = [{ serial: 1 }, { serial: 2 }];
+
+const hang = () => {};
+const json = (body) => (response) => response.end(JSON.stringify(body));
+const refuse = (reason) => (response) => response.writeHead(400).end(JSON.stringify({ message: `${reason}: no`, details: [{}] }));
+const proxyError = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
+const inLine = (then) => (response) => response.writeHead(202).write(inLineBytes, () => then(response));
+const answer = (message) => inLine((response) => response.end(encode("CastResponse", message)));
+const hasVoted = (lookUp) => (response, { url }) => (url.includes("GetReceipt") ? lookUp : refuse("AlreadyVoted"))(response);
+
+/** Casts for voter 0 of poll 0, who tries the scripts in their order. */
+async function castTo(scripts, options) {
+  const urls = await Promise.all(scripts.map(serve));
+  const order = orderOf(0, 0, urls.length);
+  const check = (receipt) => {
+    if (receipt?.serial !== good.serial) throw new Refusal("FalseAnswer", "it is not in the log");
+    return receipt;
+  };
+  return cast(new Uint8Array(200), urls.map((_, gateway) => urls[order.indexOf(gateway)]), new Link(), check, options);
+}
+
+async function readFrom(scripts) {
+  return read(await Promise.all(scripts.map(serve)), new Link(), async (call) => {
+    const { isTrue } = await call("GetJob");
+    if (!isTrue) throw new Refusal("FalseAnswer", "it is not in the log");
+    return isTrue;
+  });
+}
+
+test("one honest gateway is enough for a receipt", { concurrency: true }, (t) => {
+  const faults = {
+    "hangs": hang,
+    "is a proxy's error": proxyError,
+    "says in line, and no more": inLine(hang),
+    "says in line, and ends": inLine((response) => response.end()),
+    "says in line, and dies": inLine((response) => response.destroy()),
+    "sends noise": (response) => response.end("\xff\xff"),
+    "sends without end": inLine(function more(response) { response.write(new Uint8Array(1 << 20), (error) => error || more(response)); }),
+    "forges a receipt": answer({ receipt: forged }),
+    "says too late": refuse("TooLate"),
+    "cannot show that the pass has voted": hasVoted(refuse("NotFound")),
+    "shows a forgery for it": hasVoted(json({ receipt: forged })),
+  };
+  return Promise.all(Object.entries(faults).map(([name, fault]) => t.test(`the first ${name}`, async () => {
+    assert.deepEqual(await castTo([fault, answer({ receipt: good })]), good);
+  })));
+});
+
+test("an earlier ballot's receipt is fetched", async () => {
+  assert.deepEqual(await castTo([hasVoted(json({ receipt: good }))]), good);
+});
+
+test("a ballot is given up for a reason", async () => {
+  await assert.rejects(castTo([refuse("Revoked"), refuse("Revoked"), hang]), { reason: "Revoked" });
+  await assert.rejects(castTo([answer({ refusal: { reason: "TooLate" } })]), { reason: "NotCounted" });
+  await assert.rejects(castTo([answer({ receipt: forged }), answer({ receipt: forged })]), { reason: "FalseAnswer" });
+});
+
+test("a voter is told when its place is lost, and regained", async () => {
+  const [told, turns] = [[], [inLine((response) => response.end()), answer({ receipt: good })]];
+  await castTo([(response) => turns.shift()(response)], { onProgress: (state) => told.push(state) });
+  assert.deepEqual(told, ["inLine", "retrying", "inLine"]);
+});
+
+test("a read gets past gateways that hang, lie or refuse", async () => {
+  const honest = json({ isTrue: true });
+  assert.deepEqual(await Promise.all([readFrom([hang, hang, hang, honest]), readFrom([json({}), proxyError, refuse("NotFound"), honest])]), [true, true]);
+  await assert.rejects(readFrom([refuse("NotFound"), hang]), { reason: "NotFound" });
+  await assert.rejects(readFrom([json({}), json({})]), { reason: "FalseAnswer" });
+});
