@@ -112,6 +112,16 @@ func TestOutages(t *testing.T) {
 			o.wantReceipts(t, q)
 		})
 	}
+	t.Run("LedgerOutFromTheStart", func(t *testing.T) {
+		poll := o.open(t, townMeeting(time.Hour))
+		o.voteInTownMeeting(t, poll) // so the gateway has seen the key
+		resume := pause(t, o.Ledgers...)
+		q, _ := o.queueUp(t, poll, 1)
+		q.cast()
+		q.awaitLine()
+		resume()
+		o.wantReceipts(t, q)
+	})
 	t.Run("InLineAtTheClose", o.inLineAtTheClose)
 }
 

@@ -111,6 +111,7 @@ func (w *world) voteOnAPhone(t *testing.T) {
 	page.awaitScreen("questions")
 	fingerprint := page.encrypt()
 	wantAll(t, page.text(".answers"), "A market hall", "Quay Street", "Mill Road", "The ferry: 4", "The cycle path: 1")
+	page.await("#cast[aria-disabled=false]", "")
 	page.inspect("review")
 	page.cast()
 	page.wantReceipt("counted", fingerprint)
