@@ -2,7 +2,7 @@
 
 Version 1's page ran the product's Go as WebAssembly ([web-pages](web-pages.md)): 2.37 MB in 27 requests, and 19 s to the first question on Slow 4G, or 67 s
 on 3G. An empty Go program is 575 KB compressed, so no trimming could reach 150. Those figures come from the design's prototypes. All the rest were measured on this
-code, in Chromium and Node 20, on a crowded machine (load average 45 to 85 on 32 cores). Nothing was tried on a real phone, in Safari or Firefox, or with a real screen reader.
+code, in Chromium and Node 20, on a crowded machine (load average 15 to 85 on 32 cores). Nothing was tried on a real phone, in Safari or Firefox, or with a real screen reader.
 
     go test ./web/browsertest -run '^$' -bench 'LinkToForm|Ballot$' -benchtime 5x
 
@@ -24,7 +24,7 @@ code, in Chromium and Node 20, on a crowded machine (load average 45 to 85 on 32
 
 On 3G a request costs 2 s and 50 KB cost one, so the depth matters more than the bytes. The three are the HTML, the script, and the poll.
 
-- The HTML holds the style, the icon and the genesis. Whoever serves the script could lie about the genesis anyway. Apart they would make nine requests.
+- The HTML holds the style, the icon and the genesis. Whoever serves the script could lie about the genesis anyway. Apart they would make eight requests, or nine with a translation.
 - The look-up of an earlier receipt, the translation and the prover travel beside the poll. The form waits for the look-up a second at most: while the ledger is out it hangs, and the voter must still get in line.
 - **The prover is fetched before the form is shown, though the form does not wait for it.** That costs 14 KB, or 0.3 s on 3G. Fetched afterwards, a gateway that died in those seconds would leave a voter with a form and no way to encrypt it. Only that gateway has the script.
 - One hash names the folder of all the scripts and words, so they name each other plainly and the bundler rewrites nothing. An upgrade fetches all 50 KB again.
@@ -44,28 +44,30 @@ The first count of requests in a row gave 2, 3 and 4 for the same page: a script
 
 ## The prover
 
-A ballot is a function of its seed, so the test is equality with Go's: six pinned vectors, and 200 random polls of every kind, with groups and up to 2^50 of weight.
+A ballot is a function of its seed, so the test is equality with Go's: six pinned vectors, and 200 random polls (3,000 once) of every kind, with groups and up to 2^50 of weight.
 A prover that forgot its masks would still verify, and only this would catch it. It takes about 50 ms once warm. Elements are doubles, multiplied by Dekker's method, as in the prototype, whose time depended on the vote: it kept the sumcheck's table in plain arrays,
 where V8 stores small integers in another way. Here every secret is in a Float64Array.
 
-| `node web/moduletest/timing.js 12`; a leak is a t above 5 | Takes | t | A gap that would have shown |
+| `node web/moduletest/timing.js 30`; a leak is a t above 5 | Takes | t | Five standard errors |
 |---|--:|--:|--:|
-| a whole ballot, by its pick; by answers of every kind | 50 ms | 2.6; 1.8 | 3 ms |
-| turning answers into bits: a pick; every kind | 19; 183 µs | 2.2; 0.8 | 0.07; 0.15 µs |
-| the transform, of zeros or of random trits | 51 µs | 1.6 | 0.03 µs |
-| the commitment, likewise | 502 µs | 2.3 | 1 µs |
-| the sumcheck, likewise | 739 µs | 1.4 | 4 µs |
+| no secret | 52 ms | 1.0 | 2 ms |
+| a planted `%` | 82 µs | **352** | 0.4 µs |
+| a whole ballot, by its pick; by answers of every kind | 54; 61 ms | 1.3; 1.5 | 2; 3 ms |
+| turning answers into bits: a pick; every kind | 18; 285 µs | 1.1; 0.8 | 0.03; 0.4 µs |
+| the transform, of zeros or of random trits | 58 µs | 1.5 | 0.02 µs |
+| the commitment, likewise | 585 µs | 2.5 | 1 µs |
+| the sumcheck, likewise | 597 µs | 2.1 | 1 µs |
 
-This is warm code in one engine. It says nothing of a first run in an interpreter, which is why the page makes a ballot in nobody's name first; nor of JavaScriptCore or SpiderMonkey; nor of Ed25519, which
+This is warm code in Node's V8. Drawing trits and encrypting were timed only within the whole. It says nothing of a first run in an interpreter, which is why the page makes a ballot in nobody's name first; nor of JavaScriptCore or SpiderMonkey; nor of Ed25519, which
 is @noble's, on BigInt, and not constant-time. The number of picks shows in the length of an array, as in Go. The whole ballot's time is blurred by its proof of work, so the parts are the sharper test.
 
-SHA-256 is @noble's too. AES is 50 lines of our own: it keys only public challenges, and the library's file is larger than the whole prover. The browser's own
+SHA-256 is @noble's too. AES is 50 lines of our own, since it keys only public challenges. The browser's own
 cryptography is missing without HTTPS, which the demo lacks.
 
 ## The second copy of the client
 
 The price of all this is that the policy for finding a gateway, the log's checks, the request's digest and the reading of results now exist twice.
-`web/moduletest` runs each pair on the same input. It earned its place within the hour: the roster's hash had gained a field.
+`web/moduletest` runs each pair on the same input. Its first run found that the roster's hash had gained a field.
 The module no longer checks decryption proofs, as the WebAssembly did; its result says so in `trusted`.
 
 The page's security policy used to allow calls only to its own site. A poll's gateways may be anywhere, so that is gone. Scripts still come only from the page's own.

@@ -64,7 +64,7 @@ const trials = {
   },
 };
 
-/** Returns the largest t over several crops, and the difference of the means and its standard error there. */
+/** Returns the largest t over several crops, and the least standard error of the classes' difference. */
 function compare(samples) {
   samples.sort((a, b) => a.took - b.took);
   const results = [0.25, 0.5, 0.75, 0.9, 1].map((kept) => {
@@ -74,9 +74,9 @@ function compare(samples) {
       return { mean, spread: times.reduce((sum, x) => sum + (x - mean) ** 2, 0) / (times.length - 1) / times.length };
     });
     const error = Math.sqrt(a.spread + b.spread);
-    return { t: Math.abs(b.mean - a.mean) / error, gap: b.mean - a.mean, error };
+    return { t: Math.abs(b.mean - a.mean) / error, error };
   }).filter(({ t }) => !Number.isNaN(t)); // a gross leak leaves a crop with one class
-  return { ...results.reduce((a, b) => (b.t > a.t ? b : a)), error: Math.min(...results.map(({ error }) => error)) };
+  return { t: Math.max(...results.map(({ t }) => t)), error: Math.min(...results.map(({ error }) => error)) };
 }
 
 function measure(prepare, ms) {
@@ -96,8 +96,8 @@ makeBallot(everyKind); // as the page warms up
 for (const [name, prepare] of Object.entries(trials).filter(([key]) => key.match(pattern))) {
   measure(prepare, 500);
   const samples = measure(prepare, 1000 * seconds);
-  const { t, gap, error } = compare(samples);
+  const { t, error } = compare(samples);
   const median = samples[samples.length >> 1].took;
-  console.log(`${name}: ${samples.length} runs of ${median.toFixed(0)} µs; t = ${t.toFixed(1)} for a gap of ${gap.toFixed(2)} µs; about ${(threshold * error).toFixed(2)} would show`);
+  console.log(`${name}: ${samples.length} runs of ${median.toFixed(0)} µs; t = ${t.toFixed(1)}; five standard errors are ${(threshold * error).toFixed(2)} µs`);
   if ((t > threshold) !== name.startsWith("planted")) process.exitCode = 1;
 }
