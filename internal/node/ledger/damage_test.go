@@ -141,7 +141,9 @@ func (v *vandal) checkBlobs() {
 
 func newVandal(t *testing.T) *vandal {
 	v := &vandal{admin: make([]string, 3)}
-	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(node *devnet.Node) []string {
+	// The members send no heartbeats, and the bank expects no leaves but its own.
+	found := []string{"--away-after", "1h"}
+	network := devnettest.Start(t, devnet.Config{Ledgers: 3, FoundFlags: found, Flags: func(node *devnet.Node) []string {
 		host, port, _ := strings.Cut(node.Address, ":")
 		v.admin[node.Index] = fmt.Sprint(host, ":", must(strconv.Atoi(port))+100)
 		return []string{"--scrub-rest", "100ms", "--log-mib", "1", "--admin", v.admin[node.Index]}

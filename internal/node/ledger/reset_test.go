@@ -123,6 +123,27 @@ func TestAResetSaysWhenItLosesWhatWasConfirmed(t *testing.T) {
 	}
 }
 
+func TestALoneReplicaThatLostItsLastWrites(t *testing.T) {
+	k := newKeepers(t, 1, 1)
+	k.close()
+	kept, node := k.checkpoint(), k.nodes[0]
+	node.Stop()
+	k.start(0) // which moves all so far out of the write-ahead log
+	k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil))
+	k.checkpoint()
+	node.Kill()
+	log, _ := largest(node.DataDir, "db/*.log")
+	k.check(os.Truncate(log, 0))
+	k.start(0)
+	eventually(t, "the replica refuses to serve", func() bool { return node.TakeCrash() != nil })
+
+	k.reset(0, true, "MAY BE LOST", k.floors(0)...)
+	k.reset(0, true, "Start this replica", "apply", "plan.json", "--accept-loss")
+	k.start(0)
+	k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil))
+	k.checkExtends(0, kept)
+}
+
 // A liar has had one replica sign another history, and has left. Without that
 // replica's signature there are too few.
 func TestAResetJoinsSplitFloors(t *testing.T) {

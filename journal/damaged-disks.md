@@ -1,0 +1,53 @@
+# Damaged disks
+
+## The problem
+
+Version 1 had one answer to damage: stop, and come back blank. Three things followed. We reproduced the first two on it, three runs of three.
+
+- Nothing read old data, so damage was found by the first reader, which is a replica that has just lost its disk. Its source
+  then blanked itself. Two of three were blank, and the gate waited for ever beside a sound copy (`TestOneFlippedBitAndOneNewDisk`).
+- Pebble does not mark a table of the wrong size as corruption, so every start failed in the same way (`TestATruncatedTable`).
+- By its code, Pebble takes a write-ahead log or manifest that is cut short for a crash's torn tail. A manifest that has lost a flush
+  is worse than a rollback: later logs are replayed on top of it, and the state has a hole.
+
+## What we chose
+
+**Every error is damage, unless it is on a short list** (permissions, too many files, no memory, another network's folder). A list of
+the errors that *are* damage was the cause of the crash loop.
+
+**A damaged replica serves on while it is needed.** It gives up its database only when enough others are answering, have caught up, and one is
+sound. Otherwise a scrub would turn one bad block into an outage whenever another replica was down, and three bad blocks into total loss.
+
+**A lost database is not a blank one.** A small file repeats the vote and the log's end. The gate counts that replica as blank only if the best log
+is behind it. The same file, with numbered writes, shows a database that is cut short or has a hole. It costs one unsynced write of 44 bytes for each fsync.
+
+| Option for a database that is damaged | Why not |
+|---|---|
+| Excise the bad table, and take a snapshot over it | does nothing for the manifest, the write-ahead log or the vote, so a second way is needed anyway |
+| Salvage the log's tail into the new database | needs a replica with a log and no state, all through the core. It would save a reset only when the third replica lags at that very moment |
+| Reopen within the process | a goroutine that met the damage is parked and holds Pebble's locks. Running the program again in place is ten lines |
+
+Blobs got a 12-byte header, so that their index can be made again. Without it a lost database loses every blob too.
+
+**The manifest and write-ahead log are scrubbed by rehearsing a start**, read-only, on the live folder. We did not want a second reader of Pebble's
+formats. A rehearsal can trip over a flush, so a failure counts only if it repeats with no table added or removed meanwhile.
+
+## What the simulation found
+
+- Two damaged replicas rebuilt at once, since one took the other's restart for health. A peer that says it is at the gate now stops counting at once.
+- A replica rebuilt as soon as it *heard* the third, which had not caught up.
+- A damaged replica with the best log declined every request for it, and the others waited for ever. Damage in the unapplied tail now stops it.
+- One schedule in 6,000: the best log was damaged near its start, and the sound one lacked its end. A copier asked each for the whole.
+  It now takes what it can from a shorter log (`TestALogIsCopiedInPartsFromTwoSources`).
+
+## Measured
+
+Three real processes under transfers. Each of 11 kinds of file was flipped, truncated and deleted, with the replica stopped and running, alone and with another replica's
+disk wiped before the repair: 132 cases. All ended serving, with no reset, and every log held exactly the confirmed transfers.
+
+## What remains
+
+- If a leader loses its database with entries that nobody else has, while another disk is blank, the gate cannot tell that they were never confirmed. That takes a [reset](reset.md).
+- Damage that applying, raft or the blob index runs into stops the replica at once, needed or not.
+- Tables are read through the page cache.
+- Two copies of the state that are damaged in different places are not merged. Their histories are.
