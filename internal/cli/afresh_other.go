@@ -1,7 +1,17 @@
-//go:build !unix
+//go:build !linux
 
 package cli
 
-import "errors"
+import (
+	"os"
+	"syscall"
+)
 
-func startAfresh() error { return errors.New("start it again") }
+// startAfresh runs the command again in place of this process, and returns only if it cannot.
+func startAfresh() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
+}
