@@ -135,7 +135,7 @@ func TestMilestonesComeInOrder(t *testing.T) {
 		for i, kind := range strings.Fields(history) {
 			events = append(events, Event{kinds[kind], uint64(i)})
 		}
-		job, err := assemble(1, events)
+		job, err := ReadRecord(1, events)
 		if (want == "") != errors.Is(err, ErrWrongJob) || (err == nil && job.Stage.Name() != want) {
 			t.Errorf("%q: got %v, %v; want %q", history, job.GetStage(), err, want)
 		}

@@ -30,14 +30,19 @@ type ProvedBatch struct {
 
 // Fates checks an answer to GetFates, or the proof that SubmitBatch gives.
 func (n *Network) Fates(id uint64, proof *api.LogProof, serials []byte) (*Fates, error) {
-	fates := new(Fates)
 	if len(proof.GetLeaves()) == 0 {
-		return fates, nil
+		return new(Fates), nil
 	}
 	events, err := n.Events(proof)
 	if err != nil {
 		return nil, err
 	}
+	return ReadFates(id, events, proof, serials)
+}
+
+// ReadFates is [Network.Fates] for the events of a proof that has been checked.
+func ReadFates(id uint64, events []Event, proof *api.LogProof, serials []byte) (*Fates, error) {
+	fates := new(Fates)
 	for i, event := range events {
 		if event.GetJob() != id {
 			return nil, fmt.Errorf("%w: event %d is not of poll %d", ErrWrongJob, event.Index, id)

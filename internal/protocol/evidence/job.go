@@ -37,7 +37,7 @@ func (n *Network) Record(id uint64, proof *api.LogProof) (*api.Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	return assemble(id, events)
+	return ReadRecord(id, events)
 }
 
 // Bind checks the digests of a record.
@@ -56,9 +56,9 @@ func (n *Network) Bind(record *api.Job) (*Job, error) {
 	return job, nil
 }
 
-// assemble puts a job's milestones together, and checks that they come in an
+// ReadRecord puts a job's milestones together, and checks that they come in an
 // order that a job can take with none left out.
-func assemble(id uint64, events []Event) (*api.Job, error) {
+func ReadRecord(id uint64, events []Event) (*api.Job, error) {
 	job := &api.Job{Id: id}
 	for i, event := range events {
 		if event.GetJob() != id || (i > 0 && event.Index <= events[i-1].Index) || !advance(job, event.Event) {

@@ -16,6 +16,11 @@ func (n *Network) Receipt(receipt *api.Receipt) (*api.Batch, error) {
 	if err != nil {
 		return nil, err
 	}
+	return ReadReceipt(receipt, events)
+}
+
+// ReadReceipt is [Network.Receipt] for the events of a proof that has been checked.
+func ReadReceipt(receipt *api.Receipt, events []Event) (*api.Batch, error) {
 	if len(events) != 1 || events[0].GetBatch() == nil || events[0].GetJob() != receipt.GetJob() {
 		return nil, fmt.Errorf("%w: it does not show a batch of poll %d", ErrWrongReceipt, receipt.GetJob())
 	}
