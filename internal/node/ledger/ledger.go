@@ -156,7 +156,7 @@ func Run(ctx context.Context, cfg Config) error {
 		cfg.Ready(n.healthy)
 	}
 
-	server := transport.NewServer(n.handler(), n.secrets.identity)
+	server := transport.NewServer(n.sealer.notingCalls(n.handler()), n.secrets.identity)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return n.cosign(ctx) })

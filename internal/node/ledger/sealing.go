@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,6 +39,8 @@ type sealer struct {
 	self  uint32 // from 1
 	news  chan struct{}
 	told  chan toldLapses
+	// called is set by every request, and cleared at every tick.
+	called atomic.Bool
 
 	mu       sync.Mutex
 	listener *holds.Listener
@@ -56,7 +59,7 @@ func newSealer(n *node) *sealer {
 		news:  make(chan struct{}, 1),
 		told:  make(chan toldLapses, 4*len(n.genesis.Replicas)),
 	}
-	config := holds.Config{Signers: n.genesis.Signers, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
+	config := holds.Config{Signers: n.genesis.Signers, Alone: len(n.genesis.Replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
 		return s.seals.Lapse(n.secrets.identity, s.self, gateway, from, until)
 	}}
 	for _, gateway := range n.genesis.Gateways {
@@ -70,6 +73,14 @@ func newSealer(n *node) *sealer {
 		}
 	})
 	return s
+}
+
+// notingCalls lets the listener know that the replica can be reached.
+func (s *sealer) notingCalls(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.called.Store(true)
+		next.ServeHTTP(w, r)
+	})
 }
 
 type callerKey struct{}
@@ -168,7 +179,7 @@ func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
 
 func (s *sealer) tick() {
 	status := s.replica.Status()
-	view := holds.View{InTouch: status.Open && status.Leader >= 0, Starved: s.lag.Starved()}
+	view := holds.View{InTouch: status.Open && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
 	for _, record := range s.openJobs() {
 		if record.Stage == api.Stage_STAGE_VOTING {
 			view.Voting = append(view.Voting, record)

@@ -197,7 +197,8 @@ func (d *driver) start(action seat.Action) {
 		d.release(action.ID)
 	case seat.Check:
 		s.ledger.Check()
-		if action.ToLeader {
+		// A replica with no peers is never probed, and needs to hear that it is not cut off.
+		if action.ToLeader || len(s.config.Genesis.Replicas) == 1 {
 			s.spawn(func() { s.ledger.MeetLeader(s.ctx) })
 		}
 	default:

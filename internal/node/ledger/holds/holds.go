@@ -35,6 +35,8 @@ type Key = [32]byte
 type Config struct {
 	// Signers is the number of lapses that end a hold.
 	Signers int
+	// Alone is set if the replica has no peers.
+	Alone bool
 	// Gateways are the network's, which are listened for even with no poll open.
 	Gateways []Key
 	// Lapse signs that this replica has not heard a gateway.
@@ -49,6 +51,8 @@ type View struct {
 	InTouch bool
 	// Starved is set while it is slow to read what it is sent.
 	Starved bool
+	// Called is set if anybody has called it since the last tick.
+	Called bool
 }
 
 // Lapses are a replica's signed silences, by gateway.
@@ -60,6 +64,8 @@ type Listener struct {
 	lastTick time.Time
 	// quietSince is the start of each gateway's present, unbroken silence.
 	quietSince map[Key]time.Time
+	// witnessed has, for a replica that is alone, when it was first called well into a silence.
+	witnessed map[Key]time.Time
 	// lapses has the latest word of each replica, this one included.
 	lapses map[uint32]word
 	polls  map[uint64]*poll
@@ -82,7 +88,7 @@ type poll struct {
 
 // New returns a listener that has heard nothing yet.
 func New(config Config) *Listener {
-	return &Listener{config: config, quietSince: map[Key]time.Time{}, lapses: map[uint32]word{}, polls: map[uint64]*poll{}}
+	return &Listener{config: config, quietSince: map[Key]time.Time{}, witnessed: map[Key]time.Time{}, lapses: map[uint32]word{}, polls: map[uint64]*poll{}}
 }
 
 func (p *poll) closed(now time.Time) bool { return now.UnixMilli() >= p.record.Spec().ClosesMs }
@@ -106,6 +112,7 @@ func (l *Listener) Tick(now time.Time, view View) Lapses {
 	l.lastTick = now
 	l.follow(view.Voting)
 	l.listen(now, listening)
+	l.witness(now, view.Called)
 
 	patience := seal.LapseAfter
 	if view.Starved {
@@ -118,7 +125,7 @@ func (l *Listener) Tick(now time.Time, view View) Lapses {
 		}
 		for i, gateway := range p.record.Requested.Gateways {
 			key := Key(gateway.Key)
-			if p.release(i) == nil && lapses[key] == nil && now.Sub(l.quietSince[key]) >= patience {
+			if p.release(i) == nil && lapses[key] == nil && now.Sub(l.quietSince[key]) >= patience && l.reachable(now, key) {
 				lapses[key] = l.config.Lapse(gateway.Key, l.quietSince[key], now)
 			}
 		}
