@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -69,7 +70,7 @@ func (g *gateway) seek(id uint64, most int) (*poll, error) {
 func (g *gateway) fetch(p *poll) {
 	ctx, cancel := context.WithTimeout(g.ctx, callTimeout)
 	defer cancel()
-	answer, record, crypto, err := g.fetchProved(ctx, p.id)
+	found, err := g.fetchProved(ctx, p.id)
 	g.step(func(now time.Time) {
 		defer close(p.fetched)
 		g.sought--
@@ -78,34 +79,62 @@ func (g *gateway) fetch(p *poll) {
 			delete(g.polls, p.id)
 			return
 		}
-		p.answer, p.record, p.crypto, p.since = answer, record, crypto, now
+		p.answer, p.record, p.crypto, p.since = found.answer, found.record, found.crypto, now
 		g.openLane(now, p)
 	})
 }
 
-// fetchProved takes one replica's refusal as a reason to ask another.
-func (g *gateway) fetchProved(ctx context.Context, id uint64) (answer *api.GetJobResponse, record *api.Job, crypto func() (*ballot.Poll, error), err error) {
+// fetched is a poll that has been proved to be this gateway's, and to have its key.
+type fetched struct {
+	answer *api.GetJobResponse
+	record *api.Job
+	crypto func() (*ballot.Poll, error)
+}
+
+// fetchProved believes a refusal only if k replicas give it, since voters will be told it.
+func (g *gateway) fetchProved(ctx context.Context, id uint64) (found fetched, err error) {
 	select {
 	case <-g.clockSet: // a close must not be judged by this machine's own clock
 	case <-ctx.Done():
-		return nil, nil, nil, ctx.Err()
+		return found, ctx.Err()
 	}
 	if err := g.fetching.take(ctx); err != nil {
-		return nil, nil, nil, err
+		return found, err
 	}
 	defer g.fetching.release()
 	request := &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
-	first := g.relayTurn.Add(1)
-	for try := range uint64(g.genesis.Attesters()) {
-		answer, err = g.ledger.GetJob(hedge.Prefer(ctx, first+try), request)
-		if err == nil {
-			record, crypto, err = g.check(id, answer)
-		}
-		if err == nil || ctx.Err() != nil {
-			break
-		}
+	pool, refusals := g.ledger.Pool, map[api.Reason]int{}
+	failure := hedge.Run(ctx, hedge.Call[fetched]{
+		Peers: pool.From(g.relayTurn.Add(1)), Health: pool.Health, Patience: unreadyAfter,
+		Ask: func(ctx context.Context, replica int) (f fetched, err error) {
+			f.answer, err = g.ledger.GetJob(hedge.Pin(ctx, replica), request)
+			if err == nil {
+				f.record, f.crypto, err = g.check(id, f.answer)
+			}
+			return f, err
+		},
+		Weigh: func(_ int, f fetched, refusal error) hedge.Verdict {
+			found, err = f, refusal
+			reason := api.ReasonOf(refusal)
+			switch {
+			case refusal == nil:
+				return hedge.Done
+			case reason.Retryable() && f.answer != nil:
+				return hedge.Drop // its proof is false
+			case reason.Retryable() || reason == api.Reason_REASON_UNSPECIFIED:
+				return hedge.Retry
+			}
+			refusals[reason]++
+			if refusals[reason] < g.genesis.Attesters() {
+				return hedge.Keep
+			}
+			return hedge.Done
+		},
+	})
+	if failure != nil {
+		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger has given no sure answer on poll %d: %v", id, cmp.Or(err, failure))
 	}
-	return answer, record, crypto, err
+	return found, err
 }
 
 func (g *gateway) check(id uint64, answer *api.GetJobResponse) (*api.Job, func() (*ballot.Poll, error), error) {
@@ -143,6 +172,7 @@ func (g *gateway) openLane(now time.Time, p *poll) {
 		Members: int(spec.Committee), Threshold: int(spec.Threshold),
 		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)),
 		MaxWeight: spec.MaxWeight,
+		KeptUntil: time.UnixMilli(cmp.Or(p.record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.genesis.Retention()),
 	}
 	g.lines.Open(now, terms, p.early)
 	p.early, p.dropAt = nil, slices.MaxFunc([]time.Time{now, terms.SealsBy}, time.Time.Compare).Add(callTimeout)

@@ -94,8 +94,8 @@ func (ls *Lines) LookedUp(now time.Time, poll uint64, fates *evidence.Fates, err
 	asked, waiting, room := l.asked, l.waiting, l.room
 	l.looking, l.asked, l.lastLook, l.lookFailed = false, nil, now, err != nil
 	defer ls.advance(now, l)
-	if api.ReasonOf(err) == api.Reason_REASON_GONE && l.closed {
-		// That claims nothing of the ballot, so it needs no proof.
+	if api.ReasonOf(err) == api.Reason_REASON_GONE && l.closed && !now.Before(l.KeptUntil) {
+		// That has no proof, so it is believed only once it can be true.
 		for _, b := range asked {
 			if !b.inLine {
 				l.answer(b, nil, err)
@@ -200,7 +200,7 @@ func (l *lane) conclude(b *Ballot) {
 		l.spent.add(b.Serial)
 		l.settle(b)
 		l.lookNow = true
-	case b.inLine:
+	case l.came.has(b.Serial):
 		l.answer(b, nil, api.Refuse(api.Reason_REASON_NOT_COUNTED, "this ballot was in line for poll %d, but could not be counted: %s", l.ID, l.hindrance))
 	default:
 		l.answer(b, nil, api.Refuse(api.Reason_REASON_TOO_LATE, "poll %d has closed, and this ballot was not counted", l.ID))

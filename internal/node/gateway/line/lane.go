@@ -64,6 +64,8 @@ type lane struct {
 	ballots, queue, copies []*Ballot
 	places                 map[uint32][]*Ballot
 	batches                []*Batch
+	// came has the serials that were ever in line. Their voters may miss an answer, and ask again.
+	came serialSet
 	// waiting counts the ballots in places. Holding counts the live ones, and those
 	// that have arrived in time and are yet to be admitted.
 	waiting, holding int
@@ -156,6 +158,7 @@ func (l *lane) readmit(b *Ballot, timely, isCopy bool) *Ballot {
 func (l *lane) enter(b *Ballot) {
 	behind := slices.ContainsFunc(l.places[b.Serial], (*Ballot).live)
 	b.inLine, b.state = true, second
+	l.came.add(b.Serial)
 	l.holding++
 	switch {
 	case behind:

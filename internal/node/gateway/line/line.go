@@ -48,6 +48,8 @@ type Poll struct {
 	Members, Threshold int
 	Closes, SealsBy    time.Time
 	MaxWeight          uint64
+	// KeptUntil is how long the ledger must answer for its ballots.
+	KeptUntil time.Time
 }
 
 // Lines is the lanes of one gateway, one for each poll. It is not safe for concurrent use.

@@ -411,3 +411,14 @@ func TestSerialsThatMembersHaveNoRoomForGoAlone(t *testing.T) {
 	b.Signed(b.now, batch, 1, refusal(api.Reason_REASON_OVERLOADED, 1))
 	b.expect("prepare [1]")
 }
+
+func TestAVoterWhoWasInLineIsNeverTooLate(t *testing.T) {
+	b := newBench(t, Config{Capacity: 10})
+	b.cast(1)
+	b.until(70 * time.Second)
+	b.drain()
+	b.LookedUp(b.now, 1, &evidence.Fates{Ended: true, Sealed: new(api.Sealed)}, nil)
+	b.expect("1 NotCounted", "sealed leaving 1")
+	b.cast(1, 2)
+	b.expect("1 NotCounted", "2 TooLate")
+}
