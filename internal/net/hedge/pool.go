@@ -63,14 +63,25 @@ func New(config Config) *Pool {
 type routeKey struct{}
 
 type route struct {
-	server uint64
-	pinned bool
+	server         uint64
+	pinned, insist bool
 }
 
 // Prefer makes calls with the returned context begin at server n, counted
 // modulo the size of the pool.
 func Prefer(ctx context.Context, n uint64) context.Context {
 	return context.WithValue(ctx, routeKey{}, route{server: n})
+}
+
+// Insist makes calls begin at the server that ctx prefers even if it is suspect. It
+// is for a caller that doubts an answer: the one fit server may be the liar.
+func Insist(ctx context.Context) context.Context {
+	r, preferred := ctx.Value(routeKey{}).(route)
+	if !preferred {
+		return ctx
+	}
+	r.insist = true
+	return context.WithValue(ctx, routeKey{}, r)
 }
 
 // Pin makes calls with the returned context go once to server i and nowhere
@@ -139,7 +150,8 @@ func (p *Pool) server(i int) Server {
 // again", or the request's context ends.
 func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	ctx := request.Context()
-	if r, _ := ctx.Value(routeKey{}).(route); r.pinned {
+	r, _ := ctx.Value(routeKey{}).(route)
+	if r.pinned {
 		return p.send(int(r.server), request.Clone(ctx))
 	}
 	body, err := readAll(request.Body, request.ContentLength)
@@ -154,7 +166,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	// Attempts may outlast this call, after which the request is its caller's again.
 	original, lastErr := request.Clone(ctx), errors.New("no answer")
 	err = Run(ctx, Call[*http.Response]{
-		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter,
+		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
 			return p.attempt(i, original.Clone(ctx), body)
 		},

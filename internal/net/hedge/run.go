@@ -3,6 +3,7 @@ package hedge
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -33,6 +34,8 @@ type Call[T any] struct {
 	// Peers are asked in this order, once Health has sorted it.
 	Peers  []int
 	Health *Health
+	// Insist keeps the first peer first, even if it is suspect.
+	Insist bool
 	// Want is how many answers it should take. Zero means one.
 	Want int
 	// Patience is how long a peer that seems well has before another is asked too.
@@ -60,7 +63,11 @@ func Run[T any](ctx context.Context, call Call[T]) error {
 		suspect: map[int]bool{},
 		answers: make(chan answer[T], len(call.Peers)),
 	}
-	r.race.Enter(r.Health.Sort(r.Peers)...)
+	order := r.Health.Sort(r.Peers)
+	if r.Insist {
+		order = slices.Insert(slices.DeleteFunc(order, func(peer int) bool { return peer == r.Peers[0] }), 0, r.Peers[0])
+	}
+	r.race.Enter(order...)
 	timer := time.NewTimer(silence)
 	defer timer.Stop()
 	for ctx.Err() == nil {

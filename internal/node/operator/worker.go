@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
@@ -39,7 +40,7 @@ func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
 	if task.ToLeader && task.Try == 0 {
 		ctx = w.ledger.AtLeader(ctx)
 	} else {
-		ctx = w.ledger.Elsewhere(ctx, task.Try)
+		ctx = hedge.Insist(w.ledger.Elsewhere(ctx, task.Try))
 	}
 	done := seat.Done{ID: task.ID}
 	switch task.Kind {
