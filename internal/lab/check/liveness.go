@@ -19,6 +19,8 @@ type liveness struct {
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
 	someGateway spans
+	// unaware is when the only replica was cut off. It could not tell that from the silence of all others.
+	unaware spans
 }
 
 func spanOf(fault history.Fault) Span {
@@ -43,6 +45,9 @@ func newLiveness(h *history.History) *liveness {
 	var ledgerFaults []spans
 	for _, replica := range byKind[history.Ledger] {
 		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
+	}
+	if replicas := byKind[history.Ledger]; len(replicas) == 1 {
+		l.unaware = l.struck(replicas[0], workload.Action.Cuts)
 	}
 	l.ledgerWhole = union(ledgerFaults...).complement()
 	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())

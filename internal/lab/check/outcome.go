@@ -92,7 +92,7 @@ func (j *judge) failedIn(p *Poll, t task) {
 	switch {
 	case r.Failure == t.timeout:
 		j.namesTheAbsent(p, t)
-		if j.quorum.within(t.window) == 0 && t.window.length() > failWithin {
+		if union(j.quorum, j.unaware).within(t.window) == 0 && t.window.length() > failWithin {
 			j.violateIn(p, Timeliness, "blames its members for a %s window in which the ledger had no quorum", t.name)
 		}
 	case r.Failure != ledgerUnavailable || j.ledgerWhole.covers(Span{t.window.From - failWithin, t.window.To}):

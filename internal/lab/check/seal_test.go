@@ -219,6 +219,14 @@ func TestTheSealAndItsRefusals(t *testing.T) {
 		{name: "its own gateway says so", rule: Receipts, words: "in line at gateway-1, and that it refused", world: func(w *world) {
 			w.lose(39.9, gateways[0]).Tries[0].Refusal = tooLate
 		}},
+		{name: "a pause is no excuse for that", rule: Receipts, words: "in line at gateway-1, and that it refused", world: func(w *world) {
+			w.lose(39.9, gateways[0]).Tries[0].Refusal = tooLate
+			w.strike(workload.Pause, gateways[:1], 40, 41)
+		}},
+		{name: "nor is an earlier restart", rule: Receipts, words: "in line at gateway-1, and that it refused", world: func(w *world) {
+			w.lose(39.9, gateways[0]).Tries[0].Refusal = tooLate
+			w.strike(workload.Kill, gateways[:1], 38, 39.8)
+		}},
 		{name: "counted, and refused by one gateway", rule: Receipts, words: "also refused as NotCounted by gateway-1", world: func(w *world) {
 			w.casts[0].Tries[0].Refusal = notCounted
 		}},
