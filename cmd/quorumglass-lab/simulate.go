@@ -1,0 +1,82 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quorumglass/quorumglass/internal/lab/sim"
+)
+
+func simulateCommand() *cobra.Command {
+	var first, count uint64
+	var trace bool
+	cmd := &cobra.Command{
+		Use:   "simulate",
+		Short: "Run the whole network under seeded faults, in simulated time",
+		Long: `Run the whole network under seeded faults, in simulated time.
+
+Each seed stands for one schedule of polls, faults and dishonest parties, and always
+plays out in the same way. To see why one fails, run it alone with --trace.`,
+		Example: "  quorumglass-lab simulate --count 10000\n  quorumglass-lab simulate --seed 42 --trace",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// Runs keep little and throw away much.
+			defer debug.SetGCPercent(debug.SetGCPercent(1600))
+			sum, began := &simulated{out: cmd.OutOrStdout()}, time.Now()
+			if trace {
+				schedule := sim.Draw(first)
+				fmt.Fprint(sum.out, schedule)
+				sum.add(schedule, sim.Run(schedule, sum.out))
+			} else {
+				sim.Sweep(cmd.Context(), first, count, sum.add)
+			}
+			fmt.Fprintf(sum.out, "%d schedules in %.0f s, of which %d failed\n", sum.schedules, time.Since(began).Seconds(), sum.failed)
+			fmt.Fprintf(sum.out, "%d polls, %d complete and %d cut short; %d receipts; %d valid ballots lost, %d of them owed; %d events\n",
+				sum.polls, sum.complete, sum.cutShort, sum.receipts, sum.lost, sum.lostOwed, sum.events)
+			if sum.failed > 0 {
+				return errDoesNotCount
+			}
+			return cmd.Context().Err()
+		},
+	}
+	cmd.Flags().Uint64Var(&first, "seed", 1, "the first seed")
+	cmd.Flags().Uint64Var(&count, "count", 1000, "how many seeds")
+	cmd.Flags().BoolVar(&trace, "trace", false, "run one seed, and print all that happens")
+	cmd.MarkFlagsMutuallyExclusive("count", "trace")
+	return cmd
+}
+
+// simulated adds up results, and prints those that fail.
+type simulated struct {
+	out io.Writer
+
+	schedules, failed, events int
+	polls, complete, cutShort int
+	receipts, lost, lostOwed  int
+}
+
+func (s *simulated) add(schedule *sim.Schedule, result sim.Result) {
+	s.schedules++
+	s.events += result.Events
+	for _, p := range result.Polls {
+		s.polls++
+		s.receipts, s.lost, s.lostOwed = s.receipts+len(p.Acknowledged), s.lost+p.Lost, s.lostOwed+p.LostOwed
+		if p.Complete() {
+			s.complete++
+		}
+		if p.Record != nil && p.Record.CutShort {
+			s.cutShort++
+		}
+	}
+	if len(result.Violations) > 0 {
+		s.failed++
+		fmt.Fprint(s.out, schedule)
+	}
+	for _, violation := range result.Violations {
+		fmt.Fprintf(s.out, "  FAIL %d: %s\n", schedule.Seed, violation)
+	}
+}

@@ -1,0 +1,102 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// cosignPatience is how long a call waits for its leaves to be signed.
+const cosignPatience = 5 * time.Second
+
+func (r *replica) startCosigning() {
+	signature := func(replica int, head cosign.Head) []byte { return append(head.Hash[:8], byte(replica)) }
+	r.cosigner = cosign.New(cosign.Config{
+		Self: r.index, Replicas: len(r.w.replicas), Signers: r.w.genesis.Signers,
+		Sign: func(head cosign.Head) []byte { return signature(r.index, head) },
+		Verify: func(replica int, head cosign.Head, got []byte) bool {
+			return bytes.Equal(got, signature(replica, head))
+		},
+		Extends: func(earlier, _ cosign.Head) bool { return r.ledger.roots[earlier.N] == earlier.Hash },
+	}, r.disk.floor)
+}
+
+// mark holds a head back while the replica is at the gate.
+func (r *replica) mark(head cosign.Head) {
+	r.heldMark = &head
+	r.cosign()
+}
+
+func (r *replica) cosign() {
+	if r.heldMark != nil && r.open() {
+		r.cosigner.Mark(*r.heldMark)
+		r.heldMark = nil
+	}
+	out := r.cosigner.Output()
+	if out.Floor != nil {
+		r.sync(func() {
+			r.disk.floor = *out.Floor
+			r.cosigner.Synced()
+			r.cosign()
+		})
+	}
+	if out.Message != nil {
+		r.tellAll(func(peer *replica) {
+			peer.cosigner.Receive(r.index, *out.Message)
+			peer.cosign()
+		})
+	}
+	for _, fault := range out.Faults {
+		r.w.stop("%s finds fault with replica %d: %v", r.name, fault.From+1, fault.Err)
+	}
+	latest, _ := r.cosigner.Latest()
+	if uint64(latest.Head.N) <= r.cosigned {
+		return
+	}
+	r.cosigned = uint64(latest.Head.N)
+	r.w.observe(r)
+	r.provers = slices.DeleteFunc(r.provers, func(waiting func() bool) bool { return !waiting() })
+	r.notify()
+	r.draw()
+}
+
+// prove replies once Q replicas have signed for some leaves.
+func prove[T any](r *replica, leaves []uint64, answer T, reply func(T, error)) {
+	waiting := func() bool {
+		if len(leaves) > 0 && slices.Max(leaves) >= r.cosigned {
+			return true
+		}
+		reply(answer, nil)
+		return false
+	}
+	if waiting() {
+		var none T
+		r.provers = append(r.provers, waiting)
+		r.after(cosignPatience, func() { reply(none, errUnavailable) })
+	}
+}
+
+// draw has the leader propose a beacon for each cosigned request, once its peers' parts could have come.
+func (r *replica) draw() {
+	if r.drawing || !r.leads() {
+		return
+	}
+	draw := new(rulespb.Draw)
+	for _, job := range r.ledger.rules.AwaitingBeacon() {
+		if job.Leaves[0] < r.cosigned {
+			draw.Entries = append(draw.Entries, &rulespb.Draw_Entry{Job: job.Id, Beacon: &api.Beacon{Signature: hashOf("beacon", r.w.Seed, job.Id)}})
+		}
+	}
+	if draw.Entries == nil {
+		return
+	}
+	r.drawing = true
+	r.after(r.w.oneWay(), func() {
+		r.propose(&rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}}, func(rules.Result) { r.drawing = false })
+	})
+}

@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// This file and lane.go follow package gateway, and have its times.
+const heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
+
+type gateway struct {
+	*process
+	key   []byte
+	pool  *pool
+	lines *line.Lines
+	alarm alarm
+
+	clockSet bool
+	unset    []func() // what waits for that
+	polls    []*heldPoll
+	turn     int
+	// streams has each operator's process, if it has dialled in.
+	streams []*member
+	// unsent has the releases that are to go to each replica.
+	unsent [][]*api.KeepHoldsRequest_Released
+	// hoard has the ballots that a dishonest gateway may use again.
+	hoard []*vote
+}
+
+// A heldPoll is one that a gateway has fetched, or is fetching.
+type heldPoll struct {
+	id      uint64
+	record  *api.Job // nil until it is fetched
+	since   time.Time
+	early   []time.Time
+	waiting []func(error)
+	release *api.Release
+	ended   bool
+}
+
+func bootGateway(p *process) {
+	w := p.w
+	g := &gateway{
+		process: p, key: public(w.gatewayKeys[p.index]), pool: newPool(p, true),
+		lines:   line.New(line.Config{Capacity: w.Line, Workers: 1}),
+		streams: make([]*member, len(w.members)), unsent: make([][]*api.KeepHoldsRequest_Released, len(w.replicas)),
+	}
+	w.gateways[p.index] = g
+	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}
+	g.trackLedger()
+	g.keepHolds()
+	g.every(heartbeat, g.keepHolds)
+	g.every(checkEvery, func() {
+		g.pool.checkOutage()
+		g.pool.checkNext()
+		g.step(func(now time.Time) {
+			g.lines.Starved(now, g.starved)
+			g.lines.Tick(now)
+		})
+	})
+	g.pool.watch(nil, g.hear, func([]seat.News) {})
+	g.beginToCheat()
+}
+
+func (g *gateway) step(event func(now time.Time)) {
+	event(g.w.time())
+	for _, action := range g.lines.Actions() {
+		g.start(action)
+	}
+	g.alarm.setAt(g.lines.Wake())
+}
+
+func (g *gateway) trackLedger() {
+	g.pool.status(func(serving bool) {
+		if !serving {
+			g.after(checkEvery, g.trackLedger)
+			return
+		}
+		unset := g.unset
+		g.clockSet, g.unset = true, nil
+		for _, do := range unset {
+			do()
+		}
+		g.after(heartbeat, g.trackLedger)
+	})
+}
+
+func (g *gateway) keepHolds() {
+	for replica := range g.unsent {
+		g.callHolds(replica)
+	}
+}
+
+func (g *gateway) callHolds(to int) {
+	released := g.unsent[to]
+	g.unsent[to] = nil
+	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, reply) }
+	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
+		for _, id := range awaited {
+			if p := g.seek(id); p.release != nil {
+				g.queue(to, p)
+			}
+		}
+	})
+}
+
+func (g *gateway) queue(replica int, p *heldPoll) {
+	g.unsent[replica] = append(g.unsent[replica], &api.KeepHoldsRequest_Released{Job: p.id, Release: p.release})
+}
+
+func (g *gateway) release(p *heldPoll, turnedAway uint32) {
+	if p.ended || p.release != nil || g.does(HoldsForEver) {
+		return
+	}
+	g.tracef("releases job %d", p.id)
+	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, p.since)
+	for replica := range g.unsent {
+		g.queue(replica, p)
+	}
+	g.keepHolds()
+}
+
+func (g *gateway) poll(id uint64) *heldPoll {
+	if at := slices.IndexFunc(g.polls, func(p *heldPoll) bool { return p.id == id }); at >= 0 {
+		return g.polls[at]
+	}
+	return nil
+}
+
+func (g *gateway) seek(id uint64) *heldPoll {
+	if p := g.poll(id); p != nil {
+		return p
+	}
+	p := &heldPoll{id: id}
+	g.polls = append(g.polls, p)
+	g.turn++
+	if first := g.turn; g.clockSet {
+		g.fetch(p, first)
+	} else {
+		g.unset = append(g.unset, func() { g.fetch(p, first) })
+	}
+	return p
+}
+
+func (g *gateway) fetch(p *heldPoll, first int) {
+	keyed := func(r *replica, reply func(*api.Job, error)) {
+		getJob(p.id, api.Stage_STAGE_VOTING)(r, func(news seat.News, err error) {
+			if err == nil && news.Proved.Keyed == nil {
+				err = api.Refuse(api.Reason_REASON_TOO_EARLY, "the poll has no key")
+			}
+			reply(news.Proved, err)
+		})
+	}
+	askBy(g.pool, route{first: first, agreeing: g.w.genesis.Attesters()}, keyed, func(record *api.Job, err error) {
+		if err == nil {
+			g.step(func(now time.Time) { g.open(now, p, record) })
+		} else {
+			g.tracef("cannot fetch job %d: %v", p.id, err)
+			g.polls = slices.DeleteFunc(g.polls, func(other *heldPoll) bool { return other == p })
+		}
+		for _, fetched := range p.waiting {
+			fetched(err)
+		}
+	})
+}
+
+func (g *gateway) open(now time.Time, p *heldPoll, record *api.Job) {
+	g.tracef("opens job %d", p.id)
+	p.record, p.since = record, now
+	spec := record.Spec()
+	g.lines.Open(now, line.Poll{
+		ID: p.id, Members: int(spec.Committee), Threshold: int(spec.Threshold),
+		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)), MaxWeight: spec.MaxWeight,
+		KeptUntil: time.UnixMilli(cmp.Or(record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.w.genesis.Retention()),
+	}, p.early)
+	for operator, m := range g.streams {
+		if number := record.MemberNumber(g.w.operators[operator]); number > 0 {
+			g.lines.Member(now, p.id, number, m != nil)
+		}
+	}
+	if record.Stage > api.Stage_STAGE_VOTING {
+		g.hearOfEnd(now, p, record)
+	}
+}
+
+func (g *gateway) hear(news seat.News) {
+	switch job, p := news.Heard, g.poll(news.Heard.Id); {
+	case job.Stage == api.Stage_STAGE_VOTING:
+		g.seek(job.Id)
+	case job.Stage > api.Stage_STAGE_VOTING && p != nil && p.record != nil:
+		g.step(func(now time.Time) { g.hearOfEnd(now, p, job) })
+	}
+}
+
+func (g *gateway) hearOfEnd(now time.Time, p *heldPoll, record *api.Job) {
+	p.ended = true
+	g.lines.Ended(now, p.id, g.cutOff(p, record.Sealed))
+}
+
+func (g *gateway) cutOff(p *heldPoll, sealed *api.Sealed) bool {
+	holds := sealed.GetHolds()
+	return g.index < len(holds) && holds[g.index].Release == nil && p.since.UnixMilli() < p.record.Spec().ClosesMs
+}
+
+// accept takes a member's stream.
+func (g *gateway) accept(m *member) {
+	g.setStream(m.index, m)
+	g.mourn(m.process, func() {
+		if g.streams[m.index] == m {
+			g.setStream(m.index, nil)
+		}
+	})
+}
+
+func (g *gateway) setStream(operator int, m *member) {
+	g.streams[operator] = m
+	g.step(func(now time.Time) {
+		for _, p := range g.polls {
+			if number := p.record.MemberNumber(g.w.operators[operator]); number > 0 {
+				g.lines.Member(now, p.id, number, m != nil)
+			}
+		}
+	})
+}

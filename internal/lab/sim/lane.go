@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// A place is what a gateway keeps with a ballot in line.
+type place struct {
+	*vote
+	replies []func(*api.LogProof, error)
+}
+
+func placeOf(b *line.Ballot) *place { return b.Tag.(*place) }
+
+func (g *gateway) cast(v *vote, isCopy bool, inLine func(), reply func(*api.LogProof, error)) {
+	if v.kind == plan.Garbage {
+		reply(nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is no ballot"))
+		return
+	}
+	p, arrived := g.seek(v.poll.job), g.w.time()
+	admit := func(timely bool) {
+		g.after(costPerBallot/4, func() {
+			g.step(func(now time.Time) { g.admit(now, timely, v, isCopy, inLine, reply) })
+		})
+	}
+	if p.record != nil {
+		g.step(func(now time.Time) { admit(g.lines.Arrive(now, p.id)) })
+		return
+	}
+	p.early = append(p.early, arrived)
+	p.waiting = append(p.waiting, func(err error) {
+		if err != nil {
+			reply(nil, err)
+			return
+		}
+		admit(arrived.Before(time.UnixMilli(p.record.Spec().ClosesMs)))
+	})
+}
+
+func (g *gateway) admit(now time.Time, timely bool, v *vote, isCopy bool, inLine func(), reply func(*api.LogProof, error)) {
+	if v.kind == plan.Forged || v.kind == plan.Ineligible {
+		g.lines.Reject(now, v.poll.job, timely)
+		reply(nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass or the signature does not hold"))
+		return
+	}
+	b, err := g.lines.Admit(now, v.poll.job, timely, &line.Ballot{Serial: v.Serial, Weight: v.Weight, Digest: v.Digest, Copy: isCopy, Tag: &place{vote: v}})
+	if err != nil {
+		reply(nil, err)
+		return
+	}
+	placeOf(b).replies = append(placeOf(b).replies, reply)
+	if b.InLine() {
+		inLine()
+	}
+	if timely {
+		g.cheatOn(v, reply)
+	}
+}
+
+// start carries out what the lines ask for. No answer comes within the call.
+func (g *gateway) start(action line.Action) {
+	switch a := action.(type) {
+	case line.Prepare:
+		g.prepare(a.Batch)
+	case line.Ask:
+		g.certify(a.Batch.Poll, a.Member, len(a.Batch.Ballots), func(err error) {
+			g.step(func(now time.Time) { g.lines.Signed(now, a.Batch, a.Member, err) })
+		})
+	case line.Submit:
+		g.submit(a)
+	case line.LookUp:
+		ask(g.pool, int(a.Poll)+a.Try, getFates(a.Poll, a.Serials), func(fates *evidence.Fates, err error) {
+			g.step(func(now time.Time) { g.lines.LookedUp(now, a.Poll, fates, err) })
+		})
+	case line.Answer:
+		for _, reply := range placeOf(a.Ballot).replies {
+			reply(a.Proof, a.Err)
+		}
+		g.w.checkAnswer(g, a)
+	case line.Release:
+		g.release(g.poll(a.Poll), a.TurnedAway)
+	case line.Sealed:
+		if g.cutOff(g.poll(a.Poll), a.Seal) {
+			g.countLine(a, 0)
+		}
+	}
+}
+
+func (g *gateway) prepare(b *line.Batch) {
+	verdicts := make([]error, len(b.Ballots))
+	for i, ballot := range b.Ballots {
+		if placeOf(ballot).kind == plan.Illegal {
+			verdicts[i] = api.Refuse(api.Reason_REASON_BAD_PROOF, "the proof does not hold")
+		}
+	}
+	g.compute(time.Duration(len(b.Ballots))*costPerBallot, func() {
+		g.step(func(now time.Time) { g.lines.Prepared(now, b, verdicts) })
+	})
+}
+
+// certify sends so many ballots over a member's stream.
+func (g *gateway) certify(job uint64, number, ballots int, done func(error)) {
+	key := g.poll(job).record.Drawn.Committee[number-1].Operator
+	m := g.streams[slices.IndexFunc(g.w.operators, func(other []byte) bool { return bytes.Equal(other, key) })]
+	if m == nil {
+		g.after(0, func() { done(errBroken) })
+		return
+	}
+	sign := func(reply func(struct{}, error)) {
+		if m.dead {
+			reply(struct{}{}, errBroken)
+			return
+		}
+		m.certify(job, ballots, func(err error) { reply(struct{}{}, err) })
+	}
+	call(g.process, m.machine, sign, func(_ struct{}, err error) {
+		if err != nil {
+			g.tracef("has no signature from %s: %v", m.name, err)
+		}
+		done(err)
+	})
+}
+
+func (g *gateway) submit(a line.Submit) {
+	var votes []*vote
+	for _, b := range a.Batch.Ballots {
+		votes = append(votes, placeOf(b).vote)
+	}
+	batch := newBatch(votes, a.Signers)
+	for _, b := range a.Clashing {
+		batch.Clashing = append(batch.Clashing, placeOf(b).ciphertext)
+	}
+	first := a.Try
+	if first == 0 {
+		first = g.pool.home
+	}
+	g.tracef("submits %d ballots of job %d with %d attached, try %d", len(votes), batch.Job, len(batch.Clashing), a.Try)
+	ask(g.pool, first, submitBatch(batch), func(fates *evidence.Fates, err error) {
+		if err != nil {
+			g.tracef("has a batch of job %d refused: %v", batch.Job, err)
+		}
+		g.step(func(now time.Time) { g.lines.Submitted(now, a.Batch, fates, err) })
+	})
+}
+
+func (g *gateway) countLine(a line.Sealed, try int) {
+	write := g.w.newWrite(g.key, &api.Write{Action: &api.Write_CountLine{CountLine: &api.CountLine{Job: a.Poll, Ballots: a.Left}}})
+	ask(g.pool, try, submit(write), func(_ *api.Outcome, err error) {
+		if err != nil && try+1 < len(g.w.replicas) {
+			g.countLine(a, try+1)
+		}
+	})
+}

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// Every limit on time is here, where no busy machine can break it and none excuse it.
+
+var sizes = [][2]int{{1, 1}, {2, 3}, {3, 5}, {4, 5}, {5, 7}}
+
+// A limit is in seconds, and round trips on top.
+type limit struct {
+	what           string
+	seconds, trips float64
+	of             func(*check.Poll) float64
+}
+
+func keyWait(p *check.Poll) float64   { return p.Opened.At - p.Requested }
+func sealWait(p *check.Poll) float64  { return *p.Record.Sealed - p.Closes }
+func tallyWait(p *check.Poll) float64 { return p.Tally.At - p.Closes }
+
+// receiptWait returns the longest wait for a receipt, not counting the time before from.
+func receiptWait(from float64) func(*check.Poll) float64 {
+	return func(p *check.Poll) (longest float64) {
+		for _, cast := range p.Acknowledged {
+			longest = max(longest, cast.Answered-max(cast.Sent, from))
+		}
+		return longest
+	}
+}
+
+// holdTo runs a few schedules at each size and distance. Every poll must be complete, and within the limits.
+func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*Schedule), limits ...limit) (unavailable int) {
+	t.Helper()
+	for _, roundTrip := range []float64{0, 0.08} {
+		worst := make([]float64, len(limits))
+		for seed := range uint64(3 * len(sizes)) {
+			size := sizes[int(seed)%len(sizes)]
+			s := Quiet(seed, size[0], size[1], 1000*roundTrip, voters)
+			change(s)
+			result := passes(t, s)
+			unavailable += result.Unavailable
+			for _, p := range result.Polls {
+				if !p.Complete() || p.Record.CutShort {
+					t.Fatalf("%vpoll %d ended as %+v", s, p.Index, p.Record)
+				}
+				for i, l := range limits {
+					worst[i] = max(worst[i], l.of(p))
+				}
+			}
+		}
+		for i, l := range limits {
+			most := l.seconds + l.trips*roundTrip
+			report := fmt.Sprintf("at %v ms, %s took up to %.3f s, and may take %.3f s", 1000*roundTrip, l.what, worst[i], most)
+			if worst[i] >= most {
+				t.Error(report)
+			} else {
+				t.Log(report)
+			}
+		}
+	}
+	return unavailable
+}
+
+func TestLimitsWithNobodyInLine(t *testing.T) {
+	// The poll closes long after the one voter has a receipt.
+	alone := func(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Opening }
+	early := func(of func(*check.Poll) float64) func(*check.Poll) float64 {
+		return func(p *check.Poll) float64 {
+			if p.Acknowledged[0].Answered > p.Closes {
+				return 0
+			}
+			return of(p)
+		}
+	}
+	unavailable := holdTo(t, sizes, 1, alone,
+		limit{"a key", 0.2, 12, keyWait},
+		limit{"a receipt", 0.03, 5.5, receiptWait(0)},
+		limit{"the seal", 0.05, 0, early(sealWait)},
+		limit{"the tally", 0.08, 9, early(tallyWait)},
+	)
+	if unavailable > 0 {
+		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
+	}
+}
+
+func surge(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Surge }
+
+func TestLimitsInASurge(t *testing.T) {
+	unavailable := holdTo(t, sizes, 300, surge,
+		limit{"a receipt", 0.3, 5.5, receiptWait(0)},
+		limit{"the seal", 0.1, 5, sealWait},
+		limit{"the tally", 0.15, 13.5, tallyWait},
+	)
+	if unavailable > 0 {
+		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
+	}
+}
+
+func with(faults ...Fault) func(*Schedule) { return func(s *Schedule) { s.Faults = faults } }
+
+func TestLimitsAfterALeadersDeath(t *testing.T) {
+	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: Kill, Whom: Leader, Count: 1}), limit{"a receipt past a killed leader", 0.4, 8, receiptWait(0)})
+	holdTo(t, sizes[1:], 40, with(Fault{At: 3, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a receipt past a silent leader", 1.2, 9, receiptWait(0)})
+	holdTo(t, sizes[1:], 40, with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a tally past a silent leader", 1.2, 23, tallyWait})
+}
+
+// As in the runbook's test, three of seven disks are lost, and one replica is late.
+func TestLimitsAfterATotalOutage(t *testing.T) {
+	const from, back = 4, 8
+	outage := with(
+		Fault{At: from, For: back - from, Do: PowerCut, Whom: Replicas, Count: 1},
+		Fault{At: from, For: back - from - 1, Do: Wipe, Whom: Replicas, Count: 3},
+		Fault{At: from, For: back - from - 1, Do: PowerCut, Whom: Replicas, Count: 3},
+	)
+	holdTo(t, sizes[4:], 40, outage,
+		limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(back)},
+		limit{"the tally, from that return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - back }},
+	)
+}
+
+// As in the runbook's test, every node restarts in turn while polls start and close.
+func TestLimitsInARollingRestart(t *testing.T) {
+	rolling := func(s *Schedule) {
+		const pace = 0.9
+		network, group := s.Workload.Network, &s.Workload.Polls[0]
+		for _, kind := range []Fault{{Whom: Gateways, Count: network.Gateways}, {Whom: Members, Count: network.Operators}, {Whom: Replicas, Count: network.Ledgers}} {
+			for i := range kind.Count {
+				s.Faults = append(s.Faults, Fault{At: 2 + pace*float64(len(s.Faults)), For: 0.1, Do: Kill, Whom: kind.Whom, Count: 1, Number: i + 1})
+			}
+		}
+		polls := make([]workload.Group, len(s.Faults))
+		for i := range polls {
+			polls[i] = *group
+			polls[i].Requested, polls[i].Closes = workload.Range{pace * float64(i), pace * float64(i+1)}, workload.Range{6 + pace*float64(i), 6 + pace*float64(i+1)}
+		}
+		s.Workload.Polls = polls
+	}
+	holdTo(t, sizes[4:], 6, rolling,
+		limit{"a key", 0.4, 20, keyWait},
+		limit{"a receipt", 0.5, 9, receiptWait(0)},
+		limit{"the tally", 0.4, 20, tallyWait},
+	)
+}

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// This file follows package operator.
+
+// A member is one process of an operator. It never loses its keys, and its epoch never ends.
+type member struct {
+	*process
+	key   []byte
+	pool  *pool
+	seats []*seating
+	links []link // by gateway
+}
+
+// A seating drives one seat.
+type seating struct {
+	*member
+	job      uint64
+	core     *seat.Seat
+	alarm    alarm
+	running  map[int]func() // cancels each task's call
+	prepared bool
+}
+
+func bootMember(p *process) {
+	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways))}
+	p.w.members[p.index] = m
+	m.pool.status(func(bool) {})
+	m.pool.watch(m.key, func(news seat.News) { m.seatOn(news.Heard.Id).step(news) }, m.noteMissed)
+	m.after(p.w.between(0, beat), func() { m.every(beat, m.tendLinks) })
+}
+
+// noteMissed tells the seats of the polls that a new stream does not show, which may have ended.
+func (m *member) noteMissed(shown []seat.News) {
+	for _, s := range m.seats {
+		if !slices.ContainsFunc(shown, func(news seat.News) bool { return news.Heard.Id == s.job }) {
+			s.step(seat.News{Missed: true})
+		}
+	}
+}
+
+func (m *member) find(job uint64) *seating {
+	if at := slices.IndexFunc(m.seats, func(s *seating) bool { return s.job == job && !s.core.Over() }); at >= 0 {
+		return m.seats[at]
+	}
+	return nil
+}
+
+func (m *member) seatOn(job uint64) *seating {
+	if s := m.find(job); s != nil {
+		return s
+	}
+	s := &seating{member: m, job: job, running: map[int]func(){}}
+	s.core = seat.New(seat.Config{
+		Operator: m.key, Secrets: func(*api.Job) seat.Secrets { return seat.Secrets{Key: true} },
+		RoundTrip:  func() time.Duration { return m.pool.roundTrip },
+		SpareDelay: operator.DefaultSpareDelay, BackupDelay: operator.DefaultBackupDelay,
+		Random: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
+	})
+	s.alarm = alarm{in: m.process, ring: func() { s.step(seat.Tick{}) }}
+	m.seats = append(m.seats, s)
+	return s
+}
+
+func (s *seating) step(event seat.Event) {
+	if s.core.Over() {
+		return
+	}
+	before := s.core.Proved()
+	for _, action := range s.core.Step(event, s.w.time()) {
+		s.start(action)
+	}
+	s.alarm.setAt(s.core.Wake())
+	if before == nil && s.core.Proved() != nil {
+		s.tendLinks()
+	}
+}
+
+func (s *seating) start(a seat.Action) {
+	switch a.Kind {
+	case seat.Cancel:
+		if cancel := s.running[a.ID]; cancel != nil {
+			cancel()
+		}
+		delete(s.running, a.ID)
+	case seat.Check:
+		s.pool.checkNext()
+		if a.ToLeader || len(s.w.replicas) == 1 {
+			s.pool.status(func(bool) {})
+		}
+	default:
+		s.running[a.ID] = func() {}
+		s.perform(a)
+	}
+}
+
+func (s *seating) perform(a seat.Action) {
+	switch a.Kind {
+	case seat.Fetch:
+		perform(s, a, getJob(s.job, a.Stage), func(done *seat.Done, news seat.News) { done.News = news })
+	case seat.AskNeed, seat.AskTurn:
+		perform(s, a, awaitNeed(s.job, a.Stage, a.Member), func(done *seat.Done, need *api.AwaitNeedResponse) { done.Need = need })
+	case seat.Deal:
+		deal := &api.Deal{Job: s.job, Hash: hashOf("dealing", s.w.rand.Uint64())}
+		s.read(a, func() { s.write(a, costToDeal, &api.Write{Action: &api.Write_Deal{Deal: deal}}) })
+	case seat.Anchor:
+		set := &api.SetAnchor{Job: s.job, Hash: hashOf("anchor", s.w.rand.Uint64())}
+		s.read(a, func() { s.write(a, costToAnchor, &api.Write{Action: &api.Write_SetAnchor{SetAnchor: set}}) })
+	case seat.Prepare:
+		s.compute(costToShare, func() {
+			s.prepared = true
+			s.step(seat.Done{ID: a.ID})
+		})
+	case seat.Share:
+		s.share(a)
+	case seat.Publish:
+		counts := must(records.Tally(must(records.Params(profile, a.Job.Spec())), a.Job.Closed, a.Shares))
+		s.write(a, 0, &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: s.job, Counts: counts}}})
+	case seat.Forget:
+		s.w.checkProved(s.name, "erases its secret", a.Job, a.Job.Final != nil)
+		s.after(0, func() { s.step(seat.Done{ID: a.ID}) })
+	default:
+		s.w.stop("%s, which has its keys, is asked to %v", s.name, a.Kind)
+	}
+}
+
+func (s *seating) share(a seat.Action) {
+	s.w.checkProved(s.name, "gives a share", a.Job, a.Job.Closed != nil)
+	give := &api.GiveShare{Job: s.job, Value: zeroShare, ProofHash: hashOf("share", s.w.rand.Uint64())}
+	write := &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}
+	if a.Anchor == nil || !s.prepared {
+		s.read(a, func() { s.write(a, costToAnchor, write) })
+		return
+	}
+	give.AnchorHash, s.prepared = a.Anchor, false
+	s.sync(func() { s.write(a, costToShare, write) })
+}
+
+func (s *seating) routeOf(a seat.Action) route {
+	if a.ToLeader && a.Try == 0 {
+		return route{first: s.pool.leader}
+	}
+	return route{first: s.pool.elsewhere(a.Try), insist: a.Try > 0}
+}
+
+// perform ends a task with a call to the ledger, unless it has been cancelled.
+func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat.Done, T)) {
+	if s.running[a.ID] == nil {
+		return
+	}
+	s.running[a.ID] = askBy(s.pool, s.routeOf(a), serve, func(answer T, err error) {
+		if err != nil {
+			s.tracef("fails to %v for job %d: %v", a.Kind, s.job, err)
+		}
+		done := seat.Done{ID: a.ID, Err: err}
+		fill(&done, answer)
+		s.step(done)
+	})
+}
+
+// read stands in for fetching the committee's keys, or the member's slice.
+func (s *seating) read(a seat.Action, then func()) {
+	s.running[a.ID] = askBy(s.pool, s.routeOf(a), getJob(s.job, a.Job.Stage), func(_ seat.News, err error) {
+		if err != nil {
+			s.step(seat.Done{ID: a.ID, Err: err})
+			return
+		}
+		then()
+	})
+}
+
+func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
+	s.compute(cost, func() {
+		write := s.w.newWrite(s.key, action)
+		if a.Kind == seat.Deal {
+			write.KeyPart = keyPart
+		}
+		s.tracef("sends its %v for job %d, try %d", a.Kind, s.job, a.Try)
+		perform(s, a, submit(write), func(*seat.Done, *api.Outcome) {})
+	})
+}
+
+func (m *member) mayCertify(job uint64) error {
+	if s := m.find(job); s != nil {
+		return s.core.MayCertify(m.w.time())
+	}
+	return api.Refuse(api.Reason_REASON_NOT_FOUND, "this operator knows of no seat on that poll")
+}
+
+func (m *member) certify(job uint64, ballots int, reply func(error)) {
+	if err := m.mayCertify(job); err != nil {
+		reply(err)
+		return
+	}
+	m.compute(time.Duration(ballots)*costPerBallot, func() {
+		m.sync(func() { reply(m.mayCertify(job)) })
+	})
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// A Schedule is all that a run depends on.
+type Schedule struct {
+	Seed uint64
+	// Workload has the network and the polls, whose one question has three options. Its faults are ignored.
+	Workload *workload.Workload
+	Faults   []Fault
+	Lie      Lie
+	// Revoked is the share of voters whose passes the registrar tries to revoke.
+	Revoked float64
+	// Line is the places at each gateway, and Disk the longest that a sync takes.
+	Line int
+	Disk time.Duration
+}
+
+// A Fault strikes up to Count machines, and heals. Its times are in seconds.
+type Fault struct {
+	At, For float64
+	Do      Harm
+	Whom    Target
+	Count   int
+	// Number, if not zero, names the one machine of its kind that is struck.
+	Number int
+}
+
+// A Harm is what a fault does.
+type Harm string
+
+const (
+	Kill     Harm = "kill"
+	PowerCut Harm = "power cut" // loses what was not synced, and closes no connection
+	Wipe     Harm = "wipe"
+	Rollback Harm = "rollback"
+	Pause    Harm = "pause"
+	Cut      Harm = "cut"
+	Split    Harm = "split" // a replica is cut off from its peers, but not from clients
+	Starve   Harm = "starve"
+	SlowLink Harm = "slow link"
+)
+
+// A Target says among which machines a fault picks.
+type Target string
+
+const (
+	Leader       Target = "the leader"
+	Replicas     Target = "replicas"
+	FirstGateway Target = "the first gateway" // of the first poll's voters
+	Gateways     Target = "gateways"
+	Members      Target = "members"
+)
+
+// A Lie is what a schedule's one dishonest party does, if it has one.
+type Lie string
+
+const (
+	HoldsForEver      Lie = "holds for ever"
+	HoldsAnothersPoll Lie = "holds a poll not its own"
+	ReleasesFalsely   Lie = "releases falsely"
+	Replays           Lie = "replays and overlaps certificates"
+	RefusesFalsely    Lie = "refuses falsely"
+	SealsEarly        Lie = "seals early"
+)
+
+// Quiet returns a schedule with one poll of some voters, which closes at 6 s, and no fault.
+func Quiet(seed uint64, signers, replicas int, roundTripMs float64, voters int) *Schedule {
+	return &Schedule{Seed: seed, Line: 1 << 16, Disk: 2 * time.Millisecond, Workload: &workload.Workload{
+		Name: "simulation", Seed: seed, Profile: profile.String(),
+		Network: workload.Network{Ledgers: replicas, Signers: signers, Gateways: 3, Operators: 5, RoundTripMs: roundTripMs},
+		Polls: []workload.Group{{
+			Count: 1, Committee: 5, Threshold: 3, MinBallots: 1,
+			Question:  workload.Question{Kind: workload.Single, Options: options},
+			Requested: workload.Range{0, 0.2}, Closes: workload.Range{6, 6},
+			Windows: workload.Windows{KeyGen: 10, Decrypt: 20},
+			Ballots: workload.Ballots{Largest: voters, Smallest: voters}, Arrival: workload.Even,
+		}},
+	}}
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+// Draw returns the schedule that a seed stands for.
+func Draw(seed uint64) *Schedule {
+	random := rand.New(rand.NewPCG(seed, 1))
+	size := pick(random, [2]int{1, 1}, [2]int{2, 3}, [2]int{2, 3}, [2]int{3, 5}, [2]int{4, 5}, [2]int{5, 7})
+	s := Quiet(seed, size[0], size[1], pick(random, 0.0, 10, 40, 80), pick(random, 2, 6, 12, 24))
+	s.Revoked, s.Disk = pick(random, 0, 0.1, 0.3), pick(random, time.Millisecond, 5*time.Millisecond, 20*time.Millisecond)
+	network, group := &s.Workload.Network, &s.Workload.Polls[0]
+	network.Gateways = pick(random, 1, 2, 3, 3, 4)
+	committee := pick(random, [2]int{2, 3}, [2]int{3, 4}, [2]int{3, 5})
+	group.Threshold, group.Committee, network.Operators = committee[0], committee[1], committee[1]+random.IntN(2)
+	group.Count, group.MinBallots = pick(random, 1, 1, 1, 2), pick(random, 1, 2, 5)
+	group.Closes, group.Windows.Decrypt = workload.Range{6, 6.5}, pick(random, 8.0, 14, 20, 30)
+	group.Arrival = pick(random, workload.Even, workload.Surge, workload.Surge)
+	group.Misbehaving = workload.Misbehaving{Resent: 0.15, Double: pick(random, 0.1, 0.5), Invalid: 0.1, Late: 0.1}
+	if random.IntN(3) == 0 {
+		s.drawLie(random)
+	}
+	// A network survives the loss of a minority of its disks.
+	disks := (network.Ledgers - 1) / 2
+	for range pick(random, 0, 1, 1, 2, 2, 3, 4, 6) {
+		s.Faults = append(s.Faults, drawFault(random, *network, &disks))
+	}
+	return s
+}
+
+func (s *Schedule) drawLie(random *rand.Rand) {
+	network := s.Workload.Network
+	lies := []Lie{HoldsAnothersPoll}
+	if network.Gateways > 1 {
+		lies = append(lies, HoldsForEver, ReleasesFalsely, Replays, Replays)
+	}
+	if network.Ledgers > 1 {
+		lies = append(lies, RefusesFalsely, RefusesFalsely, SealsEarly)
+	}
+	s.Lie = pick(random, lies...)
+	if s.Lie == HoldsForEver {
+		// The checker knows no dishonest gateway, and expects a seal within 4 s. So G is no more.
+		s.Workload.Polls[0].Windows.Decrypt = 8
+	}
+}
+
+func drawFault(random *rand.Rand, network workload.Network, disks *int) Fault {
+	upTo := func(most float64) float64 { return math.Round(1000*most*random.Float64()) / 1000 }
+	f := Fault{
+		At:   pick(random, 5.7+upTo(1), 5.7+upTo(1), 4+upTo(2.5), 2+upTo(4), 6+upTo(4)),
+		For:  0.01 + upTo(pick(random, 0.5, 2, 4, 4, 10)),
+		Do:   pick(random, Kill, Kill, PowerCut, Wipe, Rollback, Pause, Pause, Cut, Cut, Split, Starve, SlowLink),
+		Whom: pick(random, Leader, Replicas, Replicas, FirstGateway, Gateways, Members), Count: 1,
+	}
+	if random.IntN(10) == 0 {
+		f.At, f.For = upTo(1.5), min(f.For, 1.5) // while the key is made
+	}
+	if most := map[Target]int{Replicas: network.Ledgers, Gateways: network.Gateways, Members: network.Operators}[f.Whom]; most > 0 {
+		f.Count = pick(random, 1, 1+random.IntN(most), most)
+	}
+	ofLedger := f.Whom == Leader || f.Whom == Replicas
+	switch losesData := f.Do == Wipe || f.Do == Rollback; {
+	case f.Do == Split && (!ofLedger || network.Ledgers == 1):
+		f.Do = Cut
+	case losesData && ofLedger && *disks == 0:
+		f.Do = PowerCut
+	case losesData && ofLedger:
+		f.Count = min(f.Count, *disks)
+		*disks -= f.Count
+	}
+	return f
+}
+
+func (s *Schedule) String() string {
+	network, group := s.Workload.Network, s.Workload.Polls[0]
+	var text strings.Builder
+	fmt.Fprintf(&text, "seed %d: %d of %d replicas, %d gateways, %d operators, %v ms round trips\n",
+		s.Seed, network.Quorum(), network.Ledgers, network.Gateways, network.Operators, network.RoundTripMs)
+	fmt.Fprintf(&text, "  polls: %d, of %d voters, by %d of %d members, with %v s to decrypt\n",
+		group.Count, group.Ballots.Largest, group.Threshold, group.Committee, group.Windows.Decrypt)
+	if s.Lie != "" {
+		fmt.Fprintf(&text, "  one party %s\n", s.Lie)
+	}
+	for _, f := range s.Faults {
+		fmt.Fprintf(&text, "  at %.3f s for %.3f s: %s, %s (%d)\n", f.At, f.For, f.Do, f.Whom, f.Count)
+	}
+	return text.String()
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// This file follows package ledger's sealer. Releases and lapses have real signatures.
+
+func (r *replica) startSealing() {
+	w := r.w
+	config := holds.Config{Signers: w.genesis.Signers, Alone: len(w.replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
+		return w.seals.Lapse(w.replicaKeys[r.index], uint32(r.index+1), gateway, from, until)
+	}}
+	for _, gateway := range w.genesis.Gateways {
+		config.Gateways = append(config.Gateways, holds.Key(gateway.Key))
+	}
+	r.listener = holds.New(config)
+	r.after(w.between(0, holds.TickEvery), func() {
+		r.every(holds.TickEvery, func() {
+			r.listen()
+			r.tendStreams()
+			r.draw()
+		})
+	})
+}
+
+func (r *replica) listen() {
+	view := holds.View{InTouch: r.serving(), Starved: r.starved, Called: r.called}
+	r.called = false
+	for _, job := range r.ledger.jobs {
+		if job.Stage == api.Stage_STAGE_VOTING {
+			view.Voting = append(view.Voting, job)
+		}
+	}
+	self, lapses := uint32(r.index+1), r.listener.Tick(r.now(), view)
+	r.listener.Told(r.now(), self, lapses)
+	if len(lapses) > 0 {
+		r.tellAll(func(peer *replica) {
+			peer.listener.Told(peer.now(), self, lapses)
+			peer.seal()
+		})
+	}
+	r.seal()
+}
+
+func (r *replica) seal() {
+	if command := r.listener.Seal(r.now(), r.leads()); command != nil {
+		r.propose(&rulespb.Command{Kind: &rulespb.Command_Seal{Seal: command}}, func(rules.Result) {})
+	}
+}
+
+func (r *replica) keepHolds(gateway []byte, released []*api.KeepHoldsRequest_Released, reply func([]uint64, error)) {
+	for _, said := range released {
+		job := r.ledger.rules.Job(said.Job)
+		switch {
+		case job.GetStage() != api.Stage_STAGE_VOTING:
+			continue
+		case records.GatewayIndex(job.Requested.Gateways, gateway) < 0:
+			reply(nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the job's gateways"))
+			return
+		case !r.w.signed(gateway, job, said.Release):
+			reply(nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the gateway did not sign this release"))
+			return
+		}
+		r.listener.Released(job, holds.Key(gateway), said.Release)
+		r.after(0, r.seal)
+	}
+	reply(r.listener.Heard(r.now(), holds.Key(gateway)), nil)
+}
+
+// signed checks a release once for all replicas.
+func (w *world) signed(gateway []byte, job *api.Job, release *api.Release) bool {
+	type claim struct {
+		gateway holds.Key
+		job     uint64
+		release *api.Release
+	}
+	key := claim{holds.Key(gateway), job.Id, release}
+	w.commands.passed[key] = w.commands.passed[key] || w.seals.ReleaseClaim(gateway, job, release).Holds()
+	return w.commands.passed[key]
+}

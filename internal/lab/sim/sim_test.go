@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"context"
+	"flag"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
+
+func TestSchedules(t *testing.T) {
+	count := *schedules
+	if testing.Short() || raceDetector {
+		count /= 20
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var polls, complete, receipts uint64
+	Sweep(ctx, 1, count, func(s *Schedule, result Result) {
+		for _, violation := range result.Violations {
+			t.Errorf("seed %d: %s", s.Seed, violation)
+			stop()
+		}
+		for _, p := range result.Polls {
+			polls, receipts = polls+1, receipts+uint64(len(p.Acknowledged))
+			if p.Complete() {
+				complete++
+			}
+		}
+	})
+	// A network that does nothing breaks few promises.
+	if !t.Failed() && (4*complete < 3*polls || receipts < 8*count) {
+		t.Errorf("only %d of %d polls were complete, with %d receipts", complete, polls, receipts)
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	for seed := range uint64(40) {
+		var traces [2]strings.Builder
+		first, second, untraced := Run(Draw(seed), &traces[0]), Run(Draw(seed), &traces[1]), Run(Draw(seed), nil)
+		if traces[0].Len() == 0 || traces[0].String() != traces[1].String() {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		for _, other := range []Result{second, untraced} {
+			if first.Events != other.Events || !reflect.DeepEqual(first.History, other.History) {
+				t.Errorf("seed %d gave two histories", seed)
+			}
+		}
+	}
+}
+
+// passes runs a schedule that must break no promise.
+func passes(t *testing.T, s *Schedule) Result {
+	t.Helper()
+	result := Run(s, nil)
+	if result.Violations != nil {
+		t.Fatalf("%v%s", s, strings.Join(result.Violations, "\n"))
+	}
+	return result
+}
+
+// It once took its own cut for the silence of every gateway, and sealed the poll on their lines.
+func TestALoneReplicaThatIsCutOffLosesNobody(t *testing.T) {
+	s := Quiet(1, 1, 1, 10, 40)
+	s.Faults = []Fault{{At: 4, For: 4, Do: Cut, Whom: Leader, Count: 1}}
+	if p := passes(t, s).Polls[0]; p.Record.CutShort || p.Lost > 0 {
+		t.Errorf("%d voters were lost; cut short: %v", p.Lost, p.Record.CutShort)
+	}
+}
+
+func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
+	s := Quiet(1, 1, 1, 10, 10)
+	s.Faults = []Fault{{At: 5.9, For: 20, Do: PowerCut, Whom: Gateways, Count: 3}}
+	if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+3 {
+		t.Errorf("it was sealed at %v s", *p.Record.Sealed)
+	}
+}
+
+// A gateway once passed a replica's false Gone on to voters who had come after the close.
+func TestAFalseRefusalReachesNoVoter(t *testing.T) {
+	for seed := range uint64(30) {
+		s := Quiet(seed, 2, 3, 10, 10)
+		s.Lie, s.Workload.Network.Gateways, s.Workload.Polls[0].Misbehaving.Late = RefusesFalsely, 1, 1
+		passes(t, s)
+	}
+}
+
+// The gateway's two tries at a poll once both ended at the liar, when the next replica was down.
+func TestALiarAndADeadReplicaHideNoPoll(t *testing.T) {
+	for seed := range uint64(60) {
+		s := Quiet(seed, 2, 3, 10, 10)
+		s.Lie, s.Workload.Network.Gateways = RefusesFalsely, 1
+		s.Faults = []Fault{{At: 2, For: 3, Do: Kill, Whom: Replicas, Count: 1}, {At: 3, For: 0.1, Do: Kill, Whom: Gateways, Count: 1}}
+		passes(t, s)
+	}
+}

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+)
+
+// A watch follows the jobs' stages, at one replica after another.
+type watch struct {
+	*pool
+	// operator is set for a member, who gets proofs, and only its own jobs.
+	operator []byte
+	handle   func(seat.News)
+	// begun is told what each stream has begun with.
+	begun func([]seat.News)
+
+	seen     map[uint64]api.Stage
+	stream   *stream // nil between two
+	attempts int
+	backoff  time.Duration
+}
+
+// A stream is a watch's stay at one replica.
+type stream struct {
+	*watch
+	peer              int
+	wasSuspect, spoke bool
+	heardAt           time.Duration
+
+	// These are the replica's.
+	sent   map[uint64]api.Stage
+	sentAt time.Duration
+	end    func(struct{}, error)
+}
+
+func (pl *pool) watch(operator []byte, handle func(seat.News), begun func([]seat.News)) {
+	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, seen: map[uint64]api.Stage{}, backoff: leastPause}
+	pl.listeners = append(pl.listeners, wt.healthChanged)
+	wt.connect()
+}
+
+func (wt *watch) healthChanged() bool {
+	switch s := wt.stream; {
+	case s == nil && slices.ContainsFunc(wt.peers, func(s standing) bool { return !s.suspect && s.heard == wt.w.now }):
+		wt.connect()
+	case s != nil && !s.wasSuspect && wt.peers[s.peer].suspect:
+		s.leave()
+	}
+	return true
+}
+
+func (wt *watch) connect() {
+	if wt.stream != nil {
+		return
+	}
+	order := wt.order(wt.home)
+	peer := order[0]
+	if wt.peers[peer].suspect {
+		peer = order[wt.attempts%len(order)]
+	}
+	wt.attempts++
+	s := &stream{watch: wt, peer: peer, wasSuspect: wt.peers[peer].suspect, sent: maps.Clone(wt.seen)}
+	wt.stream, wt.watched = s, peer
+	s.heard()
+	pinned(wt.pool, peer, s.serve, func(struct{}, error) { s.leave() })
+}
+
+func (s *stream) heard() {
+	at := s.w.now
+	s.heardAt = at
+	s.expire(keepalive+keepaliveSlack, func() bool { return s.heardAt == at }, s.leave)
+}
+
+func (s *stream) leave() {
+	if s.stream != s {
+		return
+	}
+	s.stream = nil
+	s.judge(s.peer, false)
+	s.backoff = min(2*s.backoff, longestPause)
+	s.after(s.w.between(s.backoff/2, s.backoff), s.connect)
+}
+
+func (s *stream) receive(updates []seat.News) {
+	if s.stream != s {
+		return
+	}
+	s.heard()
+	s.backoff = leastPause / 2
+	for _, news := range updates {
+		s.seen[news.Heard.Id] = max(s.seen[news.Heard.Id], news.Heard.Stage)
+		s.handle(news)
+	}
+	if !s.spoke {
+		s.spoke = true
+		s.begun(updates)
+	}
+}
+
+func (s *stream) serve(r *replica, end func(struct{}, error)) {
+	r.barrier(func(err error) {
+		if err != nil {
+			end(struct{}{}, err)
+			return
+		}
+		// A member begins afresh, with the jobs that are open.
+		for _, job := range r.ledger.jobs {
+			if s.operator != nil && job.Stage.Final() {
+				s.sent[job.Id] = job.Stage
+			} else if s.operator != nil {
+				delete(s.sent, job.Id)
+			}
+		}
+		s.end, s.sentAt = end, r.w.now-keepalive
+		r.streams = append(r.streams, s)
+		r.notify()
+	})
+}
+
+// notify sends each stream the stages that it has not had, once they can be proved if it wants that.
+func (r *replica) notify() {
+	r.streams = slices.DeleteFunc(r.streams, func(s *stream) bool { return s.dead || s.stream != s })
+	for _, s := range r.streams {
+		var updates []seat.News
+		for _, job := range r.ledger.jobs {
+			news := seat.News{Heard: job}
+			switch {
+			case job.Stage <= s.sent[job.Id]:
+				continue
+			case s.operator == nil:
+			case job.MemberNumber(s.operator) == 0 || slices.Max(job.Leaves) >= r.cosigned:
+				continue
+			default:
+				news.Proved = r.ledger.milestones(job)
+			}
+			s.sent[job.Id], updates = job.Stage, append(updates, news)
+		}
+		if updates != nil || r.w.now-s.sentAt >= keepalive {
+			s.sentAt = r.w.now
+			r.send(s.process, func() { s.receive(updates) })
+		}
+	}
+}
+
+// tendStreams ends the streams of a replica that is out of touch, which would get no news.
+func (r *replica) tendStreams() {
+	if r.status.Refusal != nil && !r.status.Recovering {
+		for _, s := range r.streams {
+			s.end(struct{}{}, errUnavailable)
+		}
+		r.streams = nil
+	}
+	r.notify()
+}
