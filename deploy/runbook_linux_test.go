@@ -38,20 +38,13 @@ const (
 	openForOutage = time.Minute
 )
 
-// How long a poll's ballots take depends on the machine, but not how long all nodes
-// sit idle meanwhile. These limit that, from the request to the last receipt, and
-// the voters' own pauses are 2.5 s of it.
-const (
-	idleUnderLoad = 10 * time.Second
-	idleInOutage  = 8 * time.Second
-)
-
 // spinning is processor time that a replica comes to in its recovery only if it waits in a busy loop.
 const spinning = 6 * time.Second
 
 // TestRunbook founds a network and, while polls are requested, voted on and
 // closed, restarts every node and replaces a replica. Then it recovers from a
 // total outage. No poll may fail, and every ballot must be counted and kept.
+// How long that may take is for the simulation's tests to say.
 func TestRunbook(t *testing.T) {
 	if testing.Short() {
 		t.Skip("this follows the runbook on real processes, in real time")
@@ -77,12 +70,11 @@ func TestRunbook(t *testing.T) {
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
-	straddling, err := p.open(openForOutage, idleInOutage)
+	straddling, err := p.open(openForOutage)
 	check(t, err)
 	check(t, p.vote(straddling, 0, voters/2))
 	s.totalOutage()
 	check(t, p.vote(straddling, voters/2, voters))
-	t.Logf("the outage left %v of idleness to spare", straddling.due-s.idleness.soFar())
 	for _, m := range s.ledgers {
 		if t.Logf("the %s has computed for %v", m, m.computed()); m.computed() > spinning {
 			t.Errorf("the %s was spinning", m)
@@ -171,7 +163,6 @@ type public struct {
 	t        *testing.T
 	ctx      context.Context
 	clock    *clock
-	idleness *idleness
 	client   *client.Client
 	observer *client.Observer
 	key      ed25519.PrivateKey
@@ -193,7 +184,7 @@ func (s *site) newPublic() *public {
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Minute)
 	s.t.Cleanup(cancel)
-	p := &public{t: s.t, ctx: ctx, clock: s.clock, idleness: s.idleness, client: must(client.New(config)), closing: make(chan struct{})}
+	p := &public{t: s.t, ctx: ctx, clock: s.clock, client: must(client.New(config)), closing: make(chan struct{})}
 	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
 	s.t.Cleanup(p.observer.Close)
 	return p
@@ -224,7 +215,7 @@ func (p *public) load() (stop func()) {
 }
 
 func (p *public) run() error {
-	poll, err := p.open(openUnderLoad, idleUnderLoad)
+	poll, err := p.open(openUnderLoad)
 	if err != nil {
 		return err
 	}
@@ -234,15 +225,8 @@ func (p *public) run() error {
 	return p.tally(poll)
 }
 
-// A timedPoll must have all its ballots before the site's idleness has come to due.
-type timedPoll struct {
-	*client.Poll
-	due time.Duration
-}
-
-// open requests a poll that lasts for some time, and whose ballots are due within some idleness.
-func (p *public) open(lasts, within time.Duration) (timedPoll, error) {
-	due := p.idleness.soFar() + within
+// open requests a poll that lasts for some time.
+func (p *public) open(lasts time.Duration) (*client.Poll, error) {
 	id, err := p.client.Request(p.ctx, p.key, &api.JobSpec{
 		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 		Committee:       5,
@@ -257,14 +241,13 @@ func (p *public) open(lasts, within time.Duration) (timedPoll, error) {
 		Fee:             100,
 	})
 	if err != nil {
-		return timedPoll{}, fmt.Errorf("requesting a poll: %w", err)
+		return nil, fmt.Errorf("requesting a poll: %w", err)
 	}
-	poll, err := p.client.Open(p.ctx, id)
-	return timedPoll{poll, due}, err
+	return p.client.Open(p.ctx, id)
 }
 
 // vote gives each serial a power of two as its weight, so that the tally shows each ballot.
-func (p *public) vote(poll timedPoll, from, to uint32) error {
+func (p *public) vote(poll *client.Poll, from, to uint32) error {
 	id := poll.Job.GetId()
 	var casting errgroup.Group
 	for serial := from; serial < to; serial++ {
@@ -273,9 +256,6 @@ func (p *public) vote(poll timedPoll, from, to uint32) error {
 			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
 				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
 			}
-			if late := p.idleness.soFar() - poll.due; late > 0 {
-				return fmt.Errorf("poll %d, serial %d: the nodes sat idle for %v too long before its receipt", id, serial, late)
-			}
 			return nil
 		})
 		p.clock.sleep(voteEvery)
@@ -283,7 +263,7 @@ func (p *public) vote(poll timedPoll, from, to uint32) error {
 	return casting.Wait()
 }
 
-func (p *public) tally(poll timedPoll) error {
+func (p *public) tally(poll *client.Poll) error {
 	id := poll.Job.GetId()
 	result, err := p.observer.Await(p.ctx, id)
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -48,7 +49,6 @@ func find(pattern, text string) string {
 type site struct {
 	t                            *testing.T
 	clock                        *clock
-	idleness                     *idleness
 	binary, dir, subnet          string
 	prepared                     int
 	ledgers, gateways, operators []*machine
@@ -63,7 +63,7 @@ type machine struct {
 func newSite(t *testing.T, operators int) *site {
 	const ledgers, gateways = 7, 2 // as in the runbook's plan
 	s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
-	s.clock, s.idleness = startClock(t), watchIdleness(t)
+	s.clock = startClock(t)
 	for range ledgers {
 		s.ledgers = append(s.ledgers, s.prepare("ledger"))
 	}
@@ -162,7 +162,6 @@ func (m *machine) start() {
 	}
 	m.process.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(0, m.process.Start())
-	m.idleness.include(m.process.Process.Pid)
 }
 
 // stop does as systemd does, and expects a clean exit.
@@ -206,4 +205,11 @@ func (m *machine) awaitReadiness(pattern string) {
 			m.t.Fatalf("the %s says %q, not %q", m, got, pattern)
 		}
 	}
+}
+
+// computed returns the processor time that the node's own code has had since it started.
+func (m *machine) computed() time.Duration {
+	const userTime, unit = 11, 10 * time.Millisecond // the field's place after the name
+	_, fields, _ := strings.Cut(read(fmt.Sprintf("/proc/%d/stat", m.process.Process.Pid)), ") ")
+	return time.Duration(must(strconv.Atoi(strings.Fields(fields)[userTime]))) * unit
 }

@@ -37,8 +37,6 @@ func newKey() ed25519.PrivateKey {
 type cluster struct {
 	*world
 	replicas []*running
-	// witnesses has one for each replica, once witnessStalls has been called.
-	witnesses []*witness
 }
 
 type running struct {

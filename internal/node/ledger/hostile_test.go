@@ -70,9 +70,18 @@ func (s scrambler) value(field protoreflect.FieldDescriptor, zero protoreflect.V
 	}
 }
 
-// try sends a request once, unless the replica stalls meanwhile.
+// untilAvailable makes a call again, as any client would, until it gets another answer than Unavailable.
+func untilAvailable(call func() error) error {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		err := call()
+		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func try[Request, Response any](c *cluster, call func(context.Context, Request) (Response, error), request Request) error {
-	return c.witnesses[0].despiteStalls(func() error {
+	return untilAvailable(func() error {
 		_, err := call(hedge.Pin(c.ctx, 0), request)
 		return err
 	})
@@ -97,7 +106,7 @@ func TestHostileRequestsGetNamedAnswers(t *testing.T) {
 	c.request(c.spec(far))
 	c.accept(c.request(c.spec(far)).cancel(c.treasury))
 	closing.close()
-	c.witnessStalls()
+	c.settle()
 
 	key, junk := members[0].public.Bytes(), make([]byte, 100)
 	s := scrambler{rand.New(rand.NewPCG(1, 2)), [][]byte{

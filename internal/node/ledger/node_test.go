@@ -147,7 +147,7 @@ func TestPresence(t *testing.T) {
 		return must(c.client.GetOperator(c.ctx, &api.GetOperatorRequest{Identity: keyfile.Public(m.key)})).Operator.Away
 	}
 	// Three operators speak to a replica each, from the moment that they are registered.
-	c.witnessStalls()
+	c.settle()
 	beating, stop := context.WithCancel(c.ctx)
 	defer stop()
 	var speakers []*member
@@ -165,10 +165,6 @@ func TestPresence(t *testing.T) {
 	}
 
 	// Nobody can be heard during an outage, and nobody is blamed for that.
-	var stalls []time.Duration
-	for _, w := range c.witnesses {
-		stalls = append(stalls, w.longestStall())
-	}
 	for _, r := range c.replicas {
 		r.stop()
 	}
@@ -176,7 +172,6 @@ func TestPresence(t *testing.T) {
 	for i := range c.replicas {
 		c.start(i)
 	}
-	c.witnesses = c.newWitnesses()
 	eventually(t, "the silent operator is away again", func() bool { return isAway(silent) })
 
 	changes := map[string]int{}
@@ -187,11 +182,8 @@ func TestPresence(t *testing.T) {
 	if got := changesOf(silent); got != 3 {
 		t.Errorf("the log has %d changes of the silent operator's presence, want 3", got)
 	}
-	// An operator is truly unheard if the machine keeps its replica from serving for
-	// the away time, less what news takes: a tenth of it, and up to a second on its way.
 	for i, m := range speakers {
-		stalled := max(stalls[i], c.witnesses[i].longestStall())
-		if got := changesOf(m); got != 0 && stalled < awayAfter-awayAfter/10-time.Second {
+		if got := changesOf(m); got != 0 {
 			t.Errorf("the log has %d changes of presence of an operator that spoke to replica %d", got, i+1)
 		}
 	}
