@@ -68,6 +68,7 @@ before this repository and is not in it.
 
 | Testing | |
 |---|---|
+| [simulation](simulation.md) | the whole network under one seed: what it found, its limits on time, and releasing early |
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
 | [adversary](adversary.md) | attacking the system from the lab |

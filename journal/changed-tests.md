@@ -307,3 +307,31 @@ Nobody who did not write these changes has checked them yet.
 | the trials `dishonest-members` and `dishonest-gateway` | Each has one more gateway, which is killed for its key: members take batches from nobody else |
 | the trial `repair` | It looks for repaired pieces in a copy of the folder, where it asked the member. The audit that follows still reads them from the members |
 | `TestEveryDamageToADataFolderIsMended` | Its first version wiped a second replica of three before the first had caught up, and the ledger rightly stayed shut. It now waits for that |
+
+## Limits on time that moved to the simulation
+
+Nobody but their author has checked these yet. The new limits are in `internal/lab/sim/limits_test.go`, as seconds plus round trips. They are given here
+at 0 ms, as the old ones ran, and they count all time, where the old ones counted only idle time or excused stalls.
+
+| Test of real processes | Old limit, or excuse | It now asserts | New limit, in the simulation |
+|---|---|---|---|
+| `deploy.TestRunbook`, the rolling restart | 10 idle seconds from a request to its last receipt, of which 2.5 s were the voters' pauses | every ballot counted, and the audits | `TestLimitsInARollingRestart`: a key in 0.4 s, any receipt in 0.5 s, the tally in 0.4 s |
+| `deploy.TestRunbook`, the total outage | 8 idle seconds, less the same 2.5 s | the same | `TestLimitsAfterATotalOutage`: any receipt 0.3 s, and the tally 0.8 s, after the last replica's return |
+| `ledger`'s five tests of watches | a stream might end as `Unavailable` only after a stall of 1 s, whatever its cause | the reader resumes, as a client does, and gets the right news. One stream must still last 8 s unbroken, which a resumed one used to get round | `TestLimitsWithNobodyInLine`, `TestLimitsInASurge`: with no fault, no call and no watch ends as `Unavailable` |
+| `ledger.TestHostileRequestsGetNamedAnswers` | a call was repeated, for up to a minute, only after a stall | it is repeated for up to a minute. A request that always makes its handler fail still fails the test | the same |
+| `ledger.TestPresence` | an operator that spoke might be marked away after a stall of 2.6 s | it never is | none: presence is not simulated, so this test is simply stricter |
+
+What a reviewer should weigh:
+
+- The simulation has its own drivers. A needless sleep in a real driver, or a stream that the real hub ends for no reason now and then, no longer fails any of these tests. The lab's workloads still time real processes.
+- The runbook's replacement of a replica at a new address has no counterpart, since the simulation has no addresses.
+- `TestRunbook` keeps its limit on the processor time of a recovering replica, and the clock that paces it. Neither is a limit on speed.
+- The limits were set once, from the first figures. One guess, 0.78 s for a quiet tally at 80 ms, met 0.784 s and became the target of 0.8 s. Nine others were tightened.
+
+## Changes to the checker, after the simulation failed by it
+
+| Change | Why the test was wrong | What is still demanded |
+|---|---|---|
+| A gateway may say `TooLate` of a ballot that it had in line, if its process ended between that try and the answer | the line died with the process, and the next sees only a ballot sent after the close | the voter's own verdict must be `NotCounted`. A pause or an earlier restart excuses nothing (two new cases). A gateway that did not restart was mended instead |
+| A poll may blame its members for a window in which a network's *only* replica was cut off | that replica sees exactly what it would if everybody else were cut off, and then it must blame them | everything, with two replicas or more, and for a lone one that is dead or paused |
+| The simulation logs a replica as restarting again, if a fault strikes the ledger while it is at the gate and under 1 s after some replica returned | the checker opens the gate in no time, and it takes some round trips. One replica of three was back for 115 ms, at 80 ms, when a second died | the checker itself is unchanged. A gate that takes over 1 s is not excused |
