@@ -129,8 +129,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - replica: a leader that was cut off from its peers passed for serving for 2 s. Test: `core.TestAReplicaThatIsCutOffSaysSo`.
 - replica: [one message from a peer](lying-peer.md) could stop a process, hang it, use up the terms, or move time on by a century. Tests: `core.TestNoMessageStopsAReplica` and the rest of `liar_test.go`, `peer.TestItTakesAMajorityToSupersedeAProcess`.
 - replica: [a snapshot](signed-snapshots.md) was taken on its source's word. Test: `TestAPoisonedSnapshotIsRefused`.
-- ledger: a network's only replica, cut off across a close, took that for the silence of every gateway and sealed the poll on their lines. Found by [the simulation](simulation.md), as were the next four. Test: `sim.TestALoneReplicaThatIsCutOffLosesNobody`.
+- ledger: a network's only replica, cut off across a close, took that for the silence of every gateway and sealed the poll on their lines. Found by [the simulation](simulation.md), as were the next four. Tests: `sim.TestALoneReplicaThatIsCutOffLosesNobody`, `gateway.TestALoneReplicaSealsWithEveryGatewayDead`.
 - gateway: one replica's false `Gone` went to voters who had come after the close, whose ballots may have been counted. Test: `sim.TestAFalseRefusalReachesNoVoter`.
-- gateway: with the next replica down, both tries at fetching a poll ended at the same liar, and every voter was given its refusal. Test: `sim.TestALiarAndADeadReplicaHideNoPoll`.
+- gateway: with the next replica down, both tries at fetching a poll ended at the same liar, and every voter was given its refusal. Tests: `gateway.TestOneReplicaCannotDenyAPoll`, `sim.TestALiarAndADeadReplicaHideNoPoll`.
 - operator: after a partition the only replica that a member thought fit could be a liar, every try "elsewhere" went back to it, and the poll failed. Test: `hedge.TestACallerWhoInsistsReachesASuspect`.
 - gateway: a voter who was in line, missed the answer and sent again was told `TooLate`. Test: `line.TestAVoterWhoWasInLineIsNeverTooLate`.

@@ -22,6 +22,7 @@ func (w *world) judge() []*check.Poll {
 		w.audit(p)
 		if job, err := w.replicas[0].ledger.job(p.job); err == nil && job.Sealed != nil {
 			w.checkSeal(p, job)
+			w.checkMark(p, job)
 		}
 	}
 	judgement := check.History(&w.history)
@@ -109,6 +110,26 @@ func (w *world) checkSeal(p *poll, job *api.Job) {
 	}
 	if faultless && job.Closed != nil && job.Stage != api.Stage_STAGE_COMPLETE {
 		w.violate("sealing: with no fault, poll %d ended as %s", p.Index, job.Final.GetFailure().Name())
+	}
+}
+
+// checkMark demands a public sign if a ballot was left in line at two honest gateways that kept their lines.
+func (w *world) checkMark(p *poll, job *api.Job) {
+	for _, cast := range w.history.Casts {
+		if cast.Poll != p.Index || cast.Kind != plan.Valid || cast.Refusal != "NotCounted" || job.Sealed.CutShort {
+			continue
+		}
+		lines := 0
+		for _, g := range w.gateways {
+			since := w.clock.Of(bigBang.Add(g.started))
+			heldIt := func(try history.Try) bool { return try.Gateway == g.name && try.InLine != nil && try.Sent >= since }
+			if g.honest() && slices.ContainsFunc(cast.Tries, heldIt) {
+				lines++
+			}
+		}
+		if lines >= 2 {
+			w.violate("sealing: voter %d of poll %d was left in %d lines, and it is not marked as cut short", cast.Serial, p.Index, lines)
+		}
 	}
 }
 

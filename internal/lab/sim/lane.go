@@ -81,7 +81,7 @@ func (g *gateway) start(action line.Action) {
 		})
 	case line.Answer:
 		for _, reply := range placeOf(a.Ballot).replies {
-			reply(a.Proof, a.Err)
+			reply(g.answer(a))
 		}
 		g.w.checkAnswer(g, a)
 	case line.Release:

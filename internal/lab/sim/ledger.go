@@ -167,15 +167,20 @@ func (l *ledger) fateLeaves(job *api.Job, serials []uint32) (leaves []uint64) {
 	return slices.Compact(leaves)
 }
 
-// fates returns what a proof of some leaves would show. A proof here is only the leaves' numbers.
-func (l *ledger) fates(job *api.Job, leaves []uint64) *evidence.Fates {
+// proofOf returns a proof, which here is only the leaves' numbers.
+func proofOf(leaves ...uint64) *api.LogProof {
 	proof := new(api.LogProof)
 	for _, index := range leaves {
 		proof.Leaves = append(proof.Leaves, &api.LogProof_Leaf{Index: index})
 	}
+	return proof
+}
+
+// fates returns what a proof of some leaves would show.
+func (l *ledger) fates(job *api.Job, leaves []uint64) *evidence.Fates {
 	serials := make([]byte, (job.Spec().MaxVoters+7)/8)
 	copy(serials, l.serials[job.Id])
-	return must(evidence.ReadFates(job.Id, eventsAt(l.leaves, leaves), proof, serials))
+	return must(evidence.ReadFates(job.Id, eventsAt(l.leaves, leaves), proofOf(leaves...), serials))
 }
 
 // newWrite returns a write as a replica would propose it, with no signature.

@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -123,6 +124,20 @@ func (g *gateway) replay(votes []*vote, signers []int, v *vote, reply func(*api.
 			})
 		})
 	}
+}
+
+// answer is what a gateway tells a voter. One that replays gives any leaf that names the ballot, counted or not.
+func (g *gateway) answer(a line.Answer) (*api.LogProof, error) {
+	v := placeOf(a.Ballot).vote
+	if a.Err == nil || !g.does(Replays) {
+		return a.Proof, a.Err
+	}
+	for _, leaf := range v.poll.leaves {
+		if batch := g.w.log[leaf].GetBatch(); batch != nil && holdsBallot(batch, v) {
+			return proofOf(leaf), nil
+		}
+	}
+	return nil, a.Err
 }
 
 var falseReasons = []api.Reason{

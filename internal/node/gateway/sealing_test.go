@@ -13,7 +13,9 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // briefly is long enough for a slow machine to make a key and take a few ballots.
@@ -156,4 +158,30 @@ func TestARevokedPassCostsNobodyElse(t *testing.T) {
 	if report := f.audited(0, 9); report.Revoked != 1 {
 		t.Errorf("the audit counts %d revocations", report.Revoked)
 	}
+}
+
+// Only the members' calls can show a network's one replica that it is not cut off.
+func TestALoneReplicaSealsWithEveryGatewayDead(t *testing.T) {
+	f := openFor(t, briefly, time.Hour)
+	if len(f.network.Ledgers) != 1 {
+		t.Fatal("this is for a network of one replica")
+	}
+	for _, gateway := range f.network.Gateways {
+		gateway.Kill()
+	}
+	ledger := ledgerclient.New(f.network.Genesis, ledgerclient.Options{})
+	defer ledger.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ledger.Watch(ctx, &api.WatchJobsRequest{Ids: []uint64{f.poll.Job.Id}}, func(response *api.WatchJobsResponse) error {
+		for _, update := range response.Updates {
+			if sealed := update.Job.Sealed; sealed != nil {
+				if !seal.AllEnded(sealed.Holds) || !sealed.CutShort {
+					t.Errorf("the seal is %v", sealed)
+				}
+				stop()
+			}
+		}
+		return nil
+	})
 }
