@@ -19,7 +19,7 @@ const noteWindow = time.Hour
 // gateways, and also its second, at which it awaits them no longer.
 func (s *State) close(j *openJob) {
 	last := records.SealsBy(j.record.Spec())
-	if s.step.now < last && !seal.AllEnded(j.holds()) {
+	if s.step.now < last && len(j.record.Requested.Gateways) > 0 {
 		s.edit(j)
 		s.advance(j, api.Stage_STAGE_VOTING, last)
 		return
@@ -42,7 +42,7 @@ func (s *State) planSeal(command *rulespb.Seal, now int64) (plan, error) {
 		j, open := s.open[named.GetJob()]
 		switch {
 		case !open:
-		case now < j.record.Spec().ClosesMs && slices.ContainsFunc(named.Holds, func(hold *api.Hold) bool { return len(hold.GetLapses()) > 0 }):
+		case now < j.record.Spec().ClosesMs:
 			return refuse(api.Reason_REASON_TOO_EARLY, "job %d closes at %s", named.Job, clock(j.record.Spec().ClosesMs))
 		case len(named.Holds) != len(j.record.Requested.Gateways):
 			return refuse(api.Reason_REASON_MALFORMED, "the seal does not have a hold for each gateway of job %d", named.Job)
@@ -71,7 +71,7 @@ func (s *State) endHolds(j *openJob, ended []*api.Hold) {
 		}
 	}
 	switch {
-	case seal.AllEnded(all) && s.step.now >= j.record.Spec().ClosesMs:
+	case seal.AllEnded(all):
 		s.seal(j, all)
 	case news:
 		s.edit(j).Holds = released

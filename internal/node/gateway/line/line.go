@@ -86,8 +86,6 @@ func (ls *Lines) lane(id uint64) *lane {
 // Open starts to hold a poll. Early has the arrival of each ballot that came before
 // the poll was known: those before its close are as if they had gone through Arrive.
 func (ls *Lines) Open(now time.Time, poll Poll, early []time.Time) {
-	// The line closes early, so that its release is in the log by the poll's close.
-	poll.Closes = poll.Closes.Add(-slow)
 	l := newLane(ls, poll)
 	for _, arrived := range early {
 		if arrived.Before(poll.Closes) {

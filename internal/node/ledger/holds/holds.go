@@ -98,17 +98,6 @@ func (p *poll) release(i int) *api.Release {
 	return cmp.Or(p.recorded(i), p.releases[Key(p.record.Requested.Gateways[i].Key)])
 }
 
-// allReleased reports whether every release is here, and some are not yet on record.
-func (p *poll) allReleased() (news bool) {
-	for i := range p.record.Requested.Gateways {
-		if p.release(i) == nil {
-			return false
-		}
-		news = news || p.recorded(i) == nil
-	}
-	return news
-}
-
 func (p *poll) recorded(i int) *api.Release {
 	if p.record.Holds == nil {
 		return nil
@@ -220,7 +209,7 @@ func (l *Listener) Seal(now time.Time, leads bool) *rulespb.Seal {
 	room := maxHolds
 	for _, id := range slices.Sorted(maps.Keys(l.polls)) {
 		p := l.polls[id]
-		if (!p.closed(now) && !p.allReleased()) || room < len(p.record.Requested.Gateways) {
+		if !p.closed(now) || room < len(p.record.Requested.Gateways) {
 			continue
 		}
 		holds, complete := l.holdsOf(now, p)
