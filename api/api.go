@@ -37,6 +37,11 @@ func (s Stage) Final() bool {
 	return s == Stage_STAGE_COMPLETE || s == Stage_STAGE_FAILED
 }
 
+// LackedBallots reports whether a job failed at its seal for having too few.
+func (f Failure) LackedBallots() bool {
+	return f == Failure_FAILURE_TOO_FEW_BALLOTS || f == Failure_FAILURE_COMMITTEE_UNREACHABLE
+}
+
 // Name returns the reason as documents and people write it: "AlreadyVoted".
 func (r Reason) Name() string { return camelCase(r.String()) }
 

@@ -96,6 +96,8 @@ const (
 	Failure_FAILURE_DECRYPTION_TIMEOUT   Failure = 5
 	Failure_FAILURE_CANCELLED            Failure = 6
 	Failure_FAILURE_LEDGER_UNAVAILABLE   Failure = 7
+	// Too few ballots, and too few members within the gateways' reach to take any.
+	Failure_FAILURE_COMMITTEE_UNREACHABLE Failure = 8
 )
 
 // Enum value maps for Failure.
@@ -109,16 +111,18 @@ var (
 		5: "FAILURE_DECRYPTION_TIMEOUT",
 		6: "FAILURE_CANCELLED",
 		7: "FAILURE_LEDGER_UNAVAILABLE",
+		8: "FAILURE_COMMITTEE_UNREACHABLE",
 	}
 	Failure_value = map[string]int32{
-		"FAILURE_UNSPECIFIED":          0,
-		"FAILURE_RANDOMNESS_TIMEOUT":   1,
-		"FAILURE_NOT_ENOUGH_OPERATORS": 2,
-		"FAILURE_KEYGEN_TIMEOUT":       3,
-		"FAILURE_TOO_FEW_BALLOTS":      4,
-		"FAILURE_DECRYPTION_TIMEOUT":   5,
-		"FAILURE_CANCELLED":            6,
-		"FAILURE_LEDGER_UNAVAILABLE":   7,
+		"FAILURE_UNSPECIFIED":           0,
+		"FAILURE_RANDOMNESS_TIMEOUT":    1,
+		"FAILURE_NOT_ENOUGH_OPERATORS":  2,
+		"FAILURE_KEYGEN_TIMEOUT":        3,
+		"FAILURE_TOO_FEW_BALLOTS":       4,
+		"FAILURE_DECRYPTION_TIMEOUT":    5,
+		"FAILURE_CANCELLED":             6,
+		"FAILURE_LEDGER_UNAVAILABLE":    7,
+		"FAILURE_COMMITTEE_UNREACHABLE": 8,
 	}
 )
 
@@ -591,7 +595,9 @@ type JobSpec struct {
 	// Show each voter the options in an order of their own.
 	Shuffle bool `protobuf:"varint,22,opt,name=shuffle,proto3" json:"shuffle,omitempty"`
 	// Leave the poll out of the explorer's list. That does not make it secret.
-	Unlisted      bool `protobuf:"varint,23,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	Unlisted bool `protobuf:"varint,23,opt,name=unlisted,proto3" json:"unlisted,omitempty"`
+	// The request is refused if the network would charge more than this. Zero accepts any charge.
+	MaxCharge     uint64 `protobuf:"varint,50,opt,name=max_charge,json=maxCharge,proto3" json:"max_charge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +791,13 @@ func (x *JobSpec) GetUnlisted() bool {
 		return x.Unlisted
 	}
 	return false
+}
+
+func (x *JobSpec) GetMaxCharge() uint64 {
+	if x != nil {
+		return x.MaxCharge
+	}
+	return 0
 }
 
 // Question is a question as people see it. docs/cryptography.md says what
@@ -1753,8 +1766,10 @@ type Release struct {
 	// Since when it has been running with the poll's key.
 	ServingSinceMs int64  `protobuf:"varint,2,opt,name=serving_since_ms,json=servingSinceMs,proto3" json:"serving_since_ms,omitempty"`
 	Signature      []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Bit m - 1 is set if member m had no stream to it.
+	Unreached     uint32 `protobuf:"varint,50,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Release) Reset() {
@@ -1806,6 +1821,13 @@ func (x *Release) GetSignature() []byte {
 		return x.Signature
 	}
 	return nil
+}
+
+func (x *Release) GetUnreached() uint32 {
+	if x != nil {
+		return x.Unreached
+	}
+	return 0
 }
 
 // Lapse is a replica's word that it listened for a gateway, without a break and
@@ -2604,7 +2626,12 @@ type Event struct {
 	//	*Event_Operator
 	//	*Event_Custody
 	//	*Event_Relieved
+	//	*Event_Amended
+	//	*Event_Edition
+	//	*Event_SetAside
 	Kind isEvent_Kind `protobuf_oneof:"kind"`
+	// What the write behind this leaf was charged, if anything.
+	Charge *Charge `protobuf:"bytes,53,opt,name=charge,proto3" json:"charge,omitempty"`
 	// The writes behind this leaf. docs/formats.md says which kind of leaf has which.
 	Signed        []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2808,6 +2835,40 @@ func (x *Event) GetRelieved() *Relieved {
 	return nil
 }
 
+func (x *Event) GetAmended() *Amendment {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Amended); ok {
+			return x.Amended
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetEdition() *Edition {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_Edition); ok {
+			return x.Edition
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetSetAside() *SetAside {
+	if x != nil {
+		if x, ok := x.Kind.(*Event_SetAside); ok {
+			return x.SetAside
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetCharge() *Charge {
+	if x != nil {
+		return x.Charge
+	}
+	return nil
+}
+
 func (x *Event) GetSigned() []*Signed {
 	if x != nil {
 		return x.Signed
@@ -2888,6 +2949,18 @@ type Event_Relieved struct {
 	Relieved *Relieved `protobuf:"bytes,41,opt,name=relieved,proto3,oneof"`
 }
 
+type Event_Amended struct {
+	Amended *Amendment `protobuf:"bytes,50,opt,name=amended,proto3,oneof"`
+}
+
+type Event_Edition struct {
+	Edition *Edition `protobuf:"bytes,51,opt,name=edition,proto3,oneof"`
+}
+
+type Event_SetAside struct {
+	SetAside *SetAside `protobuf:"bytes,52,opt,name=set_aside,json=setAside,proto3,oneof"`
+}
+
 func (*Event_Requested) isEvent_Kind() {}
 
 func (*Event_Drawn) isEvent_Kind() {}
@@ -2922,6 +2995,235 @@ func (*Event_Custody) isEvent_Kind() {}
 
 func (*Event_Relieved) isEvent_Kind() {}
 
+func (*Event_Amended) isEvent_Kind() {}
+
+func (*Event_Edition) isEvent_Kind() {}
+
+func (*Event_SetAside) isEvent_Kind() {}
+
+// Charge is money that is burnt, and never refunded.
+type Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       []byte                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Charge) Reset() {
+	*x = Charge{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Charge) ProtoMessage() {}
+
+func (x *Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Charge.ProtoReflect.Descriptor instead.
+func (*Charge) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Charge) GetAccount() []byte {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *Charge) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+// Amendment replaces the network's settings, on the word of Q replicas' keepers.
+type Amendment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Amendments are numbered from 1. The genesis has the settings of number 0.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// In JSON, as docs/settings.md lists them.
+	Settings      string                 `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Signatures    []*Amendment_Signature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Amendment) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Amendment) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *Amendment) GetSignatures() []*Amendment_Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// Edition says that all later entries of the log follow another edition of the rules.
+type Edition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edition) Reset() {
+	*x = Edition{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edition) ProtoMessage() {}
+
+func (x *Edition) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edition.ProtoReflect.Descriptor instead.
+func (*Edition) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Edition) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Edition) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// SetAside says that an operator has kept missing its work, and counts as away
+// until some time. With no time, it says that it no longer does.
+type SetAside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Operator      []byte                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAside) Reset() {
+	*x = SetAside{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAside) ProtoMessage() {}
+
+func (x *SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
+func (*SetAside) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SetAside) GetOperator() []byte {
+	if x != nil {
+		return x.Operator
+	}
+	return nil
+}
+
+func (x *SetAside) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
 // Signed is a signed write, less the network's id and what its leaf already says.
 type Signed struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2938,7 +3240,7 @@ type Signed struct {
 
 func (x *Signed) Reset() {
 	*x = Signed{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2950,7 +3252,7 @@ func (x *Signed) String() string {
 func (*Signed) ProtoMessage() {}
 
 func (x *Signed) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[31]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2963,7 +3265,7 @@ func (x *Signed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signed.ProtoReflect.Descriptor instead.
 func (*Signed) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{31}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Signed) GetNonce() []byte {
@@ -3015,7 +3317,7 @@ type Transferred struct {
 
 func (x *Transferred) Reset() {
 	*x = Transferred{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3329,7 @@ func (x *Transferred) String() string {
 func (*Transferred) ProtoMessage() {}
 
 func (x *Transferred) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[32]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3342,7 @@ func (x *Transferred) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transferred.ProtoReflect.Descriptor instead.
 func (*Transferred) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Transferred) GetFrom() []byte {
@@ -3092,13 +3394,24 @@ type Operator struct {
 	KeySigned *Signed `protobuf:"bytes,30,opt,name=key_signed,json=keySigned,proto3" json:"key_signed,omitempty"`
 	// When it registered, or last came back from being away.
 	PresentSinceMs int64 `protobuf:"varint,31,opt,name=present_since_ms,json=presentSinceMs,proto3" json:"present_since_ms,omitempty"`
+	// The seats at which it has missed its work since it last signed a batch, when
+	// the last was counted, and when it last dealt or gave a share.
+	Misses   uint32 `protobuf:"varint,50,opt,name=misses,proto3" json:"misses,omitempty"`
+	MissedMs int64  `protobuf:"varint,51,opt,name=missed_ms,json=missedMs,proto3" json:"missed_ms,omitempty"`
+	WorkedMs int64  `protobuf:"varint,52,opt,name=worked_ms,json=workedMs,proto3" json:"worked_ms,omitempty"`
+	// If set, it counts as away until its first heartbeat after this time.
+	AsideUntilMs int64 `protobuf:"varint,53,opt,name=aside_until_ms,json=asideUntilMs,proto3" json:"aside_until_ms,omitempty"`
+	// A leaver's stake is held until then.
+	StakedUntilMs int64 `protobuf:"varint,54,opt,name=staked_until_ms,json=stakedUntilMs,proto3" json:"staked_until_ms,omitempty"`
+	// When its schedule of free rotations has caught up with those that it has made.
+	RotationsDueMs int64 `protobuf:"varint,55,opt,name=rotations_due_ms,json=rotationsDueMs,proto3" json:"rotations_due_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3423,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[33]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3436,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{33}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Operator) GetIdentity() []byte {
@@ -3217,6 +3530,48 @@ func (x *Operator) GetPresentSinceMs() int64 {
 	return 0
 }
 
+func (x *Operator) GetMisses() uint32 {
+	if x != nil {
+		return x.Misses
+	}
+	return 0
+}
+
+func (x *Operator) GetMissedMs() int64 {
+	if x != nil {
+		return x.MissedMs
+	}
+	return 0
+}
+
+func (x *Operator) GetWorkedMs() int64 {
+	if x != nil {
+		return x.WorkedMs
+	}
+	return 0
+}
+
+func (x *Operator) GetAsideUntilMs() int64 {
+	if x != nil {
+		return x.AsideUntilMs
+	}
+	return 0
+}
+
+func (x *Operator) GetStakedUntilMs() int64 {
+	if x != nil {
+		return x.StakedUntilMs
+	}
+	return 0
+}
+
+func (x *Operator) GetRotationsDueMs() int64 {
+	if x != nil {
+		return x.RotationsDueMs
+	}
+	return 0
+}
+
 // Keeper is an operator that was asked to keep one seat's piece of every batch of a final job.
 type Keeper struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -3232,7 +3587,7 @@ type Keeper struct {
 
 func (x *Keeper) Reset() {
 	*x = Keeper{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3599,7 @@ func (x *Keeper) String() string {
 func (*Keeper) ProtoMessage() {}
 
 func (x *Keeper) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[34]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3612,7 @@ func (x *Keeper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keeper.ProtoReflect.Descriptor instead.
 func (*Keeper) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{34}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Keeper) GetSeat() uint32 {
@@ -3300,7 +3655,7 @@ type Custody struct {
 
 func (x *Custody) Reset() {
 	*x = Custody{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3667,7 @@ func (x *Custody) String() string {
 func (*Custody) ProtoMessage() {}
 
 func (x *Custody) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[35]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3680,7 @@ func (x *Custody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Custody.ProtoReflect.Descriptor instead.
 func (*Custody) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{35}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Custody) GetJob() uint64 {
@@ -3360,7 +3715,7 @@ type Relieved struct {
 
 func (x *Relieved) Reset() {
 	*x = Relieved{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3727,7 @@ func (x *Relieved) String() string {
 func (*Relieved) ProtoMessage() {}
 
 func (x *Relieved) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[36]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3740,7 @@ func (x *Relieved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relieved.ProtoReflect.Descriptor instead.
 func (*Relieved) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{36}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Relieved) GetOperator() []byte {
@@ -3413,7 +3768,7 @@ type LogHead struct {
 
 func (x *LogHead) Reset() {
 	*x = LogHead{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3425,7 +3780,7 @@ func (x *LogHead) String() string {
 func (*LogHead) ProtoMessage() {}
 
 func (x *LogHead) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[37]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3438,7 +3793,7 @@ func (x *LogHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogHead.ProtoReflect.Descriptor instead.
 func (*LogHead) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{37}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LogHead) GetSize() uint64 {
@@ -3467,7 +3822,7 @@ type LogProof struct {
 
 func (x *LogProof) Reset() {
 	*x = LogProof{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3834,7 @@ func (x *LogProof) String() string {
 func (*LogProof) ProtoMessage() {}
 
 func (x *LogProof) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[38]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3847,7 @@ func (x *LogProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof.ProtoReflect.Descriptor instead.
 func (*LogProof) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LogProof) GetCheckpoint() string {
@@ -3524,7 +3879,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +3891,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[39]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +3904,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{39}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Receipt) GetJob() uint64 {
@@ -3591,7 +3946,7 @@ type Registry_Entry struct {
 
 func (x *Registry_Entry) Reset() {
 	*x = Registry_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3958,7 @@ func (x *Registry_Entry) String() string {
 func (*Registry_Entry) ProtoMessage() {}
 
 func (x *Registry_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[40]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3655,7 +4010,7 @@ type Certificate_Entry struct {
 
 func (x *Certificate_Entry) Reset() {
 	*x = Certificate_Entry{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +4022,7 @@ func (x *Certificate_Entry) String() string {
 func (*Certificate_Entry) ProtoMessage() {}
 
 func (x *Certificate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[41]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +4083,7 @@ type Certificate_Signature struct {
 
 func (x *Certificate_Signature) Reset() {
 	*x = Certificate_Signature{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +4095,7 @@ func (x *Certificate_Signature) String() string {
 func (*Certificate_Signature) ProtoMessage() {}
 
 func (x *Certificate_Signature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +4135,7 @@ type Freed_Anchored struct {
 
 func (x *Freed_Anchored) Reset() {
 	*x = Freed_Anchored{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +4147,7 @@ func (x *Freed_Anchored) String() string {
 func (*Freed_Anchored) ProtoMessage() {}
 
 func (x *Freed_Anchored) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[43]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3832,7 +4187,7 @@ type Payment_Payout struct {
 
 func (x *Payment_Payout) Reset() {
 	*x = Payment_Payout{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4199,7 @@ func (x *Payment_Payout) String() string {
 func (*Payment_Payout) ProtoMessage() {}
 
 func (x *Payment_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[44]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,6 +4229,59 @@ func (x *Payment_Payout) GetAmount() uint64 {
 	return 0
 }
 
+type Amendment_Signature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered from 1.
+	Replica       uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment_Signature) Reset() {
+	*x = Amendment_Signature{}
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment_Signature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment_Signature) ProtoMessage() {}
+
+func (x *Amendment_Signature) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_records_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment_Signature.ProtoReflect.Descriptor instead.
+func (*Amendment_Signature) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *Amendment_Signature) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Amendment_Signature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 type LogProof_Leaf struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -3887,7 +4295,7 @@ type LogProof_Leaf struct {
 
 func (x *LogProof_Leaf) Reset() {
 	*x = LogProof_Leaf{}
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4307,7 @@ func (x *LogProof_Leaf) String() string {
 func (*LogProof_Leaf) ProtoMessage() {}
 
 func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_records_proto_msgTypes[45]
+	mi := &file_quorumglass_v1_records_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4320,7 @@ func (x *LogProof_Leaf) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogProof_Leaf.ProtoReflect.Descriptor instead.
 func (*LogProof_Leaf) Descriptor() ([]byte, []int) {
-	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{38, 0}
+	return file_quorumglass_v1_records_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *LogProof_Leaf) GetIndex() uint64 {
@@ -3971,7 +4379,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aGateway\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xee\x05\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\x8d\x06\n" +
 	"\aJobSpec\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x126\n" +
 	"\tquestions\x18\x02 \x03(\v2\x18.quorumglass.v1.QuestionR\tquestions\x12\x1c\n" +
@@ -4000,7 +4408,9 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\torganiser\x18\x14 \x01(\tR\torganiser\x12\x18\n" +
 	"\acontact\x18\x15 \x01(\tR\acontact\x12\x18\n" +
 	"\ashuffle\x18\x16 \x01(\bR\ashuffle\x12\x1a\n" +
-	"\bunlisted\x18\x17 \x01(\bR\bunlisted\"\x9c\x03\n" +
+	"\bunlisted\x18\x17 \x01(\bR\bunlisted\x12\x1d\n" +
+	"\n" +
+	"max_charge\x182 \x01(\x04R\tmaxCharge\"\x9c\x03\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\aoptions\x18\x02 \x03(\tR\aoptions\x12\x10\n" +
@@ -4099,12 +4509,13 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\aserials\x18\x02 \x03(\rR\aserials\"@\n" +
 	"\bEnlarged\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
-	"\troll_size\x18\x02 \x01(\rR\brollSize\"r\n" +
+	"\troll_size\x18\x02 \x01(\rR\brollSize\"\x90\x01\n" +
 	"\aRelease\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\rR\n" +
 	"turnedAway\x12(\n" +
 	"\x10serving_since_ms\x18\x02 \x01(\x03R\x0eservingSinceMs\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"s\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1c\n" +
+	"\tunreached\x182 \x01(\rR\tunreached\"s\n" +
 	"\x05Lapse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
@@ -4167,7 +4578,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06refund\x18\x02 \x01(\x04R\x06refund\x1a:\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
-	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xcf\a\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xa4\t\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x129\n" +
 	"\trequested\x18\x02 \x01(\v2\x19.quorumglass.v1.RequestedH\x00R\trequested\x12-\n" +
@@ -4188,9 +4599,31 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\boperator\x18\n" +
 	" \x01(\v2\x18.quorumglass.v1.OperatorH\x00R\boperator\x123\n" +
 	"\acustody\x18( \x01(\v2\x17.quorumglass.v1.CustodyH\x00R\acustody\x126\n" +
-	"\brelieved\x18) \x01(\v2\x18.quorumglass.v1.RelievedH\x00R\brelieved\x12.\n" +
+	"\brelieved\x18) \x01(\v2\x18.quorumglass.v1.RelievedH\x00R\brelieved\x125\n" +
+	"\aamended\x182 \x01(\v2\x19.quorumglass.v1.AmendmentH\x00R\aamended\x123\n" +
+	"\aedition\x183 \x01(\v2\x17.quorumglass.v1.EditionH\x00R\aedition\x127\n" +
+	"\tset_aside\x184 \x01(\v2\x18.quorumglass.v1.SetAsideH\x00R\bsetAside\x12.\n" +
+	"\x06charge\x185 \x01(\v2\x16.quorumglass.v1.ChargeR\x06charge\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signedB\x06\n" +
-	"\x04kind\"\x8b\x01\n" +
+	"\x04kind\":\n" +
+	"\x06Charge\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xc9\x01\n" +
+	"\tAmendment\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\tR\bsettings\x12C\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2#.quorumglass.v1.Amendment.SignatureR\n" +
+	"signatures\x1aC\n" +
+	"\tSignature\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\":\n" +
+	"\aEdition\x12\x17\n" +
+	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\"A\n" +
+	"\bSetAside\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\fR\boperator\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\"\x8b\x01\n" +
 	"\x06Signed\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -4202,7 +4635,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\fR\x02to\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x19\n" +
-	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xa4\x03\n" +
+	"\bwrite_id\x18\x04 \x01(\fR\awriteId\"\xee\x04\n" +
 	"\bOperator\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\fR\bidentity\x12\x14\n" +
 	"\x05stake\x18\x03 \x01(\x04R\x05stake\x12*\n" +
@@ -4220,7 +4653,13 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\tentrusted\x18) \x01(\x04R\tentrusted\x125\n" +
 	"\n" +
 	"key_signed\x18\x1e \x01(\v2\x16.quorumglass.v1.SignedR\tkeySigned\x12(\n" +
-	"\x10present_since_ms\x18\x1f \x01(\x03R\x0epresentSinceMs\"b\n" +
+	"\x10present_since_ms\x18\x1f \x01(\x03R\x0epresentSinceMs\x12\x16\n" +
+	"\x06misses\x182 \x01(\rR\x06misses\x12\x1b\n" +
+	"\tmissed_ms\x183 \x01(\x03R\bmissedMs\x12\x1b\n" +
+	"\tworked_ms\x184 \x01(\x03R\bworkedMs\x12$\n" +
+	"\x0easide_until_ms\x185 \x01(\x03R\fasideUntilMs\x12&\n" +
+	"\x0fstaked_until_ms\x186 \x01(\x03R\rstakedUntilMs\x12(\n" +
+	"\x10rotations_due_ms\x187 \x01(\x03R\x0erotationsDueMs\"b\n" +
 	"\x06Keeper\x12\x12\n" +
 	"\x04seat\x18\x01 \x01(\rR\x04seat\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12\x12\n" +
@@ -4258,7 +4697,7 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x10STAGE_DECRYPTING\x10\x04\x12\x14\n" +
 	"\x10STAGE_PUBLISHING\x10\x05\x12\x12\n" +
 	"\x0eSTAGE_COMPLETE\x10\x06\x12\x10\n" +
-	"\fSTAGE_FAILED\x10\a*\xf4\x01\n" +
+	"\fSTAGE_FAILED\x10\a*\x97\x02\n" +
 	"\aFailure\x12\x17\n" +
 	"\x13FAILURE_UNSPECIFIED\x10\x00\x12\x1e\n" +
 	"\x1aFAILURE_RANDOMNESS_TIMEOUT\x10\x01\x12 \n" +
@@ -4267,7 +4706,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x17FAILURE_TOO_FEW_BALLOTS\x10\x04\x12\x1e\n" +
 	"\x1aFAILURE_DECRYPTION_TIMEOUT\x10\x05\x12\x15\n" +
 	"\x11FAILURE_CANCELLED\x10\x06\x12\x1e\n" +
-	"\x1aFAILURE_LEDGER_UNAVAILABLE\x10\aB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x1aFAILURE_LEDGER_UNAVAILABLE\x10\a\x12!\n" +
+	"\x1dFAILURE_COMMITTEE_UNREACHABLE\x10\bB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_records_proto_rawDescOnce sync.Once
@@ -4282,7 +4722,7 @@ func file_quorumglass_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_quorumglass_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_quorumglass_v1_records_proto_goTypes = []any{
 	(Stage)(0),                    // 0: quorumglass.v1.Stage
 	(Failure)(0),                  // 1: quorumglass.v1.Failure
@@ -4318,21 +4758,26 @@ var file_quorumglass_v1_records_proto_goTypes = []any{
 	(*Final)(nil),                 // 31: quorumglass.v1.Final
 	(*Payment)(nil),               // 32: quorumglass.v1.Payment
 	(*Event)(nil),                 // 33: quorumglass.v1.Event
-	(*Signed)(nil),                // 34: quorumglass.v1.Signed
-	(*Transferred)(nil),           // 35: quorumglass.v1.Transferred
-	(*Operator)(nil),              // 36: quorumglass.v1.Operator
-	(*Keeper)(nil),                // 37: quorumglass.v1.Keeper
-	(*Custody)(nil),               // 38: quorumglass.v1.Custody
-	(*Relieved)(nil),              // 39: quorumglass.v1.Relieved
-	(*LogHead)(nil),               // 40: quorumglass.v1.LogHead
-	(*LogProof)(nil),              // 41: quorumglass.v1.LogProof
-	(*Receipt)(nil),               // 42: quorumglass.v1.Receipt
-	(*Registry_Entry)(nil),        // 43: quorumglass.v1.Registry.Entry
-	(*Certificate_Entry)(nil),     // 44: quorumglass.v1.Certificate.Entry
-	(*Certificate_Signature)(nil), // 45: quorumglass.v1.Certificate.Signature
-	(*Freed_Anchored)(nil),        // 46: quorumglass.v1.Freed.Anchored
-	(*Payment_Payout)(nil),        // 47: quorumglass.v1.Payment.Payout
-	(*LogProof_Leaf)(nil),         // 48: quorumglass.v1.LogProof.Leaf
+	(*Charge)(nil),                // 34: quorumglass.v1.Charge
+	(*Amendment)(nil),             // 35: quorumglass.v1.Amendment
+	(*Edition)(nil),               // 36: quorumglass.v1.Edition
+	(*SetAside)(nil),              // 37: quorumglass.v1.SetAside
+	(*Signed)(nil),                // 38: quorumglass.v1.Signed
+	(*Transferred)(nil),           // 39: quorumglass.v1.Transferred
+	(*Operator)(nil),              // 40: quorumglass.v1.Operator
+	(*Keeper)(nil),                // 41: quorumglass.v1.Keeper
+	(*Custody)(nil),               // 42: quorumglass.v1.Custody
+	(*Relieved)(nil),              // 43: quorumglass.v1.Relieved
+	(*LogHead)(nil),               // 44: quorumglass.v1.LogHead
+	(*LogProof)(nil),              // 45: quorumglass.v1.LogProof
+	(*Receipt)(nil),               // 46: quorumglass.v1.Receipt
+	(*Registry_Entry)(nil),        // 47: quorumglass.v1.Registry.Entry
+	(*Certificate_Entry)(nil),     // 48: quorumglass.v1.Certificate.Entry
+	(*Certificate_Signature)(nil), // 49: quorumglass.v1.Certificate.Signature
+	(*Freed_Anchored)(nil),        // 50: quorumglass.v1.Freed.Anchored
+	(*Payment_Payout)(nil),        // 51: quorumglass.v1.Payment.Payout
+	(*Amendment_Signature)(nil),   // 52: quorumglass.v1.Amendment.Signature
+	(*LogProof_Leaf)(nil),         // 53: quorumglass.v1.LogProof.Leaf
 }
 var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	0,  // 0: quorumglass.v1.Job.stage:type_name -> quorumglass.v1.Stage
@@ -4348,31 +4793,31 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	27, // 10: quorumglass.v1.Job.anchors:type_name -> quorumglass.v1.Anchor
 	24, // 11: quorumglass.v1.Job.sealed:type_name -> quorumglass.v1.Sealed
 	4,  // 12: quorumglass.v1.Job.roll:type_name -> quorumglass.v1.Roll
-	34, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
+	38, // 13: quorumglass.v1.Job.signed:type_name -> quorumglass.v1.Signed
 	23, // 14: quorumglass.v1.Job.holds:type_name -> quorumglass.v1.Hold
 	7,  // 15: quorumglass.v1.JobSpec.questions:type_name -> quorumglass.v1.Question
 	5,  // 16: quorumglass.v1.JobSpec.gateways:type_name -> quorumglass.v1.Gateway
 	2,  // 17: quorumglass.v1.Question.kind:type_name -> quorumglass.v1.Question.Kind
 	6,  // 18: quorumglass.v1.Requested.spec:type_name -> quorumglass.v1.JobSpec
 	5,  // 19: quorumglass.v1.Requested.gateways:type_name -> quorumglass.v1.Gateway
-	43, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
+	47, // 20: quorumglass.v1.Registry.entries:type_name -> quorumglass.v1.Registry.Entry
 	11, // 21: quorumglass.v1.Drawn.beacon:type_name -> quorumglass.v1.Beacon
 	12, // 22: quorumglass.v1.Drawn.committee:type_name -> quorumglass.v1.Member
 	13, // 23: quorumglass.v1.Member.key:type_name -> quorumglass.v1.EpochKey
 	14, // 24: quorumglass.v1.Keyed.dealings:type_name -> quorumglass.v1.Dealing
-	44, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
-	45, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
+	48, // 25: quorumglass.v1.Certificate.entries:type_name -> quorumglass.v1.Certificate.Entry
+	49, // 26: quorumglass.v1.Certificate.signatures:type_name -> quorumglass.v1.Certificate.Signature
 	17, // 27: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
 	21, // 28: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
 	22, // 29: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
 	23, // 30: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
 	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	46, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	50, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
 	1,  // 33: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
 	30, // 34: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
 	16, // 35: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
 	4,  // 36: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	47, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	51, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
 	8,  // 38: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
 	10, // 39: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
 	15, // 40: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
@@ -4386,20 +4831,25 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	25, // 48: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
 	28, // 49: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
 	29, // 50: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	35, // 51: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	36, // 52: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	38, // 53: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	39, // 54: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	34, // 55: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	13, // 56: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	34, // 57: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	48, // 58: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	41, // 59: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	39, // 51: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	40, // 52: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	42, // 53: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	43, // 54: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	35, // 55: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	36, // 56: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	37, // 57: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	34, // 58: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	38, // 59: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	52, // 60: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	13, // 61: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	38, // 62: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	53, // 63: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	45, // 64: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }
@@ -4425,6 +4875,9 @@ func file_quorumglass_v1_records_proto_init() {
 		(*Event_Operator)(nil),
 		(*Event_Custody)(nil),
 		(*Event_Relieved)(nil),
+		(*Event_Amended)(nil),
+		(*Event_Edition)(nil),
+		(*Event_SetAside)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4432,7 +4885,7 @@ func file_quorumglass_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_records_proto_rawDesc), len(file_quorumglass_v1_records_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

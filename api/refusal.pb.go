@@ -60,6 +60,10 @@ const (
 	Reason_REASON_NOT_COUNTED Reason = 22
 	// The registrar has withdrawn this pass.
 	Reason_REASON_REVOKED Reason = 23
+	// The request's fee is below the least, or the charge is above what it accepts.
+	Reason_REASON_UNDERPAID Reason = 24
+	// The network has no room for this poll. The message says which limit that is, and when it will have.
+	Reason_REASON_NETWORK_FULL Reason = 25
 )
 
 // Enum value maps for Reason.
@@ -89,6 +93,8 @@ var (
 		21: "REASON_OVER_WEIGHT",
 		22: "REASON_NOT_COUNTED",
 		23: "REASON_REVOKED",
+		24: "REASON_UNDERPAID",
+		25: "REASON_NETWORK_FULL",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":        0,
@@ -115,6 +121,8 @@ var (
 		"REASON_OVER_WEIGHT":        21,
 		"REASON_NOT_COUNTED":        22,
 		"REASON_REVOKED":            23,
+		"REASON_UNDERPAID":          24,
+		"REASON_NETWORK_FULL":       25,
 	}
 )
 
@@ -215,7 +223,7 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
-	"\aserials\x18\x03 \x03(\rR\aserials*\xba\x04\n" +
+	"\aserials\x18\x03 \x03(\rR\aserials*\xe9\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -241,7 +249,9 @@ const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\x14REASON_ALREADY_VOTED\x10\x14\x12\x16\n" +
 	"\x12REASON_OVER_WEIGHT\x10\x15\x12\x16\n" +
 	"\x12REASON_NOT_COUNTED\x10\x16\x12\x12\n" +
-	"\x0eREASON_REVOKED\x10\x17B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\x0eREASON_REVOKED\x10\x17\x12\x14\n" +
+	"\x10REASON_UNDERPAID\x10\x18\x12\x17\n" +
+	"\x13REASON_NETWORK_FULL\x10\x19B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_refusal_proto_rawDescOnce sync.Once

@@ -113,6 +113,7 @@ type Write struct {
 	//	*Write_Entrust
 	//	*Write_Keep
 	//	*Write_HandedOver
+	//	*Write_Amend
 	Action        isWrite_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -338,6 +339,15 @@ func (x *Write) GetHandedOver() *HandedOver {
 	return nil
 }
 
+func (x *Write) GetAmend() *Amendment {
+	if x != nil {
+		if x, ok := x.Action.(*Write_Amend); ok {
+			return x.Amend
+		}
+	}
+	return nil
+}
+
 type isWrite_Action interface {
 	isWrite_Action()
 }
@@ -414,6 +424,11 @@ type Write_HandedOver struct {
 	HandedOver *HandedOver `protobuf:"bytes,42,opt,name=handed_over,json=handedOver,proto3,oneof"`
 }
 
+type Write_Amend struct {
+	// Anybody may send this: it is the keepers' signatures that count.
+	Amend *Amendment `protobuf:"bytes,50,opt,name=amend,proto3,oneof"`
+}
+
 func (*Write_Transfer) isWrite_Action() {}
 
 func (*Write_Register) isWrite_Action() {}
@@ -449,6 +464,8 @@ func (*Write_Entrust) isWrite_Action() {}
 func (*Write_Keep) isWrite_Action() {}
 
 func (*Write_HandedOver) isWrite_Action() {}
+
+func (*Write_Amend) isWrite_Action() {}
 
 type Transfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1314,8 +1331,10 @@ type Outcome struct {
 	// For a Transfer: the place of its event in the log.
 	Leaf uint64 `protobuf:"varint,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	// For a Heartbeat: these two of the operator's record, as hints that it has work.
-	Leaving       bool   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Entrusted     uint64 `protobuf:"varint,41,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
+	Leaving   bool   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Entrusted uint64 `protobuf:"varint,41,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
+	// For a Heartbeat: the number of the settings, as a hint to fetch them.
+	Settings      uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,6 +1411,13 @@ func (x *Outcome) GetEntrusted() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetSettings() uint64 {
+	if x != nil {
+		return x.Settings
+	}
+	return 0
+}
+
 var File_quorumglass_v1_writes_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_writes_proto_rawDesc = "" +
@@ -1400,7 +1426,7 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\vSignedWrite\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\fR\x06signer\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xae\b\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xe1\b\n" +
 	"\x05Write\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x1d\n" +
@@ -1429,7 +1455,8 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\aentrust\x18( \x01(\v2\x17.quorumglass.v1.EntrustH\x00R\aentrust\x12*\n" +
 	"\x04keep\x18) \x01(\v2\x14.quorumglass.v1.KeepH\x00R\x04keep\x12=\n" +
 	"\vhanded_over\x18* \x01(\v2\x1a.quorumglass.v1.HandedOverH\x00R\n" +
-	"handedOverB\b\n" +
+	"handedOver\x121\n" +
+	"\x05amend\x182 \x01(\v2\x19.quorumglass.v1.AmendmentH\x00R\x05amendB\b\n" +
 	"\x06action\"2\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\fR\x02to\x12\x16\n" +
@@ -1478,14 +1505,15 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\v\n" +
-	"\tHeartbeat\"\xb9\x01\n" +
+	"\tHeartbeat\"\xd5\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05final\x18\x02 \x01(\v2\x15.quorumglass.v1.FinalR\x05final\x12#\n" +
 	"\ralready_final\x18\x03 \x01(\bR\falreadyFinal\x12\x12\n" +
 	"\x04leaf\x18\x04 \x01(\x04R\x04leaf\x12\x18\n" +
 	"\aleaving\x18( \x01(\bR\aleaving\x12\x1c\n" +
-	"\tentrusted\x18) \x01(\x04R\tentrustedB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\tentrusted\x18) \x01(\x04R\tentrusted\x12\x1a\n" +
+	"\bsettings\x182 \x01(\x04R\bsettingsB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_writes_proto_rawDescOnce sync.Once
@@ -1522,8 +1550,9 @@ var file_quorumglass_v1_writes_proto_goTypes = []any{
 	(*Heartbeat)(nil),   // 18: quorumglass.v1.Heartbeat
 	(*Outcome)(nil),     // 19: quorumglass.v1.Outcome
 	(*JobSpec)(nil),     // 20: quorumglass.v1.JobSpec
-	(*EpochKey)(nil),    // 21: quorumglass.v1.EpochKey
-	(*Final)(nil),       // 22: quorumglass.v1.Final
+	(*Amendment)(nil),   // 21: quorumglass.v1.Amendment
+	(*EpochKey)(nil),    // 22: quorumglass.v1.EpochKey
+	(*Final)(nil),       // 23: quorumglass.v1.Final
 }
 var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	2,  // 0: quorumglass.v1.Write.transfer:type_name -> quorumglass.v1.Transfer
@@ -1544,14 +1573,15 @@ var file_quorumglass_v1_writes_proto_depIdxs = []int32{
 	6,  // 15: quorumglass.v1.Write.entrust:type_name -> quorumglass.v1.Entrust
 	7,  // 16: quorumglass.v1.Write.keep:type_name -> quorumglass.v1.Keep
 	8,  // 17: quorumglass.v1.Write.handed_over:type_name -> quorumglass.v1.HandedOver
-	21, // 18: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
-	21, // 19: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
-	22, // 20: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	21, // 18: quorumglass.v1.Write.amend:type_name -> quorumglass.v1.Amendment
+	22, // 19: quorumglass.v1.Register.key:type_name -> quorumglass.v1.EpochKey
+	22, // 20: quorumglass.v1.Rotate.key:type_name -> quorumglass.v1.EpochKey
+	23, // 21: quorumglass.v1.Outcome.final:type_name -> quorumglass.v1.Final
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_writes_proto_init() }
@@ -1579,6 +1609,7 @@ func file_quorumglass_v1_writes_proto_init() {
 		(*Write_Entrust)(nil),
 		(*Write_Keep)(nil),
 		(*Write_HandedOver)(nil),
+		(*Write_Amend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -3,10 +3,15 @@ package audit
 import (
 	"context"
 	"crypto/sha256"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A LogReport is the outcome of [Log].
@@ -22,7 +27,7 @@ type LogReport struct {
 // Log goes through the whole log, and checks that whoever it speaks for has signed:
 // transfers, operators' registrations and keys, and every poll's request, dealings,
 // shares and changes to its roll. It also checks that no signed transfer or request
-// was used twice. Ballots and results are for the audit of each poll.
+// was used twice, and that each poll had the gateways of the settings. Ballots and results are for the audit of each poll.
 func Log(ctx context.Context, c *client.Client, progress func(done, total int)) (*LogReport, error) {
 	network, err := evidence.NewNetwork(c.Genesis())
 	if err != nil {
@@ -37,6 +42,7 @@ func Log(ctx context.Context, c *client.Client, progress func(done, total int)) 
 		return nil, err
 	}
 	r := newLogReader(network)
+	r.settings = c.Genesis().Settings
 	for r.events < uint64(head.N) {
 		page, err := c.Leaves(ctx, r.events)
 		if err != nil {
@@ -68,6 +74,9 @@ type logReader struct {
 	jobs map[uint64]*api.Job
 	// spent has the writes that have cost their authors money.
 	spent map[[sha256.Size]byte]bool
+	// settings are those in force, and amendments counts the changes to them.
+	settings   genesis.Settings
+	amendments uint64
 }
 
 func newLogReader(network *evidence.Network) *logReader {
@@ -82,6 +91,7 @@ func (r *logReader) read(event evidence.Event) {
 	if err != nil {
 		r.find(Unsigned, "event %d: %v", event.Index, err)
 	}
+	r.checkSettings(event)
 	switch requested := event.GetRequested(); {
 	case requested != nil:
 		spec := &api.JobSpec{Registrar: requested.GetSpec().GetRegistrar()}
@@ -98,5 +108,25 @@ func (r *logReader) read(event evidence.Event) {
 			r.find(Unsigned, "event %d: the write was signed once, and is used twice", event.Index)
 		}
 		r.spent[write] = true
+	}
+}
+
+// checkSettings follows the amendments, and holds each request to those before it.
+func (r *logReader) checkSettings(event evidence.Event) {
+	if amendment := event.GetAmended(); amendment != nil {
+		r.amendments++
+		settings, err := genesis.ParseSettings(amendment.Settings)
+		if err != nil || amendment.Number != r.amendments {
+			r.find(BrokenRule, "event %d: these are not sound settings of number %d", event.Index, r.amendments)
+		}
+		r.settings = settings
+	}
+	requested := event.GetRequested()
+	if requested == nil {
+		return
+	}
+	same := func(a, b *api.Gateway) bool { return proto.Equal(a, b) }
+	if !slices.EqualFunc(requested.Gateways, records.Gateways(r.settings.Gateways, requested.Spec), same) {
+		r.find(BrokenRule, "event %d: poll %d does not have the gateways of the settings", event.Index, event.GetJob())
 	}
 }

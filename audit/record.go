@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // An examination is one audit under way.
@@ -145,9 +147,12 @@ func (e *examination) checkRules(c *check) {
 				turnout.GetBallots(), turnout.GetWeight(), spec.GetMinBallots(), spec.GetMinWeight())
 		}
 	}
+	shortfall, unreached := seal.Shortfall(spec, e.record.GetSealed().GetHolds(), final.GetBatchesSigned())
 	switch failure := final.GetFailure(); {
-	case failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && !records.TooFew(turnout, spec):
+	case failure.LackedBallots() && !records.TooFew(turnout, spec):
 		c.find(BrokenRule, "the poll failed for too few ballots, yet had %d", turnout.GetBallots())
+	case failure.LackedBallots() && (failure != shortfall || !slices.Equal(final.GetAbsent(), unreached)):
+		c.find(BrokenRule, "the poll failed as %s, and its gateways name members %v as out of reach", failure.Name(), unreached)
 	case failure == api.Failure_FAILURE_CANCELLED && turnout.GetBallots() > 0:
 		c.find(BrokenRule, "the poll was cancelled after %d ballots", turnout.GetBallots())
 	case failure == api.Failure_FAILURE_LEDGER_UNAVAILABLE:
@@ -169,7 +174,7 @@ func (e *examination) deadline(failure api.Failure) int64 {
 		return min(e.record.GetRequested().GetTimeMs()+e.genesis.DrawWindowMs, spec.GetClosesMs())
 	case api.Failure_FAILURE_KEYGEN_TIMEOUT:
 		return min(e.record.GetDrawn().GetTimeMs()+spec.GetKeygenWindowMs(), spec.GetClosesMs())
-	case api.Failure_FAILURE_TOO_FEW_BALLOTS:
+	case api.Failure_FAILURE_TOO_FEW_BALLOTS, api.Failure_FAILURE_COMMITTEE_UNREACHABLE:
 		return spec.GetClosesMs()
 	case api.Failure_FAILURE_DECRYPTION_TIMEOUT:
 		return spec.GetClosesMs() + spec.GetDecryptWindowMs()

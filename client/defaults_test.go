@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestDefaultsFollowTheRollAndTheLength(t *testing.T) {
@@ -24,7 +25,7 @@ func TestDefaultsFollowTheRollAndTheLength(t *testing.T) {
 			t.Errorf("%+v: got %v", test, spec)
 		}
 	}
-	spec := client.WithDefaults(&client.Genesis{MinWindowMs: 120_000}, &api.JobSpec{MaxVoters: 1000, MinBallots: 1, DecryptWindowMs: 5})
+	spec := client.WithDefaults(&client.Genesis{Settings: genesis.Settings{MinWindowMs: 120_000}}, &api.JobSpec{MaxVoters: 1000, MinBallots: 1, DecryptWindowMs: 5})
 	if spec.MaxVoters != 1000 || spec.MinBallots != 1 || spec.DecryptWindowMs != 5 || spec.KeygenWindowMs != 120_000 {
 		t.Errorf("with values given, got %v", spec)
 	}

@@ -14,8 +14,16 @@ import (
 // Request asks for a poll, paying its fee from key's account, and returns the
 // poll's number once the log shows the request. After an Unavailable error the
 // poll may yet exist: look for it with [Client.Jobs] before asking again.
-// What the spec leaves at zero is filled in by [WithDefaults].
+// What the spec leaves at zero is filled in as by [Client.Quote]. With a fee and
+// both windows it needs no quote, and then pays any charge up to its MaxCharge.
 func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec) (uint64, error) {
+	if spec.GetFee() == 0 || spec.KeygenWindowMs == 0 || spec.DecryptWindowMs == 0 {
+		quote, err := c.Quote(ctx, spec)
+		if err != nil {
+			return 0, err
+		}
+		spec = quote.Spec
+	}
 	request, err := c.SignRequest(key, spec)
 	if err != nil {
 		return 0, err
@@ -24,7 +32,7 @@ func (c *Client) Request(ctx context.Context, key ed25519.PrivateKey, spec *api.
 }
 
 // SignRequest is the first half of [Client.Request], for a program that must
-// survive a crash: it stores the request before it submits it.
+// survive a crash: it stores the request before it submits it. Give it the Spec of a [Quote].
 func (c *Client) SignRequest(key ed25519.PrivateKey, spec *api.JobSpec) ([]byte, error) {
 	signed, err := c.sign(key, &api.Write{Action: &api.Write_Request{Request: WithDefaults(c.Genesis(), spec)}})
 	if err != nil {

@@ -16,7 +16,7 @@ func (s *site) shell(dir, begins, more string, replacements ...string) string {
 	s.t.Helper()
 	command := find(`(?m)^(?:sudo -u quorumglass )?(`+begins+`(?:.*\\\n)*.*)`, read("../docs/runbook.md"))
 	cmd := exec.Command("sh", "-ec", strings.NewReplacer(replacements...).Replace(command)+" "+more)
-	cmd.Dir, cmd.Env = dir, []string{"PATH=" + filepath.Dir(s.binary) + ":" + os.Getenv("PATH")}
+	cmd.Dir, cmd.Env = dir, []string{"PATH=" + filepath.Dir(s.binary) + ":" + os.Getenv("PATH"), "SSL_CERT_FILE=" + filepath.Join(s.dir, "fullchain.pem")}
 	output, err := cmd.CombinedOutput()
 	if err != nil {
 		s.t.Fatalf("%s: %v\n%s", cmd.Args[2], err, output)
@@ -127,3 +127,16 @@ func (s *site) offlinePath(replica int) string {
 }
 
 func (s *site) offlineKeys(replica int) fs.FS { return os.DirFS(s.offlinePath(replica)) }
+
+// changeSettings allows the committees of five that the tests have. Each keeper signs a copy of their own.
+func (s *site) changeSettings() {
+	replacements := []string{"genesis.json", filepath.Join(s.dir, "founding/genesis.json"), "https://vote.example.org", s.gateways[0].url()}
+	s.shell(s.dir, "quorumglass settings propose", "", replacements...)
+	for i, m := range s.ledgers[:5] {
+		write(m.path("change.json"), read(filepath.Join(s.dir, "change.json")))
+		s.shell(m.root, "quorumglass settings sign", "", append(replacements, "keeper.key", filepath.Join(m.dir, fmt.Sprintf("keeper-%d.key", i+1)))...)
+		write(filepath.Join(s.dir, fmt.Sprintf("signed-%d.json", i+1)), read(m.path("change.json")))
+	}
+	s.shell(s.dir, "quorumglass settings submit", "", replacements...)
+	find(`(min-committee +5)\n`, s.shell(s.dir, "quorumglass settings show", "", replacements...))
+}

@@ -82,10 +82,11 @@ func newSite(t *testing.T, operators int) *site {
 	for _, m := range s.operators {
 		must(0, os.Mkdir(m.path("keys"), 0o700))
 		account := s.run("key", "new", m.path("keys/identity.key"))
-		s.run("transfer", account, "1000", "--key", "treasury.key", "--genesis", "founding/genesis.json", "--gateway", s.gateways[0].url())
+		s.run("transfer", account, "1010", "--key", "treasury.key", "--genesis", "founding/genesis.json", "--gateway", s.gateways[0].url())
 		m.start()
 		m.awaitReady()
 	}
+	s.changeSettings()
 	return s
 }
 

@@ -42,6 +42,11 @@ const (
 	LedgerServiceKeepHoldsProcedure = "/quorumglass.v1.LedgerService/KeepHolds"
 	// LedgerServiceGetStatusProcedure is the fully-qualified name of the LedgerService's GetStatus RPC.
 	LedgerServiceGetStatusProcedure = "/quorumglass.v1.LedgerService/GetStatus"
+	// LedgerServiceGetSettingsProcedure is the fully-qualified name of the LedgerService's GetSettings
+	// RPC.
+	LedgerServiceGetSettingsProcedure = "/quorumglass.v1.LedgerService/GetSettings"
+	// LedgerServiceGetQuoteProcedure is the fully-qualified name of the LedgerService's GetQuote RPC.
+	LedgerServiceGetQuoteProcedure = "/quorumglass.v1.LedgerService/GetQuote"
 	// LedgerServiceGetAccountProcedure is the fully-qualified name of the LedgerService's GetAccount
 	// RPC.
 	LedgerServiceGetAccountProcedure = "/quorumglass.v1.LedgerService/GetAccount"
@@ -90,6 +95,10 @@ type LedgerServiceClient interface {
 	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
+	// GetSettings proves the last change to the settings.
+	GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error)
+	// GetQuote says what a request would cost now, or refuses it as Submit would.
+	GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
 	GetOperator(context.Context, *api.GetOperatorRequest) (*api.GetOperatorResponse, error)
 	ListOperators(context.Context, *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error)
@@ -148,6 +157,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetStatusProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+			connect.WithClientOptions(opts...),
+		),
+		getSettings: connect.NewClient[api.GetSettingsRequest, api.GetSettingsResponse](
+			httpClient,
+			baseURL+LedgerServiceGetSettingsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+			connect.WithClientOptions(opts...),
+		),
+		getQuote: connect.NewClient[api.GetQuoteRequest, api.GetQuoteResponse](
+			httpClient,
+			baseURL+LedgerServiceGetQuoteProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetQuote")),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[api.GetAccountRequest, api.GetAccountResponse](
@@ -243,6 +264,8 @@ type ledgerServiceClient struct {
 	submitBatch   *connect.Client[api.SubmitBatchRequest, api.SubmitBatchResponse]
 	keepHolds     *connect.Client[api.KeepHoldsRequest, api.KeepHoldsResponse]
 	getStatus     *connect.Client[api.GetStatusRequest, api.GetStatusResponse]
+	getSettings   *connect.Client[api.GetSettingsRequest, api.GetSettingsResponse]
+	getQuote      *connect.Client[api.GetQuoteRequest, api.GetQuoteResponse]
 	getAccount    *connect.Client[api.GetAccountRequest, api.GetAccountResponse]
 	getOperator   *connect.Client[api.GetOperatorRequest, api.GetOperatorResponse]
 	listOperators *connect.Client[api.ListOperatorsRequest, api.ListOperatorsResponse]
@@ -289,6 +312,24 @@ func (c *ledgerServiceClient) KeepHolds(ctx context.Context, req *api.KeepHoldsR
 // GetStatus calls quorumglass.v1.LedgerService.GetStatus.
 func (c *ledgerServiceClient) GetStatus(ctx context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSettings calls quorumglass.v1.LedgerService.GetSettings.
+func (c *ledgerServiceClient) GetSettings(ctx context.Context, req *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
+	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetQuote calls quorumglass.v1.LedgerService.GetQuote.
+func (c *ledgerServiceClient) GetQuote(ctx context.Context, req *api.GetQuoteRequest) (*api.GetQuoteResponse, error) {
+	response, err := c.getQuote.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -429,6 +470,10 @@ type LedgerServiceHandler interface {
 	KeepHolds(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error)
 	// GetStatus gives one replica's own view, and is answered without a quorum.
 	GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error)
+	// GetSettings proves the last change to the settings.
+	GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error)
+	// GetQuote says what a request would cost now, or refuses it as Submit would.
+	GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error)
 	GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error)
 	GetOperator(context.Context, *api.GetOperatorRequest) (*api.GetOperatorResponse, error)
 	ListOperators(context.Context, *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error)
@@ -483,6 +528,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetSettingsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetSettingsProcedure,
+		svc.GetSettings,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetQuoteHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetQuoteProcedure,
+		svc.GetQuote,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetQuote")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
@@ -579,6 +636,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceKeepHoldsHandler.ServeHTTP(w, r)
 		case LedgerServiceGetStatusProcedure:
 			ledgerServiceGetStatusHandler.ServeHTTP(w, r)
+		case LedgerServiceGetSettingsProcedure:
+			ledgerServiceGetSettingsHandler.ServeHTTP(w, r)
+		case LedgerServiceGetQuoteProcedure:
+			ledgerServiceGetQuoteHandler.ServeHTTP(w, r)
 		case LedgerServiceGetAccountProcedure:
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceGetOperatorProcedure:
@@ -630,6 +691,14 @@ func (UnimplementedLedgerServiceHandler) KeepHolds(context.Context, *api.KeepHol
 
 func (UnimplementedLedgerServiceHandler) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetStatus is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetSettings is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quorumglass.v1.LedgerService.GetQuote is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {

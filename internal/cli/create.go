@@ -16,9 +16,10 @@ import (
 )
 
 type creation struct {
-	plan   pollFlags
-	issuer issuer
-	noWait bool
+	plan      pollFlags
+	issuer    issuer
+	noWait    bool
+	onlyQuote bool
 }
 
 func createCommand() *cobra.Command {
@@ -43,6 +44,7 @@ If the roll has a group column, results are given for each group too.`,
 	cr.plan.addFlags(cmd.Flags())
 	cr.issuer.addFlags(cmd.Flags())
 	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
+	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if len(args) == 1 {
 			if err := cr.plan.load(args[0], cmd.Flags()); err != nil {
@@ -66,11 +68,15 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	if err != nil {
 		return err
 	}
-	spec = client.WithDefaults(c.Genesis(), spec)
-	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < spec.GetMinBallots() {
-		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", spec.GetMinBallots(), count(expected, "voter"))
+	needed := client.WithDefaults(c.Genesis(), spec).GetMinBallots()
+	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {
+		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, count(expected, "voter"))
 	}
 	s.warnIfToy(c.Genesis())
+	spec, err = cr.quote(ctx, s, c, spec)
+	if err != nil || cr.onlyQuote {
+		return err
+	}
 	s.warnOfSmallGroups(spec, list.Roll)
 	requestCtx, cancel := s.limit(ctx)
 	id, err := c.Request(requestCtx, key, spec)
@@ -95,6 +101,34 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		return printErr
 	}
 	return err
+}
+
+// quote says what a poll will cost, and returns a spec that pays no more.
+func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec) (*api.JobSpec, error) {
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	quote, err := c.Quote(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
+	if cr.onlyQuote {
+		return nil, s.print(v)
+	}
+	if !s.json {
+		v.writeText(s.notes)
+	}
+	return quote.Spec, nil
+}
+
+type quoteView struct {
+	Fee    uint64 `json:"fee"`
+	Charge uint64 `json:"charge"`
+	Total  uint64 `json:"total"`
+}
+
+func (v quoteView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "This poll costs %d: a fee of %d, which comes back if it fails, and a charge of %d, which does not.\n", v.Total, v.Fee, v.Charge)
 }
 
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {

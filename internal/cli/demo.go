@@ -124,6 +124,7 @@ func (d *demo) found(dir string) error {
 		Ledgers:  3,
 		Gateways: gateways,
 		Stakes:   devnet.EqualStakes(demoOperators),
+		Priced:   true,
 		Address: func(node *devnet.Node) (string, error) {
 			if node.Kind == devnet.Gateway {
 				return public(node)

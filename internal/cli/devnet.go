@@ -27,6 +27,7 @@ This one machine is every party and holds every key, so it could read any ballot
 			if config.Binary, err = os.Executable(); err != nil {
 				return err
 			}
+			config.Priced = true
 			config.Stakes = devnet.EqualStakes(max(operators, 0))
 			config.Address = devnet.FreePorts("127.0.0.1", port)
 			network, err := devnet.New(config)

@@ -65,6 +65,8 @@ var refusalHints = map[api.Reason]string{
 	api.Reason_REASON_WRONG_NETWORK:      "--genesis names the file of another network",
 	api.Reason_REASON_EXPIRED:            "check this machine's clock",
 	api.Reason_REASON_INSUFFICIENT_FUNDS: `"quorumglass balance" shows what the account holds; have someone transfer more to it`,
+	api.Reason_REASON_UNDERPAID:          `"quorumglass poll create --quote" gives the present price`,
+	api.Reason_REASON_NETWORK_FULL:       "choose another closing time, or a longer --decrypt-window",
 	api.Reason_REASON_NOT_ALLOWED:        "check that --key names the right key",
 	api.Reason_REASON_TOO_EARLY:          `"quorumglass poll watch" follows a poll to its end`,
 	api.Reason_REASON_INELIGIBLE:         "check that the credential is whole and is for this network, or ask for a new one",
@@ -73,13 +75,14 @@ var refusalHints = map[api.Reason]string{
 }
 
 var failureHints = map[api.Failure]string{
-	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   "the randomness for the draw did not come in time",
-	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: "the network has too few operators for a committee of this size",
-	api.Failure_FAILURE_KEYGEN_TIMEOUT:       "too few members helped to make the key in time",
-	api.Failure_FAILURE_TOO_FEW_BALLOTS:      "it had fewer ballots than its minimum, so they were never decrypted",
-	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   "too few members gave their shares in time; treat the sum as disclosed, and do not repeat the poll with nearly the same voters",
-	api.Failure_FAILURE_CANCELLED:            "its requester cancelled it",
-	api.Failure_FAILURE_LEDGER_UNAVAILABLE:   "the ledger was down for one of its windows",
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    "the randomness for the draw did not come in time",
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS:  "the network has too few operators for a committee of this size",
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:        "too few members helped to make the key in time",
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:       "it had fewer ballots than its minimum, so they were never decrypted",
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "too few members gave their shares in time; treat the sum as disclosed, and do not repeat the poll with nearly the same voters",
+	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: `its gateways could not reach enough of its committee to take ballots; "quorumglass poll show" names the members`,
+	api.Failure_FAILURE_CANCELLED:             "its requester cancelled it",
+	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "the ledger was down for one of its windows",
 }
 
 // A verdict is how a command's error is reported.

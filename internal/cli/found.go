@@ -64,12 +64,12 @@ func foundAlone(w io.Writer, folder string, g *genesis.Genesis, replicas []strin
 // planningCommand gives cmd the flags that describe a network, and makes it call run.
 func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g *genesis.Genesis, replicas []string) error) *cobra.Command {
 	g := genesis.New("quorumglass", "standard")
+	g.Settings = genesis.Recommended()
 	var replicas, gateways, funds []string
-	var retention, awayAfter, minWindow time.Duration
+	var retention, awayAfter time.Duration
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g.RetentionMs, g.AwayAfterMs = retention.Milliseconds(), awayAfter.Milliseconds()
-		g.MinWindowMs = minWindow.Milliseconds()
 		if err := checkReplicas(replicas); err != nil {
 			return err
 		}
@@ -89,10 +89,8 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its URL for voters, and its host:port for members")
 	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses")
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
-	flags.Uint64Var(&g.DrawCharge, "draw-charge", g.DrawCharge, "what each request costs, beside its fee")
-	flags.Uint64Var(&g.MinStake, "min-stake", g.MinStake, "the least that an operator may stake")
+	addSettingsFlags(flags, &g.Settings)
 	flags.DurationVar(&awayAfter, "away-after", genesis.DefaultAwayAfter, "how long an operator may be silent before it is left out of draws")
-	flags.DurationVar(&minWindow, "min-window", genesis.DefaultMinWindow, "the least key or decryption window of a poll; with less, sound members get blamed")
 	flags.DurationVar(&retention, "retention", genesis.DefaultRetention, "how long ballots and proofs are kept after a poll ends")
 	cmd.MarkFlagRequired("replica")
 	cmd.MarkFlagRequired("fund") // no money can be made later, and nothing runs without it

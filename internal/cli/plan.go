@@ -57,7 +57,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
 	flags.Uint32Var(&p.Committee, "committee", plan.DefaultCommittee, "how many members")
 	flags.Uint32Var(&p.Threshold, "threshold", 0, thresholdHelp)
-	flags.Uint64Var(&p.Fee, "fee", plan.DefaultFee, "what the committee is paid; refunded if the poll fails")
+	flags.Uint64Var(&p.Fee, "fee", 0, "what the committee is paid; refunded if the poll fails (default the network's least)")
 	flags.DurationVar(&p.KeyWindow, "key-window", 0, "how long the committee has to make the key (default 1m)")
 	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 0, "how long after the close it has to decrypt (default half the poll's length, from 10m to 12h)")
 }

@@ -1,23 +1,18 @@
 package lab
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 const (
@@ -29,42 +24,6 @@ const (
 	askAgain     = 100 * time.Millisecond
 	auditWithin  = 10 * time.Minute
 )
-
-// fund gives each requester enough to be charged twice, and notes all balances.
-func (p *player) fund(ctx context.Context) (err error) {
-	group, transfers := errgroup.WithContext(ctx)
-	group.SetLimit(callsAtOnce)
-	for _, poll := range p.plan.Polls {
-		amount := 2 * (feeOf(poll) + p.network.Genesis.DrawCharge)
-		group.Go(func() error {
-			return p.client.Transfer(transfers, p.network.Treasury, keyfile.Public(p.requesters[poll.Index]), amount)
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return fmt.Errorf("funding the requesters: %w", err)
-	}
-	p.balancesBefore, err = p.balances(ctx)
-	return err
-}
-
-// balances reads the account of every operator and requester.
-func (p *player) balances(ctx context.Context) (map[string]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
-	var mu sync.Mutex
-	var failure error
-	balances := map[string]uint64{}
-	forEach(slices.Collect(maps.Keys(p.names)), 8*callsAtOnce, func(key string) {
-		balance, err := p.client.Balance(ctx, []byte(key))
-		mu.Lock()
-		defer mu.Unlock()
-		balances[p.names[key]], failure = balance, cmp.Or(failure, err)
-	})
-	if failure != nil {
-		return nil, fmt.Errorf("reading balances: %w", failure)
-	}
-	return balances, nil
-}
 
 // examine questions the network once the polls are over and the faults healed.
 func (p *player) examine(ctx context.Context) {
@@ -83,7 +42,8 @@ func (p *player) examine(ctx context.Context) {
 	if balances, err := p.balances(ctx); err != nil {
 		p.log.Troublef("%v", err)
 	} else {
-		p.log.Add(history.Event{Balances: &history.Balances{Final: true, Accounts: balances}})
+		balances.Final = true
+		p.log.Add(history.Event{Balances: balances})
 	}
 	p.askReplicas(ctx, polls, 2)
 }

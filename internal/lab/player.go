@@ -29,7 +29,8 @@ type player struct {
 	part, parts int
 	// The voters have a client of their own, so that the observer never queues behind them.
 	client, voting *client.Client
-	balancesBefore map[string]uint64
+	balancesBefore *history.Balances
+	charges        chargeReader
 }
 
 func newPlayer(s *session, part, parts int) (p *player, err error) {
@@ -76,7 +77,7 @@ func (p *player) play(ctx context.Context) {
 
 	var observer *client.Observer
 	if p.leads() {
-		p.log.Add(history.Event{Balances: &history.Balances{Accounts: p.balancesBefore}})
+		p.log.Add(history.Event{Balances: p.balancesBefore})
 		observer = p.client.NewObserver()
 		defer observer.Close()
 	}
@@ -97,9 +98,6 @@ func (p *player) play(ctx context.Context) {
 	}
 	people.Wait()
 }
-
-// feeOf differs from poll to poll, and seldom divides evenly among the members.
-func feeOf(poll *plan.Poll) uint64 { return 1000 + uint64(poll.Index) }
 
 func questionOf(q workload.Question) *api.Question {
 	question := &api.Question{Text: "Which?", Max: uint32(q.Max)}
@@ -143,7 +141,7 @@ func (p *player) spec(poll *plan.Poll) *api.JobSpec {
 		ClosesMs:        p.log.Time(poll.Closes).UnixMilli(),
 		KeygenWindowMs:  history.Duration(group.Windows.KeyGen).Milliseconds(),
 		DecryptWindowMs: history.Duration(group.Windows.Decrypt).Milliseconds(),
-		Fee:             feeOf(poll),
+		Fee:             p.feeOf(poll),
 	}
 }
 
@@ -153,7 +151,7 @@ func (p *player) request(ctx context.Context, poll *plan.Poll) bool {
 		return false
 	}
 	key := p.requesters[poll.Index]
-	request := history.Request{Poll: poll.Index, Sent: p.log.Now(), Account: p.names.Of(keyfile.Public(key)), Fee: feeOf(poll)}
+	request := history.Request{Poll: poll.Index, Sent: p.log.Now(), Account: p.names.Of(keyfile.Public(key)), Fee: p.feeOf(poll)}
 	var err error
 	if request.Job, err = p.client.Request(ctx, key, p.spec(poll)); err != nil {
 		request.Error = err.Error()

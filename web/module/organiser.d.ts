@@ -11,6 +11,8 @@ export interface Organiser {
    * call fails, the poll may exist all the same: look at "quorumglass poll list" before you ask again.
    */
   createPoll(plan: Plan, options?: Retrying): Promise<Issuer>;
+  /** The least fee and the present charge, on one gateway's word. Look at them, and then add them to the plan. */
+  quote(plan: Omit<Plan, "fee">, options?: Retrying): Promise<{ fee: number; maxCharge: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
 }
@@ -45,7 +47,10 @@ export interface Plan {
   decryptWindowMs?: number;
   committee: number;
   threshold: number;
+  /** For the committee, and refunded if the poll fails. `quote` gives the least. */
   fee: number;
+  /** The most that the network may charge besides, which is never refunded. By default any amount. */
+  maxCharge?: number;
 }
 
 export interface Issuer {

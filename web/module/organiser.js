@@ -31,9 +31,16 @@ class Organiser {
     [this.#network, this.#secret, this.#key] = [network, secret, toBase64(getPublicKey(secret))];
   }
 
+  async quote(plan, options) {
+    const spec = this.#specOf(plan);
+    spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
+    const { leastFee = 0, charge = 0 } = await read(this.#network.gateways, this.#network.link, (call) => call("GetQuote", { spec }), options);
+    return { fee: Number(leastFee), maxCharge: Math.max(Number(charge), 1) };
+  }
+
   async createPoll(plan, options) {
-    const { evidence, gateways, link } = this.#network;
-    const spec = { ...withDefaults(plan, evidence.genesis), questions: plan.questions.map(withApiKind), registrar: this.#key };
+    const { gateways, link } = this.#network;
+    const spec = this.#specOf(plan);
     // It is signed once, so that sending it again makes no second poll.
     const write = this.#signed({ request: spec });
     return read(gateways, link, async (call) => {
@@ -52,6 +59,10 @@ class Organiser {
     const record = await read(this.#network.gateways, this.#network.link, (call) => this.#record(call, id), options);
     if (record.requested.spec.registrar !== this.#key) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
     return this.#issuerOf(record);
+  }
+
+  #specOf(plan) {
+    return { ...withDefaults(plan, this.#network.evidence.genesis), questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
   #signed(action) {

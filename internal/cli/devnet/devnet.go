@@ -28,6 +28,11 @@ import (
 // TreasuryFunds is the opening balance of the account that pays for polls.
 const TreasuryFunds = 1_000_000_000_000
 
+var nominalPrices = []string{
+	"--draw-charge=1", "--seat-fee=0", "--voter-fee=0", "--ledger-charge=0", "--member-charge=0", "--write-charge=0",
+	"--doubling-polls=0", "--doubling-ledger-gib=0", "--doubling-member-gib=0",
+}
+
 // Config describes a network. Only Binary, Dir and Flags matter for a folder
 // that holds one already.
 type Config struct {
@@ -41,6 +46,8 @@ type Config struct {
 	Stakes []uint64
 	// Retention, if set, replaces the default.
 	Retention time.Duration
+	// Priced keeps the recommended prices. Otherwise a poll costs one coin, and the rest is free.
+	Priced bool
 	// FoundFlags are further flags for the found command.
 	FoundFlags []string
 
@@ -136,8 +143,12 @@ func (n *Network) found(config Config) ([]*Node, error) {
 	}
 	args := []string{"found", "alone", n.Dir, "--name", "devnet", "--profile", cmp.Or(config.Profile, "standard"), "--allow-private",
 		"--fund", fmt.Sprintf("%x=%d", keyfile.Public(treasury), TreasuryFunds)}
-	// Tests and workloads force timeouts with short windows. FoundFlags can raise this.
-	args = append(args, "--min-window", records.MinWindow.String())
+	// Tests and workloads force timeouts with short windows, and have few operators. FoundFlags can raise these.
+	args = append(args, "--min-window", records.MinWindow.String(), "--min-committee=0", "--min-stake=1", "--stake-delay=0")
+	pocketMoney := uint64(1_000_000) // for an operator's charges
+	if !config.Priced {
+		args, pocketMoney = append(args, nominalPrices...), 0
+	}
 	if config.Retention != 0 {
 		args = append(args, "--retention", config.Retention.String())
 	}
@@ -151,7 +162,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 		case Gateway:
 			args = append(args, fmt.Sprintf("--gateway=%x,http://%s,%s", []byte(node.Identity), node.Address, node.MemberAddress))
 		case Operator:
-			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake))
+			args = append(args, fmt.Sprintf("--fund=%x=%d", []byte(node.Identity), node.Stake+pocketMoney))
 		}
 	}
 	if output, err := exec.Command(config.Binary, append(args, config.FoundFlags...)...).CombinedOutput(); err != nil {

@@ -21,7 +21,6 @@ const (
 	// keeps its ballots through the loss of three disks and in which no group
 	// below the threshold can refuse ballots.
 	DefaultCommittee = 11
-	DefaultFee       = 1000
 )
 
 // Majority is the default threshold.

@@ -10,12 +10,13 @@ import (
 
 // The names of failures.
 const (
-	randomnessTimeout  = "RandomnessTimeout"
-	notEnoughOperators = "NotEnoughOperators"
-	keyGenTimeout      = "KeyGenTimeout"
-	tooFewBallots      = "TooFewBallots"
-	decryptionTimeout  = "DecryptionTimeout"
-	ledgerUnavailable  = "LedgerUnavailable"
+	randomnessTimeout    = "RandomnessTimeout"
+	notEnoughOperators   = "NotEnoughOperators"
+	keyGenTimeout        = "KeyGenTimeout"
+	tooFewBallots        = "TooFewBallots"
+	committeeUnreachable = "CommitteeUnreachable"
+	decryptionTimeout    = "DecryptionTimeout"
+	ledgerUnavailable    = "LedgerUnavailable"
 )
 
 // finalState checks promise 1, and settles on the poll's record.

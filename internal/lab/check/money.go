@@ -32,12 +32,12 @@ func (j *judge) payment(p *Poll) {
 
 // balances checks that the money moved as the records say, and in no other way.
 func (j *judge) balances() {
-	var before, after map[string]uint64
+	var before, after, chargedBefore, charged map[string]uint64
 	for _, balances := range j.history.Balances {
 		if balances.Final {
-			after = balances.Accounts
+			after, charged = balances.Accounts, balances.Charged
 		} else {
-			before = balances.Accounts
+			before, chargedBefore = balances.Accounts, balances.Charged
 		}
 	}
 	if len(before) == 0 || len(after) == 0 {
@@ -45,11 +45,16 @@ func (j *judge) balances() {
 		return
 	}
 	want := maps.Clone(before)
+	for account, amount := range charged {
+		want[account] -= amount - chargedBefore[account]
+	}
 	for _, p := range j.Polls {
 		if p.Record == nil || p.Request == nil {
 			continue
 		}
-		want[p.Request.Account] -= j.history.Run.DrawCharge
+		if least := j.history.Run.DrawCharge; charged[p.Request.Account] < least {
+			j.violateIn(p, FeeOnce, "was charged %d, and a draw alone costs %d", charged[p.Request.Account], least)
+		}
 		if p.Record.Stage != history.Failed {
 			want[p.Request.Account] -= p.Request.Fee
 		}

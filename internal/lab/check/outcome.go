@@ -55,8 +55,11 @@ func (j *judge) outcome(p *Poll) {
 		j.failedToDraw(p)
 	case r.Keyed == nil:
 		j.failedIn(p, p.keyGen())
-	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && r.Failure == tooFewBallots):
-		if r.Failure != tooFewBallots {
+	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
+		if r.Failure == committeeUnreachable && !j.faultedBeforeSeal(p) {
+			j.violateIn(p, Timeliness, "blames its committee, with no fault")
+		}
+		if !lackedBallots(r) {
 			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
 		}
 		j.failedBetween(p, p.Closes, j.sealDue(p))
@@ -71,6 +74,10 @@ func (j *judge) outcome(p *Poll) {
 		j.violateIn(p, Timeliness, "closed at %.3f s, before its closing time of %.3f s", *r.Closed, p.Closes)
 	}
 	p.Excused = !p.Complete() && len(j.Violations) == before
+}
+
+func lackedBallots(r *history.Record) bool {
+	return r.Failure == tooFewBallots || r.Failure == committeeUnreachable
 }
 
 // finished checks a task that the ledger says was done.

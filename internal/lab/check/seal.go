@@ -42,7 +42,7 @@ func (j *judge) seal(p *Poll) {
 	switch r := p.Record; {
 	case r.Keyed == nil:
 	case r.Sealed == nil:
-		if r.Closed != nil || r.Failure == tooFewBallots {
+		if r.Closed != nil || lackedBallots(r) {
 			j.violateIn(p, Timeliness, "stopped taking ballots, and has no seal")
 		}
 	case *r.Sealed < p.Closes-tolerance:

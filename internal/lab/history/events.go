@@ -191,6 +191,8 @@ type Counted struct {
 type Balances struct {
 	Final    bool              `json:"final"`
 	Accounts map[string]uint64 `json:"accounts"`
+	// Charged is all that the log had charged each of them by then.
+	Charged map[string]uint64 `json:"charged,omitempty"`
 }
 
 // Verdict is what a full audit found.

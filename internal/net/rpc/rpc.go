@@ -124,7 +124,8 @@ func code(reason api.Reason) connect.Code {
 	case api.Reason_REASON_DUPLICATE, api.Reason_REASON_ALREADY_VOTED:
 		return connect.CodeAlreadyExists
 	case api.Reason_REASON_EXPIRED, api.Reason_REASON_INSUFFICIENT_FUNDS, api.Reason_REASON_TOO_EARLY,
-		api.Reason_REASON_TOO_LATE, api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_NOT_COUNTED, api.Reason_REASON_REVOKED:
+		api.Reason_REASON_TOO_LATE, api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_NOT_COUNTED, api.Reason_REASON_REVOKED,
+		api.Reason_REASON_UNDERPAID, api.Reason_REASON_NETWORK_FULL:
 		return connect.CodeFailedPrecondition
 	default:
 		return connect.CodeInvalidArgument

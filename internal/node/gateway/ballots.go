@@ -21,7 +21,7 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 		address = network[i].Address
 	}
 	known := func(ctx context.Context, key ed25519.PublicKey) (bool, error) {
-		if records.GatewayIndex(network, key) >= 0 {
+		if records.GatewayIndex(g.reader.Network(), key) >= 0 {
 			return true, nil
 		}
 		response, err := g.relayed.GetOperator(ctx, &api.GetOperatorRequest{Identity: key})
@@ -38,6 +38,7 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 
 	go g.members.Serve(g.ctx, config.Members, g.reader.Handlers())
 	go g.reader.Run(g.ctx)
+	go g.followSettings()
 }
 
 // GetBallots implements GatewayService.

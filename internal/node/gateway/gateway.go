@@ -82,6 +82,8 @@ type gateway struct {
 	ledger, relayed, watched *ledgerclient.Client
 	relayTurn                atomic.Uint64
 	ledgerSeen               atomic.Pointer[time.Time]
+	// settingsHint is their number, as some replica last said.
+	settingsHint atomic.Uint64
 	// clockSet is closed once the ledger has told the time.
 	clockSet chan struct{}
 	holders  []*holder
@@ -208,6 +210,7 @@ func (g *gateway) trackLedger(client *ledgerclient.Client, heard func()) {
 		switch {
 		case err == nil && ledgerclient.Serving(status):
 			g.ledgerSeen.Store(new(time.Now()))
+			g.settingsHint.Store(status.Settings)
 			heard()
 			wait = heartbeat
 		case err != nil && g.ctx.Err() == nil:

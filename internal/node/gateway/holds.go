@@ -47,7 +47,13 @@ func (g *gateway) release(p *poll, turnedAway uint32) {
 	if !p.open() || p.ended {
 		return
 	}
-	p.release = g.seals.Release(g.identity, p.record, turnedAway, p.since)
+	var unreached []int
+	for i, member := range p.record.Drawn.Committee {
+		if !g.connected[string(member.Operator)] {
+			unreached = append(unreached, i+1)
+		}
+	}
+	p.release = g.seals.Release(g.identity, p.record, turnedAway, p.since, unreached...)
 	for _, h := range g.holders {
 		h.queue(p)
 		sleep.Wake(h.news)

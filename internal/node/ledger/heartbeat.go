@@ -44,7 +44,7 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 		return n.commit(ctx, w)
 	}
 	op, err := n.state.Operator(ctx, w.Signer)
-	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted()}, err
+	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted(), Settings: n.state.Summary().Settings}, err
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is

@@ -93,7 +93,7 @@ func checkFinal(t *testing.T, c *cluster, final *api.GetJobResponse) {
 	}
 	for i, want := range milestones {
 		want.Job = record.Id
-		events[i].Signed = nil // the record has none; the audit checks them
+		events[i].Signed, events[i].Charge = nil, nil // the record has neither; the audit and the balances check them
 		wantEqual(t, "a milestone", events[i], want)
 	}
 	registry := must(c.client.GetBlobs(c.ctx, &api.GetBlobsRequest{Hashes: [][]byte{record.Requested.RegistryHash}})).Blobs[0]

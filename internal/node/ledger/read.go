@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 // The longest pages. With pageBytes they keep a response well below rpc.MaxMessageSize.
@@ -71,6 +72,9 @@ func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatus
 		Operators:     uint32(summary.Operators),
 		OperatorsAway: uint32(summary.OperatorsAway),
 		Swamped:       n.lag.Swamped(),
+		Settings:      summary.Settings,
+		Edition:       summary.Edition,
+		LatestEdition: rules.LatestEdition,
 	}
 	for _, member := range status.Members {
 		response.Addresses = append(response.Addresses, member.Address)

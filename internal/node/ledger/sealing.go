@@ -62,9 +62,6 @@ func newSealer(n *node) *sealer {
 	config := holds.Config{Signers: n.genesis.Signers, Alone: len(n.genesis.Replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
 		return s.seals.Lapse(n.secrets.identity, s.self, gateway, from, until)
 	}}
-	for _, gateway := range n.genesis.Gateways {
-		config.Gateways = append(config.Gateways, holds.Key(gateway.Key))
-	}
 	s.listener = holds.New(config)
 	n.replica.Listen(lapsesTopic, func(from int, data []byte) {
 		select {
@@ -124,6 +121,7 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 			return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of job %d", r.Job)
 		}
 		release := &api.Release{TurnedAway: r.Release.GetTurnedAway(), ServingSinceMs: r.Release.GetServingSinceMs(), Signature: r.Release.GetSignature()}
+		release.Unreached = r.Release.GetUnreached()
 		voting, releases = append(voting, record), append(releases, release)
 		claims = append(claims, s.seals.ReleaseClaim(gateway, record, release))
 	}
@@ -180,6 +178,9 @@ func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
 func (s *sealer) tick() {
 	status := s.replica.Status()
 	view := holds.View{InTouch: status.Open && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
+	for _, gateway := range s.state.Settings().Gateways {
+		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
+	}
 	for _, record := range s.openJobs() {
 		if record.Stage == api.Stage_STAGE_VOTING {
 			view.Voting = append(view.Voting, record)

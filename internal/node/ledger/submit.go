@@ -67,6 +67,12 @@ func (n *node) execute(ctx context.Context, w *rulespb.Write, attachment []byte)
 	case *api.Write_Heartbeat:
 		return n.heartbeat(ctx, w)
 	}
+	// Anybody may sign this write, so nothing else keeps a forged one out of the log.
+	if amendment := w.Write.GetAmend(); amendment != nil {
+		if err := records.CheckAmendment(n.network.ID, n.genesis.Roster(), amendment); err != nil {
+			return nil, err
+		}
+	}
 	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 		return outcome, err
 	}

@@ -58,7 +58,6 @@ type Config struct {
 }
 
 func (c Config) withDefaults() Config {
-	c.Stake = cmp.Or(c.Stake, c.Genesis.MinStake)
 	c.Epoch = cmp.Or(c.Epoch, DefaultEpoch)
 	c.SpareDelay = cmp.Or(c.SpareDelay, DefaultSpareDelay)
 	c.BackupDelay = cmp.Or(c.BackupDelay, DefaultBackupDelay)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -20,11 +21,11 @@ const closingFrom = time.Minute
 // open polls and, while it keeps any pieces, two of the network's.
 type links struct {
 	*node
-	dialer  *stream.Dialer
-	network []*api.Gateway // in this operator's order
-	wake    chan struct{}
+	dialer *stream.Dialer
+	wake   chan struct{}
 
 	mu      sync.Mutex
+	network []*api.Gateway // in this operator's order
 	polls   map[uint64]linkedPoll
 	keeping bool
 	running map[endpoint]*link
@@ -67,6 +68,13 @@ func (l *links) jobChanged(job *api.Job) {
 	if job.Stage.Final() {
 		delete(l.polls, job.Id)
 	}
+	sleep.Wake(l.wake)
+}
+
+func (l *links) setNetwork(gateways []genesis.Gateway) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.network = stream.Rank(l.public, records.Gateways(gateways, nil))
 	sleep.Wake(l.wake)
 }
 

@@ -38,6 +38,8 @@ type membership struct {
 	leaf uint64
 	// refusals counts the rounds in a row that have failed.
 	rounds, refusals int
+	// settings is the number of the latest that have been proved. Only heartbeat uses it.
+	settings uint64
 }
 
 func newMembership(n *node) *membership {
@@ -197,7 +199,11 @@ func (m *membership) offerKey(ctx context.Context, me *api.Operator) error {
 	named := &api.EpochKey{Epoch: key.Epoch, Digest: key.Digest[:], Hash: hash[:]}
 	w := &api.Write{Action: &api.Write_Rotate{Rotate: &api.Rotate{Key: named}}}
 	if me == nil || me.Left {
-		w.Action = &api.Write_Register{Register: &api.Register{Stake: m.config.Stake, Key: named}}
+		stake, err := m.firstStake(ctx)
+		if err != nil {
+			return err
+		}
+		w.Action = &api.Write_Register{Register: &api.Register{Stake: stake, Key: named}}
 	}
 	m.governor.Stir()
 	_, err = m.write(ctx, w, public)
@@ -228,6 +234,7 @@ func (m *membership) heartbeat(ctx context.Context, heard func(*api.Outcome)) er
 	for beat, wait := 0, between(0, interval); ctx.Err() == nil; beat, wait = beat+1, interval {
 		outcome, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
 		heard(outcome)
+		m.followSettings(m.ledger.Elsewhere(ctx, beat%replicas), outcome.GetSettings(), interval)
 		if err != nil {
 			m.lookSoon() // it may have left
 		}

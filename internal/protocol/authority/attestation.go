@@ -12,6 +12,7 @@ import (
 const (
 	attachmentLabel = "quorumglass/v2/attachment"
 	silenceLabel    = "quorumglass/v2/silence"
+	editionLabel    = "quorumglass/v2/edition"
 )
 
 // A Statement is what a replica signs to attest something: a label, a newline and a digest.
@@ -66,6 +67,14 @@ func (c *Checker) SilenceStatement(silence *rulespb.Silence) Statement {
 		chain.Absorb(operator)
 	}
 	return statementOf(silenceLabel, chain)
+}
+
+// EditionStatement returns what a replica says of an edition of the rules: "I can run it".
+func (c *Checker) EditionStatement(edition uint32) Statement {
+	chain := transcript.New(editionLabel)
+	chain.Absorb(c.network[:])
+	chain.AbsorbUint(uint64(edition))
+	return statementOf(editionLabel, chain)
 }
 
 // Attest signs a statement as the replica with this number, counted from 1.

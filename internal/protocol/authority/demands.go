@@ -43,6 +43,9 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return c.demandsOfSeal(kind.Seal, jobs)
 	case *rulespb.Command_Away:
 		return c.demandsOfAway(kind.Away)
+	case *rulespb.Command_Edition:
+		statement := c.EditionStatement(kind.Edition.GetNumber())
+		return c.demandsOfReplicas(c.genesis.Signers, kind.Edition.GetAttestations(), func(int) Statement { return statement })
 	}
 	return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
 }
@@ -59,6 +62,9 @@ func findOpen(jobs Jobs, id uint64) (*api.Job, error) {
 
 func (c *Checker) demandsOfWrite(w *rulespb.Write, jobs Jobs) ([]demand, error) {
 	author := demand{claim: records.WriteClaim(w.Signed), reason: api.Reason_REASON_BAD_SIGNATURE, signer: "the write's author"}
+	if amendment := w.Write.GetAmend(); amendment != nil {
+		return c.demandsOfKeepers(amendment)
+	}
 	if records.AttachmentHash(w.Write) == nil {
 		return []demand{author}, nil
 	}
@@ -77,11 +83,20 @@ func (c *Checker) demandsOfWrite(w *rulespb.Write, jobs Jobs) ([]demand, error) 
 	if err != nil {
 		return nil, err
 	}
-	attesters, err := c.demandsOfReplicas(w.Attestations, func(int) Statement { return statement })
+	attesters, err := c.demandsOfReplicas(c.genesis.Attesters(), w.Attestations, func(int) Statement { return statement })
 	if err != nil {
 		return nil, err
 	}
 	return append([]demand{author}, attesters...), nil
+}
+
+func (c *Checker) demandsOfKeepers(amendment *api.Amendment) (demands []demand, err error) {
+	claims, err := records.AmendmentClaims(c.network, c.genesis.Roster(), amendment)
+	for i, claim := range claims {
+		number := amendment.Signatures[i].Replica
+		demands = append(demands, demand{claim: claim, reason: api.Reason_REASON_BAD_SIGNATURE, signer: "the keeper of replica", number: number})
+	}
+	return demands, err
 }
 
 func (c *Checker) demandsOfAway(away *rulespb.Away) ([]demand, error) {
@@ -90,13 +105,13 @@ func (c *Checker) demandsOfAway(away *rulespb.Away) ([]demand, error) {
 	for i, silence := range silences {
 		attestations[i] = silence.GetAttestation()
 	}
-	return c.demandsOfReplicas(attestations, func(i int) Statement { return c.SilenceStatement(silences[i]) })
+	return c.demandsOfReplicas(c.genesis.Attesters(), attestations, func(i int) Statement { return c.SilenceStatement(silences[i]) })
 }
 
 // demandsOfReplicas wants k attestations or more, each by another replica.
-func (c *Checker) demandsOfReplicas(attestations []*rulespb.Attestation, statement func(i int) Statement) ([]demand, error) {
+func (c *Checker) demandsOfReplicas(k int, attestations []*rulespb.Attestation, statement func(i int) Statement) ([]demand, error) {
 	const reason = api.Reason_REASON_BAD_SIGNATURE
-	if k := c.genesis.Attesters(); len(attestations) < k {
+	if len(attestations) < k {
 		return nil, api.Refuse(reason, "%d replicas attest this, and it takes %d", len(attestations), k)
 	}
 	var demands []demand

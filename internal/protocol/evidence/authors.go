@@ -27,6 +27,9 @@ type deed struct {
 // it says, and returns how many signatures that took. The job is the leaf's, as
 // far as the log has shown it, or nil if it has none. Batches are not its business.
 func (n *Network) CheckAuthors(job *api.Job, event *api.Event) (int, error) {
+	if amendment := event.GetAmended(); amendment != nil {
+		return len(amendment.Signatures), n.checkAmendment(amendment)
+	}
 	deeds, signatures := deedsOf(job, event), event.GetSigned()
 	if operator := event.GetOperator(); operator != nil {
 		signatures = append([]*api.Signed{operator.KeySigned}, signatures...)

@@ -78,12 +78,13 @@ func ReadRecord(id uint64, events []Event) (*api.Job, error) {
 // endsIn gives the only stage in which a job can end in each way. Cancellation
 // and a ledger outage can end several.
 var endsIn = map[api.Failure]api.Stage{
-	api.Failure_FAILURE_UNSPECIFIED:          api.Stage_STAGE_DECRYPTING,
-	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   api.Stage_STAGE_DRAWING,
-	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: api.Stage_STAGE_DRAWING,
-	api.Failure_FAILURE_KEYGEN_TIMEOUT:       api.Stage_STAGE_KEYGEN,
-	api.Failure_FAILURE_TOO_FEW_BALLOTS:      api.Stage_STAGE_VOTING,
-	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   api.Stage_STAGE_DECRYPTING,
+	api.Failure_FAILURE_UNSPECIFIED:           api.Stage_STAGE_DECRYPTING,
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    api.Stage_STAGE_DRAWING,
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS:  api.Stage_STAGE_DRAWING,
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:        api.Stage_STAGE_KEYGEN,
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:       api.Stage_STAGE_VOTING,
+	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: api.Stage_STAGE_VOTING,
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    api.Stage_STAGE_DECRYPTING,
 }
 
 // advance applies a milestone to job, and reports whether it may come next.
@@ -113,7 +114,7 @@ func advance(job *api.Job, event *api.Event) bool {
 		if kind.Final.GetFailure() == api.Failure_FAILURE_UNSPECIFIED {
 			job.Stage = api.Stage_STAGE_COMPLETE
 		}
-		if kind.Final.GetFailure() == api.Failure_FAILURE_TOO_FEW_BALLOTS && job.Sealed == nil {
+		if kind.Final.GetFailure().LackedBallots() && job.Sealed == nil {
 			return false
 		}
 		only, restricted := endsIn[kind.Final.GetFailure()]

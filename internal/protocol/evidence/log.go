@@ -43,9 +43,10 @@ var (
 // concurrent use. Once it has met a fork, it refuses every proof with that [ForkError].
 type Network struct {
 	records.Network
-	format *checkpoint.Format
-	recent recent
-	fork   atomic.Pointer[ForkError]
+	genesis *genesis.Genesis
+	format  *checkpoint.Format
+	recent  recent
+	fork    atomic.Pointer[ForkError]
 }
 
 // NewNetwork prepares to check the claims of the network that g founded.
@@ -58,7 +59,7 @@ func NewNetwork(g *genesis.Genesis) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{Network: network, format: format}, nil
+	return &Network{Network: network, genesis: g, format: format}, nil
 }
 
 // An Event is a leaf of the log and its position.

@@ -27,11 +27,8 @@ const (
 
 // Defaults for a new network.
 const (
-	DefaultDrawCharge = 1
-	DefaultMinStake   = 1
 	DefaultDrawWindow = 2 * time.Minute
 	DefaultAwayAfter  = 30 * time.Second
-	DefaultMinWindow  = 10 * time.Second
 	DefaultRetention  = 30 * 24 * time.Hour
 )
 
@@ -45,8 +42,6 @@ type Genesis struct {
 	// Signers is Q, the number of replicas whose word makes something final. It
 	// is a majority or more.
 	Signers int `json:"signers"`
-	// Gateways take the ballots of every poll.
-	Gateways []Gateway `json:"gateways"`
 	// AllowPrivate lets members dial gateways at loopback and private addresses.
 	AllowPrivate bool `json:"allow_private"`
 	// BeaconKey verifies the beacon. No machine holds its secret.
@@ -56,13 +51,11 @@ type Genesis struct {
 	Accounts     []Account `json:"accounts,omitempty"`
 	AccountsHash Hex       `json:"accounts_hash"`
 
-	// DrawCharge is burnt by every request, so that committees are not free to shop for.
-	DrawCharge   uint64 `json:"draw_charge"`
-	MinStake     uint64 `json:"min_stake"`
-	DrawWindowMs int64  `json:"draw_window_ms"`
-	AwayAfterMs  int64  `json:"away_after_ms"`
-	// MinWindowMs is the least key or decryption window that a request may have.
-	MinWindowMs int64 `json:"min_window_ms"`
+	// These are only the first settings. The log has those that are in force.
+	Settings
+
+	DrawWindowMs int64 `json:"draw_window_ms"`
+	AwayAfterMs  int64 `json:"away_after_ms"`
 	// RetentionMs is how long after a job is final its ballots, dealings and
 	// proofs are kept. It is here because ledger and operators must agree on it.
 	RetentionMs int64 `json:"retention_ms"`
@@ -102,17 +95,15 @@ func (h *Hex) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// New returns a genesis with the default rules and as yet no keys or accounts.
+// New returns a genesis with nominal prices, and as yet no keys or accounts.
 func New(name, profile string) *Genesis {
 	return &Genesis{
 		Version:      Version,
 		Name:         name,
 		Profile:      profile,
-		DrawCharge:   DefaultDrawCharge,
-		MinStake:     DefaultMinStake,
+		Settings:     Nominal(),
 		DrawWindowMs: DefaultDrawWindow.Milliseconds(),
 		AwayAfterMs:  DefaultAwayAfter.Milliseconds(),
-		MinWindowMs:  DefaultMinWindow.Milliseconds(),
 		RetentionMs:  DefaultRetention.Milliseconds(),
 	}
 }
@@ -178,8 +169,8 @@ func (g *Genesis) Check() error {
 		return fmt.Errorf("%d replicas need %d to %d signers, not %d", n, Majority(n), n, g.Signers)
 	case len(g.BeaconKey) == 0 || slices.ContainsFunc(g.Replicas, func(r Replica) bool { return len(r.BeaconKey) == 0 }):
 		return errors.New("it lacks a key of the beacon")
-	case g.MinStake == 0 || g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
-		return errors.New("the least stake, the draw window, the away time and the retention must be positive")
+	case g.DrawWindowMs <= 0 || g.AwayAfterMs <= 0 || g.RetentionMs <= 0:
+		return errors.New("the draw window, the away time and the retention must be positive")
 	}
 	replicas := keySet{}
 	for i, replica := range g.Replicas {
@@ -187,7 +178,7 @@ func (g *Genesis) Check() error {
 			return fmt.Errorf("replica %d needs an address, a key of its own and a keeper's key of its own", i+1)
 		}
 	}
-	if err := CheckGateways(g.Gateways); err != nil {
+	if err := g.Settings.Check(); err != nil {
 		return err
 	}
 	accounts := keySet{}

@@ -31,7 +31,7 @@ func TestIDIsPinned(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	const want = "1455d84dfe145807f49a8cc7676ac75620ef79217c6599c905e85c85a7de0d1f"
+	const want = "fa07d08137ac743965c7a1e61935d710bc5e56c05172a239a0cdda9c5a1c5997"
 	if got := fmt.Sprintf("%x", g.ID()); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

@@ -129,7 +129,7 @@ func change(m protoreflect.Message, field protoreflect.FieldDescriptor) {
 // A change to this answer would part every past job from its digest.
 func TestKnownRequestDigest(t *testing.T) {
 	got := fmt.Sprintf("%x", network.RequestDigest(1, &api.Requested{TimeMs: 2, Spec: newSpec()}))
-	if want := "9ee17fc4bfd8e6ef074682f030b75f27f485d0203b1329ce5b48ebc4e19efe64"; got != want {
+	if want := "d949fcc1f158c965025f4fd209985fa57d0326c0952772fec990d39b238ed936"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }

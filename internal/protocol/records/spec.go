@@ -28,7 +28,7 @@ const (
 	// MaxVoters bounds the ledger's map of who has voted to 128 KiB.
 	MaxVoters = 1 << 20
 
-	// MinWindow is below any network's own least, which its genesis sets.
+	// MinWindow is below any network's own least, which is one of its settings.
 	MinWindow = 100 * time.Millisecond
 	MaxWindow = 24 * time.Hour
 	// MaxDuration is how far ahead a poll may close. Its members must stay, and
@@ -195,7 +195,7 @@ func (n Network) RequestDigest(id uint64, requested *api.Requested) [32]byte {
 	state.AbsorbString(spec.GetDescription())
 	state.AbsorbString(spec.GetOrganiser())
 	state.AbsorbString(spec.GetContact())
-	absorb(bit(spec.GetShuffle()), bit(spec.GetUnlisted()))
+	absorb(bit(spec.GetShuffle()), bit(spec.GetUnlisted()), spec.GetMaxCharge())
 	return state.Digest()
 }
 

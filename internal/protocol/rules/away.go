@@ -5,13 +5,15 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// planHeartbeat has something to do only for an operator that is away. Nothing
-// else makes one present again.
-func (s *State) planHeartbeat(identity []byte) (plan, error) {
+// planHeartbeat has something to do only for an operator that is away, or whose time
+// aside is over. Nothing else makes one present again.
+func (s *State) planHeartbeat(identity []byte, now int64) (plan, error) {
 	op, err := s.registered(identity)
 	switch {
 	case err != nil:
 		return plan{}, err
+	case !op.Away && op.AsideUntilMs != 0 && op.AsideUntilMs <= now:
+		return will(0, func() { s.setAside(copyOperator(op), 0) }), nil
 	case !op.Away:
 		return done(0), nil
 	}

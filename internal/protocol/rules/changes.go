@@ -13,6 +13,7 @@ import (
 // Changes lists the records to store, each once and in a fixed order.
 type Changes struct {
 	Counters  *rulespb.Counters // nil if unchanged
+	Amended   *rulespb.Amended  // likewise
 	Accounts  []Account
 	Operators []*api.Operator
 	Jobs      []Record
@@ -74,6 +75,7 @@ func Blobs(record *api.Job) [][32]byte {
 // taken, so that a sum to which many batches were added is encoded once.
 type changeSet struct {
 	counters            bool
+	amended             *rulespb.Amended
 	accounts, operators []key
 	jobs                map[*openJob]parts
 	answers, forgotten  []*rulespb.Answer
@@ -105,6 +107,7 @@ func (s *State) TakeChanges() Changes {
 	s.changed = changeSet{}
 
 	changes := Changes{
+		Amended:    set.amended,
 		Answers:    set.answers,
 		Forgotten:  set.forgotten,
 		Registries: set.registries,
@@ -133,7 +136,7 @@ func (s *State) TakeChanges() Changes {
 }
 
 func (s *State) counters() *rulespb.Counters {
-	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt}
+	counters := &rulespb.Counters{Jobs: s.jobCount, Leaves: s.leafCount, Burnt: s.burnt, Bookings: s.bookings, Edition: s.edition}
 	for _, j := range s.agenda {
 		if j.lostMs != 0 {
 			counters.Losses = append(counters.Losses, &rulespb.Counters_Loss{Job: j.record.Id, Ms: j.lostMs})

@@ -30,7 +30,7 @@ func (s *State) planCustody(custody *api.Custody) (plan, error) {
 	case !isRegistered(keeper) || (entrusting && keeper.Leaving):
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "a keeper must be an operator that is staying")
 	}
-	return will(0, func() {
+	p := will(0, func() {
 		s.log(&api.Event{Kind: &api.Event_Custody{Custody: custody}})
 		if entrusting {
 			op := copyOperator(keeper)
@@ -38,7 +38,11 @@ func (s *State) planCustody(custody *api.Custody) (plan, error) {
 			op.KeepsUntilMs = s.step.now + s.genesis.RetentionMs
 			s.putOperator(op)
 		}
-	}), nil
+	})
+	if entrusting {
+		return s.charging(p, custody.From, 0, "handing over")
+	}
+	return p, nil
 }
 
 // planHandedOver takes a leaver's word, as the network takes its word that it has

@@ -106,6 +106,7 @@ func (s *State) addShare(j *openJob, signed *api.Signed, share *api.Share) (err 
 	record := s.edit(j)
 	record.Shares, record.Signed = shares, append(record.Signed, signed)
 	s.changed.keep = append(s.changed.keep, hash(share.ProofHash))
+	s.noteWork(record, share.Member)
 	if enough {
 		s.advance(j, api.Stage_STAGE_PUBLISHING, record.DeadlineMs)
 	}

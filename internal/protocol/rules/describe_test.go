@@ -19,6 +19,10 @@ func describe(result rules.Result) string {
 		if event.Job != 0 {
 			line = fmt.Sprintf("job %d %s", event.Job, line)
 		}
+		// The nominal charge for a request would be in every scenario.
+		if charge := event.Charge; charge.GetAmount() > 1 {
+			line += fmt.Sprintf("; %s is charged %d", nameOf(charge.Account), charge.Amount)
+		}
 		lines = append(lines, "+ "+line)
 	}
 	outcome := result.Outcome
@@ -45,6 +49,15 @@ func describeEvent(event *api.Event) string {
 		return fmt.Sprintf("%s pays %s %d", nameOf(kind.Transferred.From), nameOf(kind.Transferred.To), kind.Transferred.Amount)
 	case *api.Event_Operator:
 		return nameOf(kind.Operator.Identity) + ": " + describeOperator(kind.Operator)
+	case *api.Event_Amended:
+		return fmt.Sprint("settings number ", kind.Amended.Number)
+	case *api.Event_Edition:
+		return fmt.Sprint("edition ", kind.Edition.Number)
+	case *api.Event_SetAside:
+		if kind.SetAside.UntilMs == 0 {
+			return nameOf(kind.SetAside.Operator) + " is back in the draw"
+		}
+		return fmt.Sprintf("%s is set aside until %v", nameOf(kind.SetAside.Operator), time.UnixMilli(kind.SetAside.UntilMs).Sub(epoch))
 	case *api.Event_Freed:
 		return describeFreed(kind.Freed)
 	case *api.Event_Lost:

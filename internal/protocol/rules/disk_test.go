@@ -46,6 +46,9 @@ func (d *disk) store(c rules.Changes) {
 	if c.Counters != nil {
 		d.rows[row{table: "counters"}] = marshal(c.Counters)
 	}
+	if c.Amended != nil {
+		d.rows[row{table: "amended"}] = marshal(c.Amended)
+	}
 	for _, account := range c.Accounts {
 		d.rows[row{"account", string(account.Key[:])}] = fmt.Sprint(account.Balance)
 	}
@@ -111,6 +114,8 @@ func (d *disk) saved() rules.Saved {
 		switch at.table {
 		case "counters":
 			saved.Counters = unmarshal(data, new(rulespb.Counters))
+		case "amended":
+			saved.Amended = unmarshal(data, new(rulespb.Amended))
 		case "account":
 			balance, _ := strconv.ParseUint(data, 10, 64)
 			saved.Accounts = append(saved.Accounts, rules.Account{Key: [32]byte([]byte(at.key)), Balance: balance})

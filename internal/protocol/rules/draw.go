@@ -3,57 +3,49 @@ package rules
 import (
 	"cmp"
 	"fmt"
-	"math"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-// MaxOpenJobs bounds the memory that jobs take.
-const MaxOpenJobs = 10_000
-
 func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (plan, error) {
-	params, err := records.Params(s.network.Profile, spec)
+	quote, err := s.quote(spec, now)
 	switch {
 	case err != nil:
 		return plan{}, err
-	case spec.ClosesMs <= now || spec.ClosesMs > now+records.MaxDuration.Milliseconds():
-		return refuse(api.Reason_REASON_INVALID_JOB, "the poll closes at %s, and must close within %d days after ledger time, %s",
-			clock(spec.ClosesMs), int(records.MaxDuration.Hours()/24), clock(now))
-	case min(spec.KeygenWindowMs, spec.DecryptWindowMs) < s.genesis.MinWindowMs:
-		return refuse(api.Reason_REASON_INVALID_JOB, "on this network the key and decryption windows must each last at least %v",
-			time.Duration(s.genesis.MinWindowMs)*time.Millisecond)
-	case len(s.open) >= MaxOpenJobs:
-		return refuse(api.Reason_REASON_OVERLOADED, "%d jobs are open, which is the limit", MaxOpenJobs)
+	case spec.Fee < quote.LeastFee:
+		return refuse(api.Reason_REASON_UNDERPAID, "the least fee for this poll is %d, not %d", quote.LeastFee, spec.Fee)
+	case spec.MaxCharge != 0 && spec.MaxCharge < quote.Charge:
+		return refuse(api.Reason_REASON_UNDERPAID, "the charge for this poll is now %d, and the request accepts only %d", quote.Charge, spec.MaxCharge)
 	}
-	cost := spec.Fee + s.genesis.DrawCharge
-	if cost < spec.Fee {
-		cost = math.MaxUint64 // more than any account holds
-	}
-	if err := s.checkFunds(requester, cost, "the fee with the draw charge"); err != nil {
+	if err := s.checkFunds(requester, price.Add(spec.Fee, quote.Charge), "the fee with the charge"); err != nil {
 		return plan{}, err
 	}
-	return will(s.jobCount+1, func() { s.request(requester, spec, params) }), nil
+	if err := s.checkRoom(spec); err != nil {
+		return plan{}, err
+	}
+	p := will(s.jobCount+1, func() { s.request(requester, spec, quote) })
+	p.charge = quote.Charge
+	return p, nil
 }
 
 // request escrows the fee, which from now on is in no account but in the job's record.
-func (s *State) request(requester []byte, spec *api.JobSpec, params *bfv.Params) {
-	s.debit(requester, spec.Fee+s.genesis.DrawCharge)
-	s.burnt += s.genesis.DrawCharge
+func (s *State) request(requester []byte, spec *api.JobSpec, quote Quote) {
+	s.debit(requester, spec.Fee)
+	s.book(spec, quote.room)
 	s.jobCount++
 
-	registry := s.roster.freeze()
+	registry := s.registryFor(spec)
 	s.changed.markRegistry(registry.encoded)
 	registryHash := registry.encoded.Hash // a copy, or the record would keep the registry in memory
 	requested := &api.Requested{TimeMs: s.step.now, Requester: requester, Spec: spec, RegistryHash: registryHash[:]}
-	requested.Gateways = records.Gateways(s.genesis.Gateways, spec)
+	requested.Gateways = records.Gateways(s.settings.Gateways, spec)
 	digest := s.network.RequestDigest(s.jobCount, requested)
 	requested.Digest = digest[:]
 
-	j := &openJob{params: params, registry: registry.drawn, record: &api.Job{
+	j := &openJob{params: quote.params, registry: registry.drawn, record: &api.Job{
 		Id:         s.jobCount,
 		Revision:   s.step.revision,
 		Stage:      api.Stage_STAGE_DRAWING,

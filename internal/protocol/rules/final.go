@@ -32,6 +32,7 @@ func (s *State) finish(j *openJob, stage api.Stage, final *api.Final) {
 	record.Payment = s.settle(record)
 	s.logMilestone(j, &api.Event{Kind: &api.Event_Payment{Payment: record.Payment}})
 	s.unpinAll(record)
+	s.judgeMembers(record)
 	s.step.mayDepart = true
 }
 

@@ -187,6 +187,7 @@ func (w *world) checkMoney(saved rules.Saved) {
 		supply += account.Balance
 	}
 	for _, event := range w.log {
+		want[string(event.Charge.GetAccount())] -= event.Charge.GetAmount()
 		switch kind := event.Kind.(type) {
 		case *api.Event_Transferred:
 			want[string(kind.Transferred.From)] -= kind.Transferred.Amount
@@ -196,7 +197,7 @@ func (w *world) checkMoney(saved rules.Saved) {
 			want[identity] += stakes[identity] - kind.Operator.Stake
 			stakes[identity] = kind.Operator.Stake
 		case *api.Event_Requested:
-			want[string(kind.Requested.Requester)] -= kind.Requested.Spec.Fee + w.genesis.DrawCharge
+			want[string(kind.Requested.Requester)] -= kind.Requested.Spec.Fee
 		case *api.Event_Payment:
 			want[string(w.watch.latest[event.Job].Requested.Requester)] += kind.Payment.Refund
 			for _, payout := range kind.Payment.Payouts {
@@ -239,7 +240,7 @@ func (w *world) checkOperators(saved rules.Saved) {
 			registry := w.disk.rows[row{"registry", string(j.Requested.RegistryHash)}]
 			drawable = drawable || j.Drawn == nil && bytes.Contains([]byte(registry), op.Identity)
 		}
-		needed := seats > 0 || drawable || op.KeepsUntilMs > w.now.UnixMilli()
+		needed := seats > 0 || drawable || max(op.KeepsUntilMs, op.StakedUntilMs) > w.now.UnixMilli()
 		w.require(seats == op.OpenJobs, "%s is on %d open jobs, not %d", name, seats, op.OpenJobs)
 		w.require(!op.Left || !needed, "%s left though a job can name it", name)
 		if held := w.state.Operator(op.Identity); op.Left {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -31,13 +32,30 @@ func (s *State) checkFunds(account []byte, amount uint64, purpose string) error 
 	return nil
 }
 
+// burn takes a charge, and notes it in the leaf of the write that it is for.
+func (s *State) burn(account []byte, amount uint64, leaf *api.Event) {
+	s.debit(account, amount)
+	s.burnt += amount
+	leaf.Charge = &api.Charge{Account: account, Amount: amount}
+}
+
+// charging adds the write charge to a plan that spends some money besides. Without
+// it, one account could fill every replica's disk with leaves.
+func (s *State) charging(p plan, signer []byte, spends uint64, purpose string) (plan, error) {
+	p.charge = s.settings.WriteCharge
+	if p.charge > 0 {
+		purpose += " with its charge"
+	}
+	if err := s.checkFunds(signer, price.Add(spends, p.charge), purpose); err != nil {
+		return plan{}, err
+	}
+	return p, nil
+}
+
 func (s *State) planTransfer(w *rulespb.Write, transfer *api.Transfer) (plan, error) {
 	from := w.Signer
 	if !isKey(transfer.GetTo()) || transfer.Amount == 0 {
 		return refuse(api.Reason_REASON_MALFORMED, "a transfer needs a recipient's public key and an amount")
-	}
-	if err := s.checkFunds(from, transfer.Amount, "the transfer"); err != nil {
-		return plan{}, err
 	}
 	p := done(0)
 	p.commit = func() error {
@@ -47,7 +65,7 @@ func (s *State) planTransfer(w *rulespb.Write, transfer *api.Transfer) (plan, er
 		p.outcome.Leaf = s.log(&api.Event{Kind: &api.Event_Transferred{Transferred: transferred}})
 		return nil
 	}
-	return p, nil
+	return s.charging(p, from, transfer.Amount, "the transfer")
 }
 
 // settle pays out or refunds a final job's fee, and frees its members.

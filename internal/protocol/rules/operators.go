@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -11,6 +12,12 @@ import (
 
 // maxOperators keeps a registry within one response of the API.
 const maxOperators = 50_000
+
+// Rotating a key is free once in every rotationPeriod, and a few times more for keys that get lost.
+const (
+	rotationPeriod = int64(6 * time.Hour / time.Millisecond)
+	spareRotations = 3
+)
 
 func isRegistered(op *api.Operator) bool { return op != nil && !op.Left }
 
@@ -48,6 +55,13 @@ func copyOperator(op *api.Operator) *api.Operator {
 		Entrusted:      op.Entrusted,
 		KeySigned:      op.KeySigned,
 		PresentSinceMs: op.PresentSinceMs,
+
+		Misses:         op.Misses,
+		MissedMs:       op.MissedMs,
+		WorkedMs:       op.WorkedMs,
+		AsideUntilMs:   op.AsideUntilMs,
+		StakedUntilMs:  op.StakedUntilMs,
+		RotationsDueMs: op.RotationsDueMs,
 	}
 }
 
@@ -89,15 +103,12 @@ func (s *State) planRegister(w *rulespb.Write, former *api.Operator, register *a
 		return plan{}, err
 	}
 	switch {
-	case register.Stake < s.genesis.MinStake:
-		return refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "the least stake is %d, not %d", s.genesis.MinStake, register.Stake)
+	case register.Stake < s.settings.MinStake:
+		return refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "the least stake is %d, not %d", s.settings.MinStake, register.Stake)
 	case s.roster.count >= maxOperators:
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "the network is full, with %d operators", maxOperators)
 	}
-	if err := s.checkFunds(identity, register.Stake, "the stake"); err != nil {
-		return plan{}, err
-	}
-	return will(0, func() {
+	p := will(0, func() {
 		s.debit(identity, register.Stake)
 		s.changed.keep = append(s.changed.keep, hash(register.Key.Hash))
 		past := &api.Operator{Identity: identity, Earned: old.GetEarned(), Committees: old.GetCommittees()}
@@ -105,7 +116,8 @@ func (s *State) planRegister(w *rulespb.Write, former *api.Operator, register *a
 			op.Stake, op.Key = register.Stake, register.Key
 			op.KeySigned, op.PresentSinceMs = signedPart(w), s.step.now
 		})
-	}), nil
+	})
+	return s.charging(p, identity, register.Stake, "the stake")
 }
 
 // planUpdate raises an operator's stake. Only leaving lowers a stake.
@@ -115,16 +127,14 @@ func (s *State) planUpdate(identity []byte, register *api.Register) (plan, error
 		return plan{}, err
 	}
 	raise := max(register.Stake, old.Stake) - old.Stake
-	if err := s.checkFunds(identity, raise, "raising the stake"); err != nil {
-		return plan{}, err
+	if raise == 0 {
+		return will(0, func() {}), nil
 	}
-	return will(0, func() {
-		if raise == 0 {
-			return
-		}
+	p := will(0, func() {
 		s.debit(identity, raise)
 		s.amend(old, func(op *api.Operator) { op.Stake += raise })
-	}), nil
+	})
+	return s.charging(p, identity, raise, "raising the stake")
 }
 
 // checkNextKey holds epochs to a rising order, across leaving and coming back
@@ -139,7 +149,7 @@ func checkNextKey(op *api.Operator, next *api.EpochKey) error {
 	return nil
 }
 
-func (s *State) planRotate(w *rulespb.Write, rotate *api.Rotate) (plan, error) {
+func (s *State) planRotate(w *rulespb.Write, rotate *api.Rotate, now int64) (plan, error) {
 	old, err := s.registered(w.Signer)
 	if err != nil {
 		return plan{}, err
@@ -147,12 +157,22 @@ func (s *State) planRotate(w *rulespb.Write, rotate *api.Rotate) (plan, error) {
 	if err := checkNextKey(old, rotate.GetKey()); err != nil {
 		return plan{}, err
 	}
-	return will(0, func() {
+	scheduled := old.RotationsDueMs <= now+spareRotations*rotationPeriod
+	p := will(0, func() {
 		s.changed.keep = append(s.changed.keep, hash(rotate.Key.Hash))
 		s.changed.release = append(s.changed.release, hash(old.Key.Hash))
-		s.amend(old, func(op *api.Operator) { op.Key, op.KeySigned = rotate.Key, signedPart(w) })
+		s.amend(old, func(op *api.Operator) {
+			op.Key, op.KeySigned = rotate.Key, signedPart(w)
+			if scheduled {
+				op.RotationsDueMs = max(op.RotationsDueMs, now) + rotationPeriod
+			}
+		})
 		s.freeIfUnused(old.Identity, old.Key.Epoch)
-	}), nil
+	})
+	if scheduled {
+		return p, nil
+	}
+	return s.charging(p, w.Signer, 0, "another rotation so soon")
 }
 
 func (s *State) planLeave(identity []byte, former *api.Operator) (plan, error) {
@@ -163,14 +183,15 @@ func (s *State) planLeave(identity []byte, former *api.Operator) (plan, error) {
 	// Even a Leave that does nothing is remembered, lest it be replayed after a return.
 	return will(0, func() {
 		if !old.Leaving && !old.Left {
-			s.amend(old, func(op *api.Operator) { op.Leaving = true })
+			s.amend(old, func(op *api.Operator) { op.Leaving, op.StakedUntilMs = true, s.step.now+s.settings.StakeDelayMs })
 			s.step.mayDepart = true
 		}
 	}), nil
 }
 
 // releaseLeavers lets go the leaving operators that no job can name any more, and
-// whose ballots have been handed over or have outlived their retention.
+// whose ballots have been handed over or have outlived their retention, once the
+// delay on their stakes is over.
 func (s *State) releaseLeavers() {
 	if !s.step.mayDepart && s.step.now < s.roster.nextExpiryMs {
 		return
@@ -178,8 +199,8 @@ func (s *State) releaseLeavers() {
 	s.step.mayDepart, s.roster.nextExpiryMs = false, math.MaxInt64
 	for _, identity := range distinct(slices.Collect(maps.Keys(s.roster.idleLeavers))) {
 		old := s.operators[identity]
-		if old.KeepsUntilMs > s.step.now {
-			s.roster.nextExpiryMs = min(s.roster.nextExpiryMs, old.KeepsUntilMs)
+		if held := max(old.KeepsUntilMs, old.StakedUntilMs); held > s.step.now {
+			s.roster.nextExpiryMs = min(s.roster.nextExpiryMs, held)
 			continue
 		}
 		if s.mayBeDrawn(identity) {

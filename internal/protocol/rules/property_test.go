@@ -141,8 +141,12 @@ func (p *player) messageFor(id uint64, stage api.Stage) *rulespb.Command {
 		if p.below(8) == 7 {
 			return p.revoke("registrar", id, []uint64{p.below(21)})
 		}
+		if j := p.state.Job(id); j.GetDeadlineMs() == spec.ClosesMs && j.Turnout.Ballots == 0 && p.below(8) == 7 {
+			p.now = time.UnixMilli(spec.ClosesMs)
+			return p.seal(id, slices.Repeat([]string{"alone"}, len(spec.Gateways)))
+		}
 		if j := p.state.Job(id); j.GetDeadlineMs() > spec.ClosesMs && p.below(3) > 0 {
-			word := rapid.SampledFrom([]string{"released", "released", "lapsed", "absent", "held"})
+			word := rapid.SampledFrom([]string{"released", "released", "alone", "lapsed", "absent", "held"})
 			return p.seal(id, rapid.SliceOfN(word, len(spec.Gateways), len(spec.Gateways)).Draw(p.rapid, "holds"))
 		}
 		if j := p.state.Job(id); j.GetStage() == stage && j.Turnout.Ballots > 0 && p.below(2) == 0 {
@@ -174,7 +178,12 @@ func (p *player) newRequest() *rulespb.Command {
 }
 
 func (p *player) accountWrite() *rulespb.Command {
-	switch name := p.someone(); p.below(7) {
+	switch name := p.someone(); p.below(8) {
+	case 7:
+		settings := p.state.Settings()
+		settings.WriteCharge, settings.SeatFee, settings.DoublingPolls = p.below(3), p.below(5), p.below(4)
+		settings.Capacity, settings.StakeDelayMs = 4*p.below(4), int64(p.below(3))*20_000
+		return p.amend(p.state.Amended().GetNumber()+p.below(3), settings)
 	case 0:
 		return p.newRequest()
 	case 1:

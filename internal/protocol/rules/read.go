@@ -89,6 +89,9 @@ type Stats struct {
 	OpenJobs, Operators, OperatorsAway int
 	// Accounts counts those that hold money.
 	Accounts int
+	// Settings is their number.
+	Settings uint64
+	Edition  uint32
 }
 
 // Stats counts without looking at any record.
@@ -101,6 +104,8 @@ func (s *State) Stats() Stats {
 		Operators:     s.roster.count,
 		OperatorsAway: s.roster.away,
 		Accounts:      len(s.accounts),
+		Settings:      s.amended.GetNumber(),
+		Edition:       s.edition,
 	}
 }
 

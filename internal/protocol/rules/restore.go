@@ -15,6 +15,7 @@ import (
 // Saved is the latest of each record that [Changes] has listed. Order does not matter.
 type Saved struct {
 	Counters   *rulespb.Counters // nil in a new network
+	Amended    *rulespb.Amended  // nil until the settings change
 	Accounts   []Account         // empty ones may be left out
 	Operators  []*api.Operator   // those that have left may be left out
 	Jobs       []Record          // the open ones
@@ -34,6 +35,8 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	s := &State{
 		genesis:   g,
 		network:   network,
+		edition:   firstEdition,
+		settings:  g.Settings,
 		accounts:  make(map[key]uint64),
 		operators: make(map[key]*api.Operator),
 		answers:   newAnswers(),
@@ -50,6 +53,15 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	}
 
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
+	s.edition, s.bookings, s.amended = saved.Counters.Edition, saved.Counters.Bookings, saved.Amended
+	if err := s.Halted(); err != nil {
+		return nil, err
+	}
+	if s.amended != nil {
+		if s.settings, err = genesis.ParseSettings(s.amended.Settings); err != nil {
+			return nil, err
+		}
+	}
 	for _, account := range saved.Accounts {
 		if account.Balance > 0 {
 			s.accounts[account.Key] = account.Balance

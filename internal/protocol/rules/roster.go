@@ -43,12 +43,12 @@ func (r *roster) update(old, op *api.Operator) {
 	}
 
 	was, is := isListed(old), isListed(op)
-	if was == is && (!is || old.Stake == op.Stake && old.Away == op.Away) {
+	if was == is && (!is || (old.Stake == op.Stake && countsAsAway(old) == countsAsAway(op))) {
 		return
 	}
 	r.frozen = nil
 	at, _ := records.FindEntry(r.entries, op.Identity)
-	entry := &api.Registry_Entry{Operator: op.Identity, Stake: op.Stake, Away: op.Away}
+	entry := &api.Registry_Entry{Operator: op.Identity, Stake: op.Stake, Away: countsAsAway(op)}
 	switch {
 	case !is:
 		r.entries = slices.Delete(r.entries, at, at+1)
@@ -61,6 +61,8 @@ func (r *roster) update(old, op *api.Operator) {
 
 func isListed(op *api.Operator) bool { return isRegistered(op) && !op.Leaving }
 
+func countsAsAway(op *api.Operator) bool { return op.Away || op.AsideUntilMs != 0 }
+
 func (r *roster) tally(op *api.Operator, by int) {
 	if isRegistered(op) {
 		r.count += by
@@ -72,10 +74,13 @@ func (r *roster) tally(op *api.Operator, by int) {
 
 // freeze returns the registry as it stands.
 func (r *roster) freeze() *frozenRegistry {
-	if r.frozen != nil {
-		return r.frozen
+	if r.frozen == nil {
+		r.frozen = freeze(slices.Clone(r.entries))
 	}
-	entries := slices.Clone(r.entries)
+	return r.frozen
+}
+
+func freeze(entries []*api.Registry_Entry) *frozenRegistry {
 	drawn, err := records.NewRegistry(entries)
 	if err != nil {
 		panic(fmt.Sprintf("job: the roster is out of order: %v", err))
@@ -84,6 +89,5 @@ func (r *roster) freeze() *frozenRegistry {
 	if err != nil {
 		panic(fmt.Sprintf("job: cannot encode the registry: %v", err))
 	}
-	r.frozen = &frozenRegistry{encoded: Registry{Hash: sha256.Sum256(data), Data: data}, drawn: drawn}
-	return r.frozen
+	return &frozenRegistry{encoded: Registry{Hash: sha256.Sum256(data), Data: data}, drawn: drawn}
 }

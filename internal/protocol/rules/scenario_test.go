@@ -97,6 +97,8 @@ func (s *scenario) command() *rulespb.Command {
 		return silence(until, s.texts("first"), s.texts("second"))
 	case "request":
 		return s.request(by, s.askedFor())
+	case "amend":
+		return s.amend(s.number("number", s.state.Amended().GetNumber()+1), s.changedSettings())
 	case "cancel":
 		return s.cancel(by, id)
 	case "draw":
@@ -175,6 +177,8 @@ func (s *scenario) askedFor() *api.JobSpec {
 	if s.directive.HasArg("opens") {
 		spec.OpensMs = epoch.Add(s.duration("opens", 0)).UnixMilli()
 	}
+	spec.MaxVoters, spec.MaxCharge = uint32(s.number("voters", 20)), s.number("max-charge", 0)
+	spec.MaxWeight = max(spec.MaxWeight, s.number("voters", 0))
 	withGateways(spec, s.number("gateways", 0))
 	spec.ClosesMs = epoch.Add(s.duration("closes", s.now.Sub(epoch)+time.Minute)).UnixMilli()
 	return spec

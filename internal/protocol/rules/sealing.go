@@ -90,7 +90,8 @@ func (s *State) seal(j *openJob, holds []*api.Hold) {
 	deadline := spec.ClosesMs + spec.DecryptWindowMs
 	switch {
 	case records.TooFew(record.Turnout, spec):
-		s.fail(j, api.Failure_FAILURE_TOO_FEW_BALLOTS, nil)
+		failure, absent := seal.Shortfall(spec, holds, record.BatchesSigned)
+		s.fail(j, failure, absent)
 		return
 	case deadline <= s.step.now:
 		// With no total committed, it is plain that nothing was disclosed.

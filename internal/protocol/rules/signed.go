@@ -18,7 +18,8 @@ func signedPart(w *rulespb.Write) *api.Signed {
 // caused. Those of dealings and shares wait in the record for a leaf of them all.
 func logSignature(w *rulespb.Write, caused []*api.Event) {
 	waits := w.GetWrite().GetDeal() != nil || w.GetWrite().GetGiveShare() != nil
-	if w != nil && !waits && len(caused) > 0 {
+	// An amendment has the signatures that matter.
+	if w != nil && !waits && w.Write.GetAmend() == nil && len(caused) > 0 {
 		caused[0].Signed = append(caused[0].Signed, signedPart(w))
 	}
 }

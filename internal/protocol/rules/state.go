@@ -20,7 +20,12 @@ type State struct {
 	genesis *genesis.Genesis
 	network records.Network
 
+	edition  uint32
+	settings genesis.Settings
+	amended  *rulespb.Amended // nil while the settings are those of the genesis
+
 	jobCount, leafCount, burnt uint64
+	bookings                   []*rulespb.Counters_Booking
 
 	accounts  map[key]uint64
 	operators map[key]*api.Operator // one that leaves stays until its record has been taken
@@ -77,7 +82,10 @@ type Result struct {
 // Apply fires the deadlines that are due, and then runs the entry's command.
 func (s *State) Apply(entry Entry) Result {
 	s.step = step{revision: entry.Revision, now: entry.Time.UnixMilli()}
-	result := Result{FirstLeaf: s.leafCount}
+	result := Result{FirstLeaf: s.leafCount, Err: s.Halted()}
+	if result.Err != nil {
+		return result
+	}
 
 	s.chargeOutage(entry.Outage.Milliseconds())
 	s.fireDeadlines()
@@ -117,6 +125,8 @@ type plan struct {
 	// commit is nil if there is nothing left to do. If it fails, the command is
 	// refused and has had no effect, except that the refusal may be remembered.
 	commit func() error
+	// charge is burnt if the commit succeeds. The signer can afford it, and the commit logs a leaf.
+	charge uint64
 }
 
 // done is the plan of a command that has had its effect already.
@@ -137,6 +147,9 @@ func (s *State) run(command *rulespb.Command, former *api.Operator) (*api.Outcom
 		return nil, err
 	}
 	logSignature(command.GetWrite(), s.step.events[before:])
+	if p.charge > 0 {
+		s.burn(command.GetWrite().Signer, p.charge, s.step.events[before])
+	}
 	return p.outcome, nil
 }
 
@@ -152,6 +165,8 @@ func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) 
 		return will(0, func() { s.drawAll(kind.Draw) }), nil
 	case *rulespb.Command_Away:
 		return s.planAway(kind.Away, now)
+	case *rulespb.Command_Edition:
+		return s.planEdition(kind.Edition)
 	}
 	return refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
 }

@@ -231,7 +231,7 @@ func withGateways(spec *api.JobSpec, count uint64) *api.JobSpec {
 	return spec
 }
 
-// seal takes a word for each gateway: released; lapsed, after two seconds of
+// seal takes a word for each gateway: released; alone, which is released with no member in reach; lapsed, after two seconds of
 // silence; absent, after an hour of it; or anything else for a hold that stands.
 func (c *commands) seal(id uint64, words []string) *rulespb.Command {
 	named := &rulespb.Seal_Job{Job: id}
@@ -239,6 +239,9 @@ func (c *commands) seal(id uint64, words []string) *rulespb.Command {
 		hold := new(api.Hold)
 		if word == "released" {
 			hold.Release = new(api.Release)
+		}
+		if word == "alone" {
+			hold.Release = &api.Release{Unreached: 1<<32 - 1}
 		}
 		if silence, ok := map[string]time.Duration{"lapsed": 2 * time.Second, "absent": time.Hour}[word]; ok {
 			hold.Lapses = []*api.Lapse{{Replica: 1, FromMs: c.now.Add(-silence).UnixMilli(), UntilMs: c.now.UnixMilli()}}

@@ -36,7 +36,9 @@ func (s *State) planWrite(w *rulespb.Write, former *api.Operator, now int64) (pl
 	case *api.Write_Revoke:
 		return s.planRevoke(w.Signer, action.Revoke, now)
 	case *api.Write_Heartbeat:
-		return s.planHeartbeat(w.Signer)
+		return s.planHeartbeat(w.Signer, now)
+	case *api.Write_Amend:
+		return s.planAmend(action.Amend)
 	case *api.Write_Enlarge:
 		return s.planEnlarge(w.Signer, action.Enlarge, now)
 
@@ -76,7 +78,7 @@ func (s *State) planAccountWrite(w *rulespb.Write, former *api.Operator, now int
 	holds := s.Balance(w.Signer) + s.Operator(w.Signer).GetStake()
 	switch {
 	case err == nil:
-		holds -= s.spending(w.Write)
+		holds -= p.charge + w.Write.GetRequest().GetFee() + w.Write.GetTransfer().GetAmount()
 	case mayChange(api.ReasonOf(err)):
 		p = plan{commit: func() error { return err }}
 	default:
@@ -90,14 +92,6 @@ func (s *State) planAccountWrite(w *rulespb.Write, former *api.Operator, now int
 		return s.remembering(w, p), &EmptyAccountError{Account: w.Signer, Refusal: err}
 	}
 	return s.remembering(w, p), nil
-}
-
-// spending is what an admissible write takes from its signer.
-func (s *State) spending(w *api.Write) uint64 {
-	if spec := w.GetRequest(); spec != nil {
-		return spec.Fee + s.genesis.DrawCharge
-	}
-	return w.GetTransfer().GetAmount()
 }
 
 // An EmptyAccountError is how [State.Check] refuses a signer who has no money.
@@ -116,7 +110,9 @@ func (e *EmptyAccountError) Unwrap() error { return e.Refusal }
 func mayChange(reason api.Reason) bool {
 	return reason == api.Reason_REASON_INSUFFICIENT_FUNDS ||
 		reason == api.Reason_REASON_NOT_ALLOWED ||
-		reason == api.Reason_REASON_DUPLICATE
+		reason == api.Reason_REASON_DUPLICATE ||
+		reason == api.Reason_REASON_UNDERPAID ||
+		reason == api.Reason_REASON_NETWORK_FULL
 }
 
 func (s *State) planAction(w *rulespb.Write, former *api.Operator, now int64) (plan, error) {
@@ -127,7 +123,7 @@ func (s *State) planAction(w *rulespb.Write, former *api.Operator, now int64) (p
 	case *api.Write_Register:
 		return s.planRegister(w, former, action.Register)
 	case *api.Write_Rotate:
-		return s.planRotate(w, action.Rotate)
+		return s.planRotate(w, action.Rotate, now)
 	case *api.Write_Leave:
 		return s.planLeave(signer, former)
 	case *api.Write_Entrust, *api.Write_Keep:

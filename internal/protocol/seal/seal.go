@@ -51,16 +51,23 @@ func (n Network) message(label string, name []byte, numbers ...uint64) []byte {
 }
 
 func (n Network) releaseMessage(job *api.Job, r *api.Release) []byte {
-	return n.message(releaseLabel, job.GetRequested().GetDigest(), uint64(r.GetTurnedAway()), uint64(r.GetServingSinceMs()))
+	numbers := []uint64{uint64(r.GetTurnedAway()), uint64(r.GetServingSinceMs())}
+	if r.GetUnreached() != 0 {
+		numbers = append(numbers, uint64(r.Unreached))
+	}
+	return n.message(releaseLabel, job.GetRequested().GetDigest(), numbers...)
 }
 
 func (n Network) lapseMessage(gateway []byte, l *api.Lapse) []byte {
 	return n.message(lapseLabel, gateway, uint64(l.GetFromMs()), uint64(l.GetUntilMs()))
 }
 
-// Release signs a gateway's release of a job.
-func (n Network) Release(gateway ed25519.PrivateKey, job *api.Job, turnedAway uint32, servingSince time.Time) *api.Release {
+// Release signs a gateway's release of a job, and its word on the members that have no stream to it.
+func (n Network) Release(gateway ed25519.PrivateKey, job *api.Job, turnedAway uint32, servingSince time.Time, unreached ...int) *api.Release {
 	release := &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSince.UnixMilli()}
+	for _, member := range unreached {
+		release.Unreached |= 1 << (member - 1)
+	}
 	release.Signature = ed25519.Sign(gateway, n.releaseMessage(job, release))
 	return release
 }

@@ -12,7 +12,7 @@ import { Log } from "./log.js";
 const course = { requested: "Drawing", drawn: "KeyGen", keyed: "Voting", sealed: "Decrypting", closed: "Decrypting" };
 
 /** The milestone after which a poll can end in each way. It can be cancelled, or lose its ledger, after any. */
-const endsAfter = { RandomnessTimeout: "requested", NotEnoughOperators: "requested", KeyGenTimeout: "drawn", TooFewBallots: "sealed", DecryptionTimeout: "closed" };
+const endsAfter = { RandomnessTimeout: "requested", NotEnoughOperators: "requested", KeyGenTimeout: "drawn", TooFewBallots: "sealed", CommitteeUnreachable: "sealed", DecryptionTimeout: "closed" };
 
 export class Evidence {
   #log;
@@ -112,5 +112,5 @@ function requestDigest(network, id, { timeMs, requester, registryHash, gateways,
   chain.absorbNumbers(spec.rollSize, spec.minWeight, spec.opensMs);
   absorbTexts(spec.groups).absorbNumbers(spec.groupMinimum);
   absorbGateways(spec.gateways);
-  return chain.absorb(spec.description ?? "", spec.organiser ?? "", spec.contact ?? "").absorbNumbers(spec.shuffle, spec.unlisted).digest;
+  return chain.absorb(spec.description ?? "", spec.organiser ?? "", spec.contact ?? "").absorbNumbers(spec.shuffle, spec.unlisted, spec.maxCharge).digest;
 }

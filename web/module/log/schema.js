@@ -18,7 +18,7 @@ export const messages = {
     6 maxVoters uint32, 7 maxWeight uint64, 8 minBallots uint32, 9 closesMs int64, 10 keygenWindowMs int64,
     11 decryptWindowMs int64, 12 fee uint64, 13 rollSize uint32, 14 minWeight uint64, 15 opensMs int64, 16 groups *string,
     17 groupMinimum uint32, 18 gateways *Gateway, 19 description string, 20 organiser string, 21 contact string,
-    22 shuffle bool, 23 unlisted bool`,
+    22 shuffle bool, 23 unlisted bool, 50 maxCharge uint64`,
   Question: `1 text string, 2 options *string, 3 min uint32, 4 max uint32, 5 kind Kind, 6 description string,
     7 labels *string, 8 optional bool, 9 variance bool, 10 ties bool`,
   Drawn: "1 timeMs int64, 3 committee *Member, 4 jobDigest bytes",
@@ -43,7 +43,8 @@ export const messages = {
 /** The names of values 1, 2 and so on. */
 export const enums = {
   Reason: `Unavailable Overloaded Malformed TooLarge NotFound Gone BadSignature BadProof WrongNetwork Expired InsufficientFunds
-    NotAllowed InvalidJob TooEarly TooLate Duplicate WrongResult BadCertificate Ineligible AlreadyVoted OverWeight NotCounted Revoked`,
-  Failure: "RandomnessTimeout NotEnoughOperators KeyGenTimeout TooFewBallots DecryptionTimeout Cancelled LedgerUnavailable",
+    NotAllowed InvalidJob TooEarly TooLate Duplicate WrongResult BadCertificate Ineligible AlreadyVoted OverWeight NotCounted Revoked
+    Underpaid NetworkFull`,
+  Failure: "RandomnessTimeout NotEnoughOperators KeyGenTimeout TooFewBallots DecryptionTimeout Cancelled LedgerUnavailable CommitteeUnreachable",
   Kind: "Scale Number Budget Quadratic Ranking Borda",
 };

@@ -70,8 +70,8 @@ function genesisCard(genesis, id) {
       ["Name", quoted(genesis.name)],
       ["Profile", genesis.profile === "toy" ? "toy: ballots are not secret" : genesis.profile],
       ["Replicas that must sign", `${genesis.signers} of ${genesis.replicas.length}`],
-      ["Least stake", number(genesis.min_stake)],
-      ["Charge for a draw", number(genesis.draw_charge)],
+      ["Least stake, at founding", number(genesis.min_stake)],
+      ["Charge for a draw, at founding", number(genesis.draw_charge)],
       ["Ballots are kept for", duration(genesis.retention_ms)],
     ),
   );

@@ -8,6 +8,7 @@ const failures = {
   RandomnessTimeout: "The public randomness for drawing its committee did not arrive in time.",
   NotEnoughOperators: "The network had too few operators to form its committee.",
   KeyGenTimeout: "Too few members of its committee helped to make the key in time.",
+  CommitteeUnreachable: "The gateways could not reach enough of the committee to take ballots, so nothing was decrypted.",
   TooFewBallots: "Too few people voted to keep each vote secret, so nothing was decrypted.",
   DecryptionTimeout: "Too few members of its committee helped to decrypt the total in time.",
   Cancelled: "Its organiser cancelled it before anybody had voted.",

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -16,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -42,8 +44,9 @@ type Reader struct {
 	gatherer pieces.Gatherer
 	jobs     *cache.Cache[jobKey, *api.GetJobResponse]
 
-	network []*api.Gateway
-	peers   map[string]*stream.Link // by key
+	dialer  *stream.Dialer
+	fellows atomic.Pointer[fellows]
+	changed chan struct{}
 
 	auditors, operators *semaphore.Weighted
 }
@@ -59,28 +62,57 @@ type jobKey struct {
 func NewReader(hub *Hub, ledger Ledger, network []*api.Gateway, dialer *stream.Dialer) *Reader {
 	r := &Reader{
 		hub: hub, ledger: ledger, jobs: cache.New[jobKey, *api.GetJobResponse](jobsCached),
-		network: network, peers: map[string]*stream.Link{},
+		dialer: dialer, changed: make(chan struct{}, 1),
 		auditors: semaphore.NewWeighted(maxForAuditors), operators: semaphore.NewWeighted(maxForOperators),
 	}
-	self := hub.config.Identity.Public().(ed25519.PublicKey)
-	if records.GatewayIndex(network, self) < 0 {
-		return r
-	}
+	r.SetNetwork(network)
+	return r
+}
+
+// fellows are the network's gateways, and this one's links to the others, by key.
+type fellows struct {
+	network []*api.Gateway
+	links   map[string]*stream.Link
+}
+
+// Network returns the network's gateways.
+func (r *Reader) Network() []*api.Gateway { return r.fellows.Load().network }
+
+// SetNetwork replaces them.
+func (r *Reader) SetNetwork(network []*api.Gateway) {
+	f := &fellows{network: network, links: map[string]*stream.Link{}}
+	self := r.hub.config.Identity.Public().(ed25519.PublicKey)
 	for _, gateway := range network {
-		if !bytes.Equal(gateway.Key, self) {
-			r.peers[string(gateway.Key)] = stream.NewLink(dialer, gateway, nil, func() {})
+		if records.GatewayIndex(network, self) >= 0 && !bytes.Equal(gateway.Key, self) {
+			f.links[string(gateway.Key)] = stream.NewLink(r.dialer, gateway, nil, func() {})
 		}
 	}
-	return r
+	r.fellows.Store(f)
+	sleep.Wake(r.changed)
 }
 
 // Run keeps streams to the network's other gateways until ctx ends.
 func (r *Reader) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		r.keepLinks(ctx, r.fellows.Load())
+	}
+}
+
+// keepLinks returns once f has been replaced.
+func (r *Reader) keepLinks(ctx context.Context, f *fellows) {
 	var links sync.WaitGroup
 	defer links.Wait()
-	for _, link := range r.peers {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for _, link := range f.links {
 		link.SetNeed(stream.Open) // they are few, so they can afford to look for each other often
 		links.Go(func() { link.Run(ctx) })
+	}
+	for r.fellows.Load() == f && ctx.Err() == nil {
+		select {
+		case <-r.changed:
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -145,8 +177,9 @@ func (r *Reader) piece(ctx context.Context, request *api.GetPieceRequest) ([]byt
 		return s.Ask(ctx, stream.GetPiece, request)
 	}
 	var relays []*stream.Stream
-	for _, gateway := range stream.Rank(request.Operator, r.network) {
-		if link := r.peers[string(gateway.Key)]; link != nil {
+	f := r.fellows.Load()
+	for _, gateway := range stream.Rank(request.Operator, f.network) {
+		if link := f.links[string(gateway.Key)]; link != nil {
 			relays = append(relays, link.Stream())
 		}
 	}
@@ -155,7 +188,7 @@ func (r *Reader) piece(ctx context.Context, request *api.GetPieceRequest) ([]byt
 }
 
 func (r *Reader) serveRelay(ctx context.Context, call *stream.Call) error {
-	if records.GatewayIndex(r.network, call.Peer()) < 0 {
+	if records.GatewayIndex(r.Network(), call.Peer()) < 0 {
 		return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "pieces are relayed only for the network's gateways")
 	}
 	request := new(api.GetPieceRequest)

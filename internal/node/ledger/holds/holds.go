@@ -37,8 +37,6 @@ type Config struct {
 	Signers int
 	// Alone is set if the replica has no peers.
 	Alone bool
-	// Gateways are the network's, which are listened for even with no poll open.
-	Gateways []Key
 	// Lapse signs that this replica has not heard a gateway.
 	Lapse func(gateway []byte, from, until time.Time) *api.Lapse
 }
@@ -47,6 +45,8 @@ type Config struct {
 type View struct {
 	// Voting has the records of the jobs that are voting.
 	Voting []*api.Job
+	// Gateways are the network's, which are listened for even with no poll open.
+	Gateways []Key
 	// InTouch is false while the replica lacks a leader.
 	InTouch bool
 	// Starved is set while it is slow to read what it is sent.
@@ -111,7 +111,7 @@ func (l *Listener) Tick(now time.Time, view View) Lapses {
 	listening := view.InTouch && now.Sub(l.lastTick).Abs() < maxMissed*TickEvery
 	l.lastTick = now
 	l.follow(view.Voting)
-	l.listen(now, listening)
+	l.listen(now, listening, view.Gateways)
 	l.witness(now, view.Called)
 
 	patience := seal.LapseAfter
@@ -145,7 +145,7 @@ func (l *Listener) follow(voting []*api.Job) {
 
 // listen starts each gateway's silence anew if this replica has not been listening
 // for it. So an outage, a pause and a restart need no case of their own.
-func (l *Listener) listen(now time.Time, listening bool) {
+func (l *Listener) listen(now time.Time, listening bool, network []Key) {
 	quietSince := make(map[Key]time.Time, len(l.quietSince))
 	keep := func(key Key) {
 		since, known := l.quietSince[key]
@@ -154,12 +154,12 @@ func (l *Listener) listen(now time.Time, listening bool) {
 		}
 		quietSince[key] = since
 	}
-	for _, key := range l.config.Gateways {
+	for _, key := range network {
 		keep(key)
 	}
 	for _, p := range l.polls {
-		for _, own := range p.record.Spec().Gateways {
-			keep(Key(own.Key))
+		for _, gateway := range p.record.Requested.Gateways {
+			keep(Key(gateway.Key))
 		}
 	}
 	l.quietSince = quietSince

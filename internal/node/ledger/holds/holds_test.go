@@ -31,8 +31,8 @@ func newTrio() *trio {
 	t := &trio{now: epoch, hears: map[Key][]int{a: {0, 1, 2}, b: {0, 1, 2}}}
 	t.job = &api.Job{Id: 1, Requested: &api.Requested{Spec: spec, Gateways: []*api.Gateway{{Key: a[:]}, {Key: b[:]}}}}
 	for i := range 3 {
-		t.views = append(t.views, View{Voting: []*api.Job{t.job}, InTouch: true})
-		t.listeners = append(t.listeners, New(Config{Signers: 2, Gateways: []Key{a, b}, Lapse: func(_ []byte, from, until time.Time) *api.Lapse {
+		t.views = append(t.views, View{Voting: []*api.Job{t.job}, Gateways: []Key{a, b}, InTouch: true})
+		t.listeners = append(t.listeners, New(Config{Signers: 2, Lapse: func(_ []byte, from, until time.Time) *api.Lapse {
 			return &api.Lapse{Replica: uint32(i + 1), FromMs: from.UnixMilli(), UntilMs: until.UnixMilli()}
 		}}))
 	}

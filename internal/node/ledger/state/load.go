@@ -72,6 +72,9 @@ func loadSaved(db pebble.Reader) (saved rules.Saved, err error) {
 	if saved.Counters, err = getMessage[rulespb.Counters](db, counters.at()); err != nil {
 		return saved, err
 	}
+	if saved.Amended, err = getMessage[rulespb.Amended](db, amended.at()); err != nil {
+		return saved, err
+	}
 	if saved.Operators, err = all[api.Operator](db, operators); err != nil {
 		return saved, err
 	}

@@ -82,6 +82,9 @@ func (w *writer) saveChanges(changes rules.Changes) {
 	if changes.Counters != nil {
 		w.set(counters.at(), w.encode(changes.Counters))
 	}
+	if changes.Amended != nil {
+		w.set(amended.at(), w.encode(changes.Amended))
+	}
 	for _, account := range changes.Accounts {
 		w.setNumber(accounts.key(account.Key[:]), account.Balance)
 	}

@@ -17,6 +17,7 @@ type table byte
 // What the rules remember.
 const (
 	counters    table = 'C' // → jobpb.Counters
+	amended     table = 'G' // → rulespb.Amended
 	accounts    table = 'A' // account → balance
 	operators   table = 'O' // identity → api.Operator
 	answers     table = 'W' // write id → jobpb.Answer

@@ -102,6 +102,9 @@ func (s *State) Apply(tx *replica.Tx, entries []replica.Entry) ([]any, error) {
 		return nil, err
 	}
 	results, changes := s.run(steps)
+	if err := s.rules.Halted(); err != nil {
+		return nil, err
+	}
 	for i, step := range steps {
 		if step.refusal != nil {
 			s.refused(entries[i], step.refusal)

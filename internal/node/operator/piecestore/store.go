@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -24,7 +25,8 @@ const (
 	// MaxShared is how many batches of one gateway a serial may share with others.
 	MaxShared = 8
 	// MaxAlone is how many different ballots of one serial a gateway may send alone.
-	MaxAlone = 4
+	// A poll has paid for the two together.
+	MaxAlone = price.CopiesPerGateway - MaxShared
 )
 
 const (

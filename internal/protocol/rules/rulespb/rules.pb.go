@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_Seal
 	//	*Command_Draw
 	//	*Command_Away
+	//	*Command_Edition
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -123,6 +124,15 @@ func (x *Command) GetAway() *Away {
 	return nil
 }
 
+func (x *Command) GetEdition() *Edition {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Edition); ok {
+			return x.Edition
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -147,6 +157,10 @@ type Command_Away struct {
 	Away *Away `protobuf:"bytes,4,opt,name=away,proto3,oneof"`
 }
 
+type Command_Edition struct {
+	Edition *Edition `protobuf:"bytes,50,opt,name=edition,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -156,6 +170,8 @@ func (*Command_Seal) isCommand_Kind() {}
 func (*Command_Draw) isCommand_Kind() {}
 
 func (*Command_Away) isCommand_Kind() {}
+
+func (*Command_Edition) isCommand_Kind() {}
 
 // Write carries a signed write. Checked: its signature and network and, if it has
 // an attachment, k replicas' attestations.
@@ -688,21 +704,137 @@ func (x *Silence) GetAttestation() *Attestation {
 	return nil
 }
 
+// Edition begins the next edition of the rules. Checked: that Q replicas attest that they can run it.
+type Edition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Attestations  []*Attestation         `protobuf:"bytes,2,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Edition) Reset() {
+	*x = Edition{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Edition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Edition) ProtoMessage() {}
+
+func (x *Edition) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Edition.ProtoReflect.Descriptor instead.
+func (*Edition) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Edition) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Edition) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+// Amended is the last change to the settings, and its place in the log.
+type Amended struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Settings      string                 `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
+	Leaf          uint64                 `protobuf:"varint,3,opt,name=leaf,proto3" json:"leaf,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amended) Reset() {
+	*x = Amended{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amended) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amended) ProtoMessage() {}
+
+func (x *Amended) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amended.ProtoReflect.Descriptor instead.
+func (*Amended) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Amended) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Amended) GetSettings() string {
+	if x != nil {
+		return x.Settings
+	}
+	return ""
+}
+
+func (x *Amended) GetLeaf() uint64 {
+	if x != nil {
+		return x.Leaf
+	}
+	return 0
+}
+
 // Counters is the part of the rules' state that belongs to no other record.
 type Counters struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Jobs   uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	Leaves uint64                 `protobuf:"varint,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
-	// All the draw charges so far.
-	Burnt         uint64           `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
-	Losses        []*Counters_Loss `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
+	// All the charges so far.
+	Burnt         uint64              `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Losses        []*Counters_Loss    `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
+	Bookings      []*Counters_Booking `protobuf:"bytes,50,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	Edition       uint32              `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +846,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +859,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -758,6 +890,20 @@ func (x *Counters) GetLosses() []*Counters_Loss {
 	return nil
 }
 
+func (x *Counters) GetBookings() []*Counters_Booking {
+	if x != nil {
+		return x.Bookings
+	}
+	return nil
+}
+
+func (x *Counters) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
 // Answer is what a write was told, kept until the write expires.
 type Answer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +919,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +931,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +944,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Answer) GetId() []byte {
@@ -847,7 +993,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1005,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1045,7 @@ type Lapses_Entry struct {
 
 func (x *Lapses_Entry) Reset() {
 	*x = Lapses_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1057,7 @@ func (x *Lapses_Entry) String() string {
 func (*Lapses_Entry) ProtoMessage() {}
 
 func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1097,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1109,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1150,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1162,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1175,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1046,17 +1192,79 @@ func (x *Counters_Loss) GetMs() int64 {
 	return 0
 }
 
+// Booking is the room that has been paid for until the end of some day, counted from 1970.
+type Counters_Booking struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Day           int64                  `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	LedgerBytes   uint64                 `protobuf:"varint,2,opt,name=ledger_bytes,json=ledgerBytes,proto3" json:"ledger_bytes,omitempty"`
+	MemberBytes   uint64                 `protobuf:"varint,3,opt,name=member_bytes,json=memberBytes,proto3" json:"member_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counters_Booking) Reset() {
+	*x = Counters_Booking{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counters_Booking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counters_Booking) ProtoMessage() {}
+
+func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
+func (*Counters_Booking) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 1}
+}
+
+func (x *Counters_Booking) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *Counters_Booking) GetLedgerBytes() uint64 {
+	if x != nil {
+		return x.LedgerBytes
+	}
+	return 0
+}
+
+func (x *Counters_Booking) GetMemberBytes() uint64 {
+	if x != nil {
+		return x.MemberBytes
+	}
+	return 0
+}
+
 var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x91\x02\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xcc\x02\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x04seal\x18\t \x01(\v2\x1a.quorumglass.rules.v1.SealH\x00R\x04seal\x120\n" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x120\n" +
-	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04awayB\x06\n" +
+	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04away\x129\n" +
+	"\aedition\x182 \x01(\v2\x1d.quorumglass.rules.v1.EditionH\x00R\aeditionB\x06\n" +
 	"\x04kind\"\x94\x02\n" +
 	"\x05Write\x123\n" +
 	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
@@ -1101,15 +1309,28 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\aSilence\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1c\n" +
 	"\toperators\x18\x02 \x03(\fR\toperators\x12C\n" +
-	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"\xb3\x01\n" +
+	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"h\n" +
+	"\aEdition\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12E\n" +
+	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"Q\n" +
+	"\aAmended\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x12\n" +
+	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xf4\x02\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
 	"\x05burnt\x18\x03 \x01(\x04R\x05burnt\x12;\n" +
-	"\x06losses\x18\x04 \x03(\v2#.quorumglass.rules.v1.Counters.LossR\x06losses\x1a(\n" +
+	"\x06losses\x18\x04 \x03(\v2#.quorumglass.rules.v1.Counters.LossR\x06losses\x12B\n" +
+	"\bbookings\x182 \x03(\v2&.quorumglass.rules.v1.Counters.BookingR\bbookings\x12\x18\n" +
+	"\aedition\x183 \x01(\rR\aedition\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
-	"\x02ms\x18\x02 \x01(\x03R\x02ms\"\xb5\x01\n" +
+	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +
+	"\aBooking\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\x03R\x03day\x12!\n" +
+	"\fledger_bytes\x18\x02 \x01(\x04R\vledgerBytes\x12!\n" +
+	"\fmember_bytes\x18\x03 \x01(\x04R\vmemberBytes\"\xb5\x01\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
@@ -1130,32 +1351,35 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
-	(*Command)(nil),         // 0: quorumglass.rules.v1.Command
-	(*Write)(nil),           // 1: quorumglass.rules.v1.Write
-	(*Attestation)(nil),     // 2: quorumglass.rules.v1.Attestation
-	(*Batch)(nil),           // 3: quorumglass.rules.v1.Batch
-	(*Seal)(nil),            // 4: quorumglass.rules.v1.Seal
-	(*Lapses)(nil),          // 5: quorumglass.rules.v1.Lapses
-	(*Unreleased)(nil),      // 6: quorumglass.rules.v1.Unreleased
-	(*Draw)(nil),            // 7: quorumglass.rules.v1.Draw
-	(*Away)(nil),            // 8: quorumglass.rules.v1.Away
-	(*Silence)(nil),         // 9: quorumglass.rules.v1.Silence
-	(*Counters)(nil),        // 10: quorumglass.rules.v1.Counters
-	(*Answer)(nil),          // 11: quorumglass.rules.v1.Answer
-	(*Seal_Job)(nil),        // 12: quorumglass.rules.v1.Seal.Job
-	(*Lapses_Entry)(nil),    // 13: quorumglass.rules.v1.Lapses.Entry
-	(*Draw_Entry)(nil),      // 14: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),   // 15: quorumglass.rules.v1.Counters.Loss
-	(*api.SignedWrite)(nil), // 16: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),       // 17: quorumglass.v1.Write
-	(*api.Certificate)(nil), // 18: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),     // 19: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),     // 20: quorumglass.v1.Refusal
-	(*api.Hold)(nil),        // 21: quorumglass.v1.Hold
-	(*api.Lapse)(nil),       // 22: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),      // 23: quorumglass.v1.Beacon
+	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
+	(*Write)(nil),            // 1: quorumglass.rules.v1.Write
+	(*Attestation)(nil),      // 2: quorumglass.rules.v1.Attestation
+	(*Batch)(nil),            // 3: quorumglass.rules.v1.Batch
+	(*Seal)(nil),             // 4: quorumglass.rules.v1.Seal
+	(*Lapses)(nil),           // 5: quorumglass.rules.v1.Lapses
+	(*Unreleased)(nil),       // 6: quorumglass.rules.v1.Unreleased
+	(*Draw)(nil),             // 7: quorumglass.rules.v1.Draw
+	(*Away)(nil),             // 8: quorumglass.rules.v1.Away
+	(*Silence)(nil),          // 9: quorumglass.rules.v1.Silence
+	(*Edition)(nil),          // 10: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 11: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 12: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 13: quorumglass.rules.v1.Answer
+	(*Seal_Job)(nil),         // 14: quorumglass.rules.v1.Seal.Job
+	(*Lapses_Entry)(nil),     // 15: quorumglass.rules.v1.Lapses.Entry
+	(*Draw_Entry)(nil),       // 16: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),    // 17: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 18: quorumglass.rules.v1.Counters.Booking
+	(*api.SignedWrite)(nil),  // 19: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 20: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 21: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),      // 22: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 23: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 24: quorumglass.v1.Hold
+	(*api.Lapse)(nil),        // 25: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),       // 26: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
@@ -1163,26 +1387,29 @@ var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	4,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
 	7,  // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
 	8,  // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	16, // 5: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	2,  // 6: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	17, // 7: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	18, // 8: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	12, // 9: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	13, // 10: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	14, // 11: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	9,  // 12: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	2,  // 13: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	15, // 14: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	19, // 15: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	20, // 16: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	21, // 17: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	22, // 18: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	23, // 19: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	19, // 6: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	2,  // 7: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	20, // 8: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	21, // 9: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	14, // 10: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	15, // 11: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	16, // 12: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	9,  // 13: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	2,  // 14: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	2,  // 15: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	17, // 16: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	18, // 17: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	22, // 18: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	23, // 19: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	24, // 20: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	25, // 21: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	26, // 22: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -1196,6 +1423,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Seal)(nil),
 		(*Command_Draw)(nil),
 		(*Command_Away)(nil),
+		(*Command_Edition)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1203,7 +1431,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,123 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
+	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// priceFlags let a charge double at most four times, so that the treasury can pay for any workload.
+func (s *session) priceFlags() []string {
+	polls := max(genesis.Recommended().DoublingPolls, uint64(len(s.plan.Polls))/4)
+	return []string{fmt.Sprint("--doubling-polls=", polls), "--doubling-ledger-gib=0", "--doubling-member-gib=0"}
+}
+
+// feeOf is above the least, differs from poll to poll, and seldom divides evenly among the members.
+func (s *session) feeOf(poll *plan.Poll) uint64 {
+	terms := &api.JobSpec{
+		Committee: uint32(poll.Group.Committee),
+		MaxVoters: uint32(max(poll.Serials(), poll.Group.MinBallots)),
+		ClosesMs:  history.Duration(poll.Deadline()).Milliseconds(),
+	}
+	return price.LeastFee(s.network.Genesis.Settings, terms, -price.DayMs) + 1000 + uint64(poll.Index)
+}
+
+// fund gives each requester enough to be charged many times over, and notes all balances.
+func (p *player) fund(ctx context.Context) (err error) {
+	group, transfers := errgroup.WithContext(ctx)
+	group.SetLimit(callsAtOnce)
+	for _, poll := range p.plan.Polls {
+		amount := devnet.TreasuryFunds / 2 / uint64(len(p.plan.Polls))
+		group.Go(func() error {
+			return p.client.Transfer(transfers, p.network.Treasury, keyfile.Public(p.requesters[poll.Index]), amount)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("funding the requesters: %w", err)
+	}
+	p.balancesBefore, err = p.balances(ctx)
+	return err
+}
+
+// balances reads the account of every operator and requester, and what the log had
+// charged each by then. An account that is charged meanwhile is read again.
+func (p *player) balances(ctx context.Context) (*history.Balances, error) {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	balances := &history.Balances{Accounts: map[string]uint64{}, Charged: map[string]uint64{}}
+	unread := slices.Collect(maps.Keys(p.names))
+	_, err := p.readCharges(ctx)
+	for err == nil && len(unread) > 0 {
+		if err = p.readAccounts(ctx, unread, balances); err == nil {
+			unread, err = p.readCharges(ctx)
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading balances: %w", err)
+	}
+	return balances, nil
+}
+
+func (p *player) readAccounts(ctx context.Context, keys []string, into *history.Balances) (failure error) {
+	var mu sync.Mutex
+	forEach(keys, 8*callsAtOnce, func(key string) {
+		balance, err := p.client.Balance(ctx, []byte(key))
+		mu.Lock()
+		defer mu.Unlock()
+		into.Accounts[p.names[key]], failure = balance, cmp.Or(failure, err)
+		if charged := p.charges.byKey[key]; charged > 0 {
+			into.Charged[p.names[key]] = charged
+		}
+	})
+	return failure
+}
+
+// A chargeReader has added up the charges in the log's first leaves.
+type chargeReader struct {
+	leaves uint64
+	byKey  map[string]uint64
+}
+
+// readCharges goes on to the end of the log, and returns the named accounts that it finds charged.
+func (p *player) readCharges(ctx context.Context) (charged []string, err error) {
+	const page = 1000
+	r := &p.charges
+	if r.byKey == nil {
+		r.byKey = map[string]uint64{}
+	}
+	for {
+		response, err := p.direct.GetLeaves(ctx, &api.GetLeavesRequest{From: r.leaves, Limit: page})
+		if api.ReasonOf(err).Retryable() && sleep.For(ctx, askAgain) == nil {
+			continue
+		}
+		if len(response.GetProof().GetLeaves()) == 0 {
+			return charged, err
+		}
+		for _, leaf := range response.Proof.Leaves {
+			event := new(api.Event)
+			if err := proto.Unmarshal(leaf.Data, event); err != nil {
+				return nil, err
+			}
+			r.leaves++
+			if key := string(event.Charge.GetAccount()); p.names[key] != "" {
+				r.byKey[key] += event.Charge.Amount
+				charged = append(charged, key)
+			}
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package state
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Settings returns those that are in force. Before Load they are those of the genesis.
+func (s *State) Settings() genesis.Settings {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.rules == nil {
+		return s.genesis.Settings
+	}
+	return s.rules.Settings()
+}
+
+// Amended returns the last change to the settings, or nil.
+func (s *State) Amended() *rulespb.Amended {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Amended()
+}
+
+// Quote is the rules' own.
+func (s *State) Quote(spec *api.JobSpec, now time.Time) (rules.Quote, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.rules.Quote(spec, now)
+}

@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"context"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+func (n *node) fetchSettings(ctx context.Context) (evidence.Settings, error) {
+	response, err := persist(ctx, func() (*api.GetSettingsResponse, error) {
+		return n.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
+	})
+	if err != nil {
+		return evidence.Settings{}, err
+	}
+	settings, err := n.network.Settings(response.Proof)
+	if err != nil {
+		return evidence.Settings{}, n.refuseProof("the settings", err)
+	}
+	return settings, nil
+}
+
+// firstStake returns the stake to register with.
+func (m *membership) firstStake(ctx context.Context) (uint64, error) {
+	if m.config.Stake != 0 {
+		return m.config.Stake, nil
+	}
+	settings, err := m.fetchSettings(ctx)
+	return settings.MinStake, err
+}
+
+// followSettings moves the operator's homes to the network's present gateways, if a
+// replica has hinted at later settings. It must not keep the next heartbeat waiting.
+func (m *membership) followSettings(ctx context.Context, hinted uint64, interval time.Duration) {
+	if hinted <= m.settings {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, interval/4)
+	defer cancel()
+	settings, err := m.fetchSettings(ctx)
+	if err == nil && settings.Number > m.settings {
+		m.settings = settings.Number
+		m.links.setNetwork(settings.Gateways)
+		m.log.Info("the network's settings have changed", "number", settings.Number, "gateways", len(settings.Gateways))
+	}
+}

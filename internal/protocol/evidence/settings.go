@@ -1,0 +1,43 @@
+package evidence
+
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Settings are a network's settings, and how often they had been changed.
+type Settings struct {
+	Number uint64 `json:"number"`
+	genesis.Settings
+}
+
+// Settings returns those that a proof shows, or with no proof those of the genesis.
+// They have been in force, but no proof can show that there are no later ones.
+func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
+	if proof == nil {
+		return Settings{Settings: n.genesis.Settings}, nil
+	}
+	events, err := n.Events(proof)
+	if err != nil {
+		return Settings{}, err
+	}
+	if len(events) != 1 || events[0].GetAmended() == nil {
+		return Settings{}, fmt.Errorf("%w: the proof is not of an amendment", ErrNotInLog)
+	}
+	amendment := events[0].GetAmended()
+	if err := n.checkAmendment(amendment); err != nil {
+		return Settings{}, err
+	}
+	settings, err := genesis.ParseSettings(amendment.Settings)
+	return Settings{amendment.Number, settings}, err
+}
+
+func (n *Network) checkAmendment(amendment *api.Amendment) error {
+	if err := records.CheckAmendment(n.ID, n.genesis.Roster(), amendment); err != nil {
+		return fmt.Errorf("the change to the settings is %w: %v", ErrUnsigned, err)
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package rules
+
+// Every replica must make the same of every entry, so a change to the rules is a new
+// edition. A build raises LatestEdition, keeps the old behaviour, and has the new one
+// only where s.edition has reached its number. That goes for the refusal of a field
+// that the old edition does not know, too.
+
+import (
+	"fmt"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+const firstEdition = 1
+
+// An EditionError says that the log has gone on to rules that this build lacks.
+type EditionError struct{ Edition uint32 }
+
+func (e *EditionError) Error() string {
+	return fmt.Sprintf("the network has begun edition %d of the rules, and this build runs only up to %d; install a later one, and keep the data",
+		e.Edition, LatestEdition)
+}
+
+// Halted returns an [*EditionError] once an edition has begun that this build cannot
+// run. From then on Apply does nothing, and no change that is yet to be stored may be.
+func (s *State) Halted() error {
+	if s.edition > LatestEdition {
+		return &EditionError{s.edition}
+	}
+	return nil
+}
+
+func (s *State) planEdition(edition *rulespb.Edition) (plan, error) {
+	switch number := edition.GetNumber(); {
+	case number <= s.edition:
+		return done(0), nil
+	case number > s.edition+1:
+		return refuse(api.Reason_REASON_TOO_EARLY, "the next edition is %d, not %d", s.edition+1, number)
+	}
+	return will(0, func() {
+		s.edition = edition.Number
+		s.log(&api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{TimeMs: s.step.now, Number: s.edition}}})
+	}), nil
+}

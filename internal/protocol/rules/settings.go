@@ -1,0 +1,40 @@
+package rules
+
+import (
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// Settings returns those that are in force.
+func (s *State) Settings() genesis.Settings { return s.settings }
+
+// Amended returns the last change to the settings, or nil if there has been none.
+func (s *State) Amended() *rulespb.Amended { return s.amended }
+
+// planAmend takes amendments in the order of their numbers, so none can be replayed.
+// Open jobs keep the gateways and the prices with which they were requested.
+func (s *State) planAmend(amendment *api.Amendment) (plan, error) {
+	settings, err := genesis.ParseSettings(amendment.GetSettings())
+	last, number := s.amended.GetNumber(), amendment.GetNumber()
+	switch {
+	case err != nil:
+		return refuse(api.Reason_REASON_MALFORMED, "%v", err)
+	case settings.Text() != amendment.Settings:
+		return refuse(api.Reason_REASON_MALFORMED, "the settings are not in their one encoding, or have one that this edition does not know")
+	case number == last && amendment.Settings == s.amended.GetSettings():
+		return plan{outcome: &api.Outcome{Leaf: s.amended.Leaf}}, nil
+	case number <= last:
+		return refuse(api.Reason_REASON_TOO_LATE, "these are settings number %d, and number %d is in force; propose them again", number, last)
+	case number > last+1:
+		return refuse(api.Reason_REASON_TOO_EARLY, "these are settings number %d, and the next is %d", number, last+1)
+	}
+	p := done(0)
+	p.commit = func() error {
+		p.outcome.Leaf = s.log(&api.Event{Kind: &api.Event_Amended{Amended: amendment}})
+		s.settings, s.amended = settings, &rulespb.Amended{Number: number, Settings: amendment.Settings, Leaf: p.outcome.Leaf}
+		s.changed.amended = s.amended
+		return nil
+	}
+	return p, nil
+}

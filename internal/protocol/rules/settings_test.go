@@ -1,0 +1,123 @@
+package rules_test
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+func (c *commands) amend(number uint64, settings genesis.Settings) *rulespb.Command {
+	amendment := &api.Amendment{Number: number, Settings: settings.Text()}
+	return c.write(keyOf("anybody"), &api.Write{Action: &api.Write_Amend{Amend: amendment}})
+}
+
+// changedSettings takes arguments that are named as in the genesis file.
+func (s *scenario) changedSettings() genesis.Settings {
+	settings := s.state.Settings()
+	for _, arg := range s.directive.CmdArgs {
+		if strings.Contains(settings.Text(), `"`+arg.Key+`"`) {
+			err := json.Unmarshal(fmt.Appendf(nil, "{%q: %s}", arg.Key, arg.Vals[0]), &settings)
+			s.require(err == nil, "%s: %v", s.directive.Pos, err)
+		}
+	}
+	return settings
+}
+
+func networkGateways(names ...string) (gateways []genesis.Gateway) {
+	for _, name := range names {
+		gateways = append(gateways, genesis.Gateway{Key: keyOf(name), URL: "https://" + name, Address: name + ":1"})
+	}
+	return gateways
+}
+
+func TestAPollKeepsTheGatewaysThatItBeganWith(t *testing.T) {
+	g := newGenesis(bfv.Toy, 0)
+	g.Gateways = networkGateways("old")
+	w := newWorld(t, g)
+	w.must(w.request("alice", w.spec()))
+	settings := g.Settings
+	settings.Gateways = networkGateways("new")
+	w.must(w.amend(1, settings))
+	w.must(w.request("alice", w.spec()))
+	for id, want := range map[uint64]string{1: "old", 2: "new"} {
+		if got := w.state.Job(id).Requested.Gateways; len(got) != 1 || nameOf(got[0].Key) != want {
+			t.Errorf("job %d has the gateways %v", id, got)
+		}
+	}
+}
+
+// A requester asks for the cheapest long polls until its money is gone.
+func TestFillingTheNetworkIsUnaffordable(t *testing.T) {
+	g := newGenesis(bfv.Standard, 0)
+	g.Settings, g.Accounts[0].Balance = genesis.Recommended(), 100_000_000
+	c := &commands{profile: bfv.Standard, now: epoch}
+	state := newDisk(t).restore(g)
+	for revision := uint64(1); ; revision++ {
+		spec := c.spec()
+		spec.Committee, spec.Threshold, spec.ClosesMs = 11, 6, epoch.Add(records.MaxDuration).UnixMilli()
+		quote, _ := state.Quote(spec, epoch)
+		spec.Fee = quote.LeastFee
+		if err := state.Apply(rules.Entry{Revision: revision, Time: epoch, Command: c.request("alice", spec)}).Err; err != nil {
+			stats := state.Stats()
+			t.Logf("%d polls burnt %d, and the next would burn %d: %v", stats.OpenJobs, stats.Burnt, quote.Charge, err)
+			if api.ReasonOf(err) != api.Reason_REASON_INSUFFICIENT_FUNDS || stats.OpenJobs > rules.MaxOpenJobs/2 {
+				t.Error("the money should run out with most of the network free")
+			}
+			return
+		}
+	}
+}
+
+func TestBookedRoomRaisesTheChargeUntilItIsFree(t *testing.T) {
+	g := newGenesis(bfv.Toy, 0)
+	g.Gateways, g.DrawCharge, g.DoublingLedgerGiB = networkGateways("gw"), 10, 1
+	w := newWorld(t, g)
+	charge := func() uint64 {
+		quote, err := w.state.Quote(w.spec(), w.now)
+		w.require(err == nil, "%v", err)
+		return quote.Charge
+	}
+	for range 2 {
+		vast := w.spec()
+		vast.MaxVoters, vast.MaxWeight = records.MaxVoters, records.MaxVoters
+		w.must(w.cancel("alice", w.must(w.request("alice", vast)).Job))
+	}
+	w.require(charge() == 20, "with over a GiB booked the charge is %d", charge())
+	w.now = w.now.Add(g.Retention() + 24*time.Hour)
+	w.require(charge() == 10, "after the retention the charge is %d", charge())
+}
+
+func TestOnlyAnEditionThatHasBegunStopsAnOlderBuild(t *testing.T) {
+	disk, g := newDisk(t), newGenesis(bfv.Toy, 0)
+	c, state := &commands{profile: bfv.Toy, now: epoch}, disk.restore(g)
+	begin := func(number uint32) error {
+		command := &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: number}}}
+		return state.Apply(rules.Entry{Time: epoch, Command: command}).Err
+	}
+	if begin(rules.LatestEdition+2) == nil || state.Halted() != nil {
+		t.Fatal("an edition was skipped")
+	}
+	for number := uint32(1); number <= rules.LatestEdition+1; number++ {
+		if state.Halted() != nil || begin(number) != nil {
+			t.Fatalf("edition %d did not begin", number)
+		}
+	}
+	result := state.Apply(rules.Entry{Time: epoch, Command: c.transfer("alice", "bob", 1)})
+	if _, halted := errors.AsType[*rules.EditionError](result.Err); !halted || state.Balance(keyOf("bob")) != 50 {
+		t.Errorf("the old rules went on: %v", result.Err)
+	}
+	disk.store(state.TakeChanges())
+	if _, err := rules.Restore(g, disk.saved()); err == nil {
+		t.Error("the old rules took up the state of a later edition")
+	}
+}

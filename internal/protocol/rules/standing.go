@@ -1,0 +1,118 @@
+package rules
+
+// A heartbeat costs nothing, so it does not show that an operator works. The rules
+// count the seats at which it misses its work, and set it aside after a few. A
+// requester chooses a poll's windows, its length and some of its gateways, and any one
+// gateway may lie, so none of those can make a miss.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+)
+
+const (
+	missesToSetAside = 3
+	// One bad spell is one miss, however many polls end in it.
+	missSpacing = int64(10 * time.Minute / time.Millisecond)
+	// fairChance is the least time that a member must have had for its work.
+	fairChance = int64(time.Minute / time.Millisecond)
+	// The time aside doubles with each further miss, up to about three weeks.
+	firstAside    = int64(time.Hour / time.Millisecond)
+	mostDoublings = 9
+)
+
+// noteWork is called when a member has dealt, or given a share.
+func (s *State) noteWork(record *api.Job, member uint32) {
+	op := copyOperator(s.Operator(record.Drawn.Committee[member-1].Operator))
+	op.WorkedMs = s.step.now
+	s.putOperator(op)
+}
+
+// judgeMembers is called when a job has just become final.
+func (s *State) judgeMembers(record *api.Job) {
+	unreached := shunned(record)
+	since, fair := waitedSince(record)
+	for i, seat := range record.GetDrawn().GetCommittee() {
+		member, op := uint32(i+1), copyOperator(s.Operator(seat.Operator))
+		// One that worked for another job meanwhile may have been swamped by a flood of them.
+		idle := fair && slices.Contains(record.Final.Absent, member) && op.WorkedMs < since
+		switch {
+		case idle || slices.Contains(unreached, member):
+			s.countMiss(op)
+		case record.BatchesSigned[i] > 0 && op.Misses > 0:
+			op.Misses = 0
+			s.setAside(op, 0)
+		}
+	}
+}
+
+// waitedSince returns since when a job that has timed out had waited for its absent
+// members, and whether that was long enough to hold it against them.
+func waitedSince(record *api.Job) (since int64, fair bool) {
+	switch record.Final.Failure {
+	case api.Failure_FAILURE_KEYGEN_TIMEOUT:
+		since = record.Drawn.TimeMs
+	case api.Failure_FAILURE_DECRYPTION_TIMEOUT:
+		since = record.Closed.TimeMs
+	default:
+		return 0, false
+	}
+	return since, record.Final.TimeMs-since >= fairChance
+}
+
+// shunned returns the members that none of the network's gateways could reach, if
+// two or more of those had waited long enough to say so.
+func shunned(record *api.Job) []uint32 {
+	var witnesses []*api.Hold
+	for i, hold := range record.GetSealed().GetHolds() {
+		own := slices.ContainsFunc(record.Spec().Gateways, func(g *api.Gateway) bool { return key(g.Key) == key(record.Requested.Gateways[i].Key) })
+		waited := record.Spec().ClosesMs - max(record.Keyed.TimeMs, hold.GetRelease().GetServingSinceMs())
+		if hold.Release != nil && !own && waited >= fairChance {
+			witnesses = append(witnesses, hold)
+		}
+	}
+	if len(witnesses) < 2 {
+		return nil
+	}
+	return seal.Unreached(witnesses, record.BatchesSigned)
+}
+
+// countMiss changes and stores a copy of an operator's record, as does setAside.
+func (s *State) countMiss(op *api.Operator) {
+	if op.Misses > 0 && s.step.now < op.MissedMs+missSpacing {
+		return
+	}
+	op.Misses, op.MissedMs = op.Misses+1, s.step.now
+	until := op.AsideUntilMs
+	if op.Misses >= missesToSetAside {
+		until = s.step.now + firstAside<<min(op.Misses-missesToSetAside, mostDoublings)
+	}
+	s.setAside(op, until)
+}
+
+// setAside takes zero to mean no longer. An operator that comes back keeps its misses
+// until it signs a batch, so the next one sets it aside for twice as long.
+func (s *State) setAside(op *api.Operator, until int64) {
+	if op.AsideUntilMs != until {
+		s.log(&api.Event{Kind: &api.Event_SetAside{SetAside: &api.SetAside{Operator: op.Identity, UntilMs: until}}})
+	}
+	op.AsideUntilMs = until
+	s.putOperator(op)
+}
+
+// registryFor returns the registry as it stands, unless that would leave too few
+// for a committee. Then those who are only set aside count as present.
+func (s *State) registryFor(spec *api.JobSpec) *frozenRegistry {
+	registry := s.roster.freeze()
+	if registry.drawn.Eligible() >= int(spec.Committee) {
+		return registry
+	}
+	entries := slices.Clone(s.roster.entries)
+	for i, entry := range entries {
+		entries[i] = &api.Registry_Entry{Operator: entry.Operator, Stake: entry.Stake, Away: s.Operator(entry.Operator).Away}
+	}
+	return freeze(entries)
+}

@@ -1,0 +1,153 @@
+package rules_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// A workplace has four operators, and polls that seat them all.
+type workplace struct{ *world }
+
+func newWorkplace(t *testing.T, gateways ...string) workplace {
+	g := newGenesis(bfv.Toy, 4)
+	g.Gateways = networkGateways(gateways...)
+	w := workplace{newWorld(t, g)}
+	for i := range 4 {
+		w.must(w.register(fmt.Sprint("op", i+1), 10, 1))
+	}
+	return w
+}
+
+func (w workplace) drawn(change func(*api.JobSpec)) *api.Job {
+	spec := w.spec()
+	spec.Committee, spec.Threshold, spec.Fee, spec.MinBallots = 4, 3, 0, 10
+	spec.ClosesMs, spec.KeygenWindowMs = w.now.Add(10*time.Minute).UnixMilli(), 60_000
+	if change != nil {
+		change(spec)
+	}
+	id := w.must(w.request("alice", spec)).Job
+	w.must(draw(id))
+	return w.state.Job(id)
+}
+
+func (w workplace) dealBy(job *api.Job, names ...string) {
+	for _, name := range names {
+		w.must(w.deal(keyOf(name), job.Id, 1))
+	}
+}
+
+// sealed has each gateway release a job, and name some operators as out of reach.
+func (w workplace) sealed(job *api.Job, named ...[]string) *api.Final {
+	w.now = time.UnixMilli(job.Spec().ClosesMs)
+	command := w.seal(job.Id, slices.Repeat([]string{"released"}, len(named)))
+	for i, names := range named {
+		for _, name := range names {
+			command.GetSeal().Jobs[0].Holds[i].Release.Unreached |= 1 << (job.MemberNumber(keyOf(name)) - 1)
+		}
+	}
+	w.must(command)
+	return w.disk.job(job.Id).Final
+}
+
+func (w workplace) poll(change func(*api.JobSpec), named ...[]string) *api.Final {
+	job := w.drawn(change)
+	w.dealBy(job, "op1", "op2", "op3")
+	return w.sealed(job, named...)
+}
+
+// drawable reports whether op4 counts as present in the registry for a committee of some size.
+func (w workplace) drawable(committee uint32) bool {
+	spec := w.spec()
+	spec.Committee, spec.Threshold, spec.Fee = committee, committee/2+1, 0
+	id := w.must(w.request("alice", spec)).Job
+	hash := w.state.Job(id).Requested.RegistryHash
+	w.must(w.cancel("alice", id))
+	entries := unmarshal(w.disk.rows[row{"registry", string(hash)}], new(api.Registry)).Entries
+	at, _ := records.FindEntry(entries, keyOf("op4"))
+	return !entries[at].Away
+}
+
+var op4 = []string{"op4"}
+
+func TestOneThatNeverReachesTheGatewaysIsSetAside(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	for range 3 {
+		w.require(w.drawable(3), "op4 was set aside too soon")
+		w.poll(nil, op4, op4)
+	}
+	w.must(w.heartbeat("op4"))
+	w.require(!w.drawable(3), "op4 is still drawn")
+	w.require(w.drawable(4), "op4 is not drawn, though too few remain")
+
+	w.now = w.now.Add(time.Hour)
+	w.must(w.heartbeat("op4"))
+	w.require(w.drawable(3), "op4 gets no second chance")
+	w.poll(nil, op4, op4)
+	until := w.state.Operator(keyOf("op4")).AsideUntilMs
+	w.require(until == w.now.Add(2*time.Hour).UnixMilli(), "one more miss did not set op4 aside for twice as long")
+
+	job := w.drawn(nil)
+	w.dealBy(job, "op1", "op2", "op3")
+	w.must(w.batch(job.Id, job.Spec(), []uint64{0}, nil, []uint64{1, 2, 3, 4}))
+	w.sealed(job, op4, op4)
+	w.require(w.drawable(3) && w.state.Operator(keyOf("op4")).Misses == 0, "signing a batch did not clear op4")
+}
+
+func TestOneThatNeverDealsIsSetAside(t *testing.T) {
+	w := newWorkplace(t)
+	for range 3 {
+		job, other := w.drawn(nil), w.drawn(nil)
+		w.dealBy(job, "op1", "op2")
+		w.dealBy(other, "op3") // which is absent from the first, but busy
+		w.now = w.now.Add(10 * time.Minute)
+		w.apply(nil, 0)
+	}
+	for name, want := range map[string]uint32{"op1": 0, "op3": 0, "op4": 3} {
+		w.require(w.state.Operator(keyOf(name)).Misses == want, "%s is %v", name, w.state.Operator(keyOf(name)))
+	}
+	w.require(!w.drawable(3), "op4 is still drawn")
+}
+
+func TestNoRequesterOrOneGatewayMakesAMiss(t *testing.T) {
+	timeOut := func(change func(*api.JobSpec)) func(workplace) {
+		return func(w workplace) {
+			w.now = time.UnixMilli(w.drawn(change).DeadlineMs)
+			w.apply(nil, 0)
+		}
+	}
+	closeSoon := func(spec *api.JobSpec) { spec.ClosesMs = epoch.Add(59 * time.Second).UnixMilli() }
+	for name, attack := range map[string]func(workplace){
+		"one gateway of two": func(w workplace) { w.poll(nil, op4, nil) },
+		"a short poll":       func(w workplace) { w.poll(closeSoon, op4, op4) },
+		"a short window":     timeOut(func(spec *api.JobSpec) { spec.KeygenWindowMs = 59_000 }),
+		"an early close":     timeOut(closeSoon),
+		"one gateway, and the requester's own": func(w workplace) {
+			settings := w.state.Settings()
+			settings.Gateways = settings.Gateways[:1]
+			w.must(w.amend(1, settings))
+			w.poll(func(spec *api.JobSpec) { withGateways(spec, 2) }, op4, op4, op4)
+		},
+	} {
+		w := newWorkplace(t, "a", "b")
+		attack(w)
+		w.require(w.state.Operator(keyOf("op4")).Misses == 0, "%s made a miss", name)
+	}
+}
+
+func TestAPollThatItsCommitteeFailedSaysSo(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	two := []string{"op3", "op4"}
+	final := w.poll(nil, two, two)
+	w.require(final.Failure == api.Failure_FAILURE_COMMITTEE_UNREACHABLE && len(final.Absent) == 2, "the poll ended as %v", final)
+	for _, absent := range final.Absent {
+		w.require(slices.Contains(two, nameOf(w.member(1, uint64(absent)))), "member %d is blamed", absent)
+	}
+	final = w.poll(nil, two, op4)
+	w.require(final.Failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && final.Absent == nil, "with enough members in reach it ended as %v", final)
+}
