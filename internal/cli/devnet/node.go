@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -50,6 +51,7 @@ type Node struct {
 	genesisPath string
 
 	mu       sync.Mutex
+	binary   string // if not the network's
 	pid      int
 	stopping bool
 	crash    error
@@ -96,6 +98,13 @@ func (n *Node) args() []string {
 // threads that it takes, or 5,000 would pass a common limit of 32,768.
 const gracefulOperators = 100
 
+// Install has the node run another build from its next start.
+func (n *Node) Install(binary string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.binary = binary
+}
+
 // Start starts the node's process, unless it is running.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -108,7 +117,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(n.config.Binary, n.args()...)
+	cmd := exec.Command(cmp.Or(n.binary, n.config.Binary), n.args()...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = childAttributes()
 	if n.Kind == Operator {

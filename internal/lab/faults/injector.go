@@ -55,6 +55,11 @@ func New(config Config) *Injector {
 	return in
 }
 
+// Named returns the node with a name, such as "replica-1".
+func (in *Injector) Named(name string) *Node {
+	return in.Nodes[slices.IndexFunc(in.Nodes, func(node *Node) bool { return node.Name == name })]
+}
+
 // Operator returns the operator with the given identity, or nil.
 func (in *Injector) Operator(identity []byte) *Node { return in.byIdentity[string(identity)] }
 

@@ -33,6 +33,8 @@ type Trial struct {
 	Script   *lab.Script
 	// OperatorFlags are given to every operator.
 	OperatorFlags []string
+	// Flags, if set, returns further flags for any node.
+	Flags func(*devnet.Node) []string
 	// Review, if set, adds the findings that need the judged history.
 	Review func(*check.Judgement)
 
@@ -72,6 +74,9 @@ func (t *Trial) Run(ctx context.Context, w *workload.Workload, options lab.Optio
 	options.Script, options.Flags = t.Script, func(node *devnet.Node) (flags []string) {
 		if node.Kind == devnet.Operator {
 			flags = t.OperatorFlags
+		}
+		if t.Flags != nil {
+			flags = slices.Concat(flags, t.Flags(node))
 		}
 		return slices.Concat(flags, given(node))
 	}

@@ -118,7 +118,8 @@ type node struct {
 	checker  *authority.Checker
 	presence *presence.Tracker
 
-	sealer *sealer
+	sealer   *sealer
+	upgrader *upgrader
 
 	smallBlobs *cache.Cache[replica.Hash, []byte]
 	inFlight   singleflight.Group
@@ -161,7 +162,7 @@ func Run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return n.cosign(ctx) })
 	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
-	for _, duty := range []func(context.Context){n.lag.Run, n.sealer.run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
+	for _, duty := range []func(context.Context){n.lag.Run, n.sealer.run, n.upgrader.run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
 		group.Go(func() error {
 			duty(ctx)
 			return nil
@@ -244,7 +245,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
 	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
-	n.sealer = newSealer(n)
+	n.sealer, n.upgrader = newSealer(n), newUpgrader(n)
 	return n, nil
 }
 

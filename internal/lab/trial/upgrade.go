@@ -1,0 +1,152 @@
+package trial
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+)
+
+const module = "github.com/quorumglass/quorumglass"
+
+// BuildNextEdition builds the product in dir, as it is but for being able to run one
+// more edition of the rules. It needs the go command, and to be run within the source.
+func BuildNextEdition(ctx context.Context, dir string) (binary string, err error) {
+	source, err := exec.CommandContext(ctx, "go", "list", "-f", "{{.Dir}}", module+"/internal/protocol/rules").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the source, from which the next build is made: %w", err)
+	}
+	binary, patched, overlay := filepath.Join(dir, "quorumglass"), filepath.Join(dir, "latest.go"), filepath.Join(dir, "overlay.json")
+	replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{filepath.Join(strings.TrimSpace(string(source)), "latest.go"): patched}})
+	for path, data := range map[string][]byte{overlay: replace, patched: fmt.Appendf(nil, "package rules\n\nconst LatestEdition = %d\n", rules.LatestEdition+1)} {
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			return "", err
+		}
+	}
+	build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-overlay", overlay, "-o", binary, module+"/cmd/quorumglass")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building the next edition: %w\n%s", err, output)
+	}
+	return binary, nil
+}
+
+// Upgrade follows the runbook to a build with a later edition, while polls start and
+// close all the time. Then it takes one replica back to the old build.
+func Upgrade(profile, old, next string) *Trial {
+	const lastClose = 45
+	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, 600, lastClose)
+	early.Requested, early.Closes = workload.Range{1, 6}, workload.Range{14, 28}
+	late.Requested, late.Closes = workload.Range{6, 26}, workload.Range{34, lastClose}
+	straddling.Arrival = workload.Even
+	t := New("upgrade", profile, early, late, straddling)
+	t.Workload.Network.Ledgers = 5
+
+	u := &upgrade{Trial: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
+	t.Flags = func(node *devnet.Node) []string { return []string{"--admin", u.admin(node)} }
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		u.Scene = scene
+		scene.Log.Sleep(ctx, 5)
+		if err := u.roll(ctx, next); err != nil {
+			return err
+		}
+		t.Expect(scene.Log.Now() < lastClose, "the edition began while polls were open", "at %.1f s", scene.Log.Now())
+		return u.goBack(ctx, old, next)
+	}
+	t.Review = func(j *check.Judgement) {
+		complete := len(slices.DeleteFunc(slices.Clone(j.Polls), func(p *check.Poll) bool { return !p.Complete() }))
+		t.Expect(complete == len(j.Polls), "no poll failed", "%d of %d are complete", complete, len(j.Polls))
+	}
+	return t
+}
+
+type upgrade struct {
+	*Trial
+	*lab.Scene
+	subnet string
+}
+
+func (u *upgrade) admin(node *devnet.Node) string {
+	port := map[devnet.Kind]int{devnet.Ledger: 9400, devnet.Operator: 9401, devnet.Gateway: 9402}[node.Kind]
+	return fmt.Sprintf("%s%d:%d", u.subnet, node.Index+1, port)
+}
+
+func (u *upgrade) roll(ctx context.Context, next string) error {
+	n := u.Network
+	last := n.Ledgers[len(n.Ledgers)-1]
+	for _, node := range slices.Concat(n.Gateways, n.Operators, n.Ledgers) {
+		if node == last {
+			edition := u.editionAt(ctx, last)
+			u.Expect(edition == rules.LatestEdition, "the last old replica still runs, beside four new ones", "at edition %d", edition)
+		}
+		if err := u.restart(ctx, node, next); err != nil {
+			return err
+		}
+	}
+	for _, replica := range n.Ledgers {
+		err := until(ctx, replica.Name+" follows the next edition", func() (bool, error) { return u.editionAt(ctx, replica) == rules.LatestEdition+1, nil })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restart stops a node as its unit would, and waits as the runbook does. The time for
+// which it is down is in the history, as a kill.
+func (u *upgrade) restart(ctx context.Context, node *devnet.Node, binary string) error {
+	node.Install(binary)
+	node.Stop()
+	u.Begin(workload.Kill, u.Named(node.Name)).End()
+	u.Log.Sleep(ctx, u.Log.Now()+0.5)
+	return until(ctx, node.Name+" is ready", func() (bool, error) {
+		response, err := (&http.Client{Timeout: time.Second}).Get("http://" + u.admin(node) + "/readyz")
+		if err != nil {
+			return false, node.Crashed()
+		}
+		return response.StatusCode == http.StatusOK, response.Body.Close()
+	})
+}
+
+func (u *upgrade) editionAt(ctx context.Context, replica *devnet.Node) uint32 {
+	status, _ := u.Ledger.GetStatus(hedge.Pin(ctx, replica.Index), new(api.GetStatusRequest))
+	return status.GetEdition()
+}
+
+// goBack shows that the old build will not touch a later edition's state, or harm it.
+func (u *upgrade) goBack(ctx context.Context, old, next string) error {
+	replica := u.Network.Ledgers[0]
+	down := u.Begin(workload.Kill, u.Named(replica.Name))
+	replica.Install(old)
+	if err := replica.Start(); err != nil {
+		return err
+	}
+	var crash error
+	err := until(ctx, "the old build stops", func() (bool, error) {
+		crash = replica.TakeCrash()
+		return crash != nil, nil
+	})
+	if err != nil {
+		return err
+	}
+	const says = "install a later one"
+	u.Expect(strings.Contains(crash.Error(), says), "the old build then refuses to run, and says why", "%q", says)
+	replica.Install(next)
+	down.End()
+	return u.restart(ctx, replica, next)
+}

@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/edition"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+// A report on this topic is a rulespb.Edition with at most its sender's attestation.
+const editionTopic = "edition"
+
+// An upgrader drives [edition.Reports].
+type upgrader struct {
+	*node
+	behindLogs rate.Sometimes
+
+	mu      sync.Mutex
+	reports *edition.Reports
+}
+
+func newUpgrader(n *node) *upgrader {
+	u := &upgrader{node: n, behindLogs: rate.Sometimes{Interval: time.Minute}, reports: edition.New(len(n.genesis.Replicas), n.genesis.Signers)}
+	n.replica.Listen(editionTopic, u.hear)
+	return u
+}
+
+// hear lets a report stop nothing. One that this replica cannot follow is only logged.
+func (u *upgrader) hear(from int, data []byte) {
+	const mostBytes = 256
+	report := new(rulespb.Edition)
+	if len(data) > mostBytes || (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, report) != nil {
+		return
+	}
+	if report.Number > rules.LatestEdition {
+		u.behindLogs.Do(func() {
+			u.log.Warn("another replica can run a later edition of the rules; upgrade this one", "replica", from+1, "edition", report.Number)
+		})
+		return
+	}
+	var attestation *rulespb.Attestation
+	if len(report.Attestations) > 0 {
+		attestation = report.Attestations[0]
+		if int(attestation.Replica) != from+1 || !u.checker.Holds(u.checker.EditionStatement(report.Number), attestation) {
+			u.refuseFrom(from, "edition", errNotItsSignature)
+			return
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.reports.Hear(time.Now(), from, report.Number, attestation)
+}
+
+func (u *upgrader) run(ctx context.Context) {
+	var inForce uint32
+	every(ctx, edition.TellEvery, func() {
+		if now := u.state.Summary().Edition; now != inForce {
+			inForce = now
+			u.log.Info("following an edition of the rules", "edition", inForce, "latest", rules.LatestEdition)
+		}
+		// Only a replica that is sound again after its upgrade speaks for it.
+		if inForce >= rules.LatestEdition || u.ready() != nil {
+			return
+		}
+		command := u.report(inForce + 1)
+		if command != nil && u.leads() {
+			ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+			defer cancel()
+			u.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Edition{Edition: command}}) // or at the next telling
+		}
+	})
+}
+
+// report tells the peers that this replica can run an edition, and returns the
+// command that begins it, once there is one.
+func (u *upgrader) report(number uint32) *rulespb.Edition {
+	now, status, report := time.Now(), u.replica.Status(), &rulespb.Edition{Number: number}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.reports.Hear(now, status.Self, number, nil)
+	if u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }) {
+		report.Attestations = []*rulespb.Attestation{u.attest(u.checker.EditionStatement(number))}
+		u.reports.Hear(now, status.Self, number, report.Attestations[0])
+	}
+	data, _ := proto.Marshal(report) // it has no text that could be invalid
+	u.replica.Tell(editionTopic, data)
+	return u.reports.Command(now, number)
+}
