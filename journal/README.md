@@ -71,6 +71,9 @@ before this repository and is not in it.
 | [simulation](simulation.md) | the whole network under one seed: what it found, its limits on time, and releasing early |
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
+| [prices](prices.md) | settings that keepers can change, and what work and room cost |
+| [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
+| [editions](editions.md) | changing the rules of a running network |
 | [adversary](adversary.md) | attacking the system from the lab |
 | [lying-replica](lying-replica.md) | a replica that lies, from the lab, and what got through |
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |

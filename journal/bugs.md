@@ -134,3 +134,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: with the next replica down, both tries at fetching a poll ended at the same liar, and every voter was given its refusal. Tests: `gateway.TestOneReplicaCannotDenyAPoll`, `sim.TestALiarAndADeadReplicaHideNoPoll`.
 - operator: after a partition the only replica that a member thought fit could be a liar, every try "elsewhere" went back to it, and the poll failed. Test: `hedge.TestACallerWhoInsistsReachesASuspect`.
 - gateway: a voter who was in line, missed the answer and sent again was told `TooLate`. Test: `line.TestAVoterWhoWasInLineIsNeverTooLate`.
+- rules: [polls with a fee of 0](prices.md) could take every place for 90 days, for a coin each. Test: `TestFillingTheNetworkIsUnaffordable`.
+- rules: room on disks, and writes that can be repeated, cost nothing; and a committee could be bought by asking again, at a coin a try. Tests: `TestScenarios/prices.txt`, `TestBookedRoomRaisesTheChargeUntilItIsFree`.
+- rules: an operator that only sent heartbeats [was drawn for ever](setting-aside.md), and the poll's failure blamed nobody. Tests: `standing_test.go`.
+- ledger: one upgraded replica [stopped the others](editions.md). Tests: `quorumglass-lab upgrade`, `TestOnlyAnEditionThatHasBegunStopsAnOlderBuild`.
+- rules: prices and gateways could never change. Tests: `TestReplacingEveryGateway`, `TestRunbook`.

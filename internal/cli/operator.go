@@ -26,10 +26,11 @@ type operatorView struct {
 }
 
 var statusMeanings = map[string]string{
-	"present": "it can be drawn",
-	"away":    "the ledger has not heard from it lately; is it running?",
-	"leaving": "keep it running until its open polls have ended and it has handed its ballots over",
-	"left":    "its stake is back in its account, and it may be stopped",
+	"present":   "it can be drawn",
+	"away":      "the ledger has not heard from it lately; is it running?",
+	"set aside": `it kept missing its work, and is not drawn for a while; run "quorumglass doctor"`,
+	"leaving":   "keep it running until its open polls have ended and it has handed its ballots over; the stake may be held for longer",
+	"left":      "its stake is back in its account, and it may be stopped",
 }
 
 func operatorStatus(o *api.Operator) string {
@@ -40,6 +41,8 @@ func operatorStatus(o *api.Operator) string {
 		return "leaving"
 	case o.GetAway():
 		return "away"
+	case o.GetAsideUntilMs() != 0:
+		return "set aside"
 	}
 	return "present"
 }

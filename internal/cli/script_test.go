@@ -58,7 +58,7 @@ func TestScripts(t *testing.T) {
 				Setup: func(env *testscript.Env) error {
 					env.Vars = append(env.Vars, settings...)
 					env.Vars = append(env.Vars, "QUORUMGLASS_COMMITTEE=3", "CLOSES="+closes, "TZ=UTC",
-						"OPERATOR_KEYS="+network.Operators[0].KeysDir)
+						"OPERATOR_KEYS="+network.Operators[0].KeysDir, "KEEPER_KEY="+filepath.Join(network.Dir, "replica-1", "keeper.key"))
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -158,14 +159,18 @@ func (e examination) identity(ctx context.Context) []Finding {
 	if i := slices.IndexFunc(e.Genesis.Replicas, func(r genesis.Replica) bool { return public.Equal(ed25519.PublicKey(r.Key)) }); i >= 0 {
 		return []Finding{well("identity", "replica %d", i+1)}
 	}
-	for i, gateway := range e.Genesis.Gateways {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	gateways, err := e.networkGateways(ctx)
+	if err != nil {
+		return []Finding{ill("identity", "try again when the replicas are well", "cannot read the network's settings: %v", err)}
+	}
+	for i, gateway := range gateways {
 		if public.Equal(ed25519.PublicKey(gateway.Key)) {
 			return []Finding{well("identity", "gateway %d, which members dial at %s", i+1, gateway.Address)}
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	response, err := e.ledger.GetOperator(ctx, &api.GetOperatorRequest{Identity: public})
 	switch operator := response.GetOperator(); {
 	case api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND:
@@ -175,19 +180,35 @@ func (e examination) identity(ctx context.Context) []Finding {
 	case operator.Left:
 		return []Finding{ill("identity", "its stake is back in its account", "operator %x has left", public)}
 	case operator.Away:
-		return append(e.streams(ctx, key), ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public))
+		return append(e.streams(ctx, key, gateways), ill("identity", "start the operator; it is not drawn while away", "operator %x is marked away", public))
+	case operator.AsideUntilMs != 0:
+		until := time.UnixMilli(operator.AsideUntilMs).UTC().Format(time.RFC3339)
+		return append(e.streams(ctx, key, gateways), ill("identity", "mend what kept it from its work; it comes back by itself", "operator %x is set aside until %s", public, until))
 	default:
-		return append(e.streams(ctx, key), well("identity", "operator %x, with stake %d", public, operator.Stake))
+		return append(e.streams(ctx, key, gateways), well("identity", "operator %x, with stake %d", public, operator.Stake))
 	}
+}
+
+func (e examination) networkGateways(ctx context.Context) ([]genesis.Gateway, error) {
+	network, err := evidence.NewNetwork(e.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	response, err := e.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
+	if err != nil {
+		return nil, err
+	}
+	settings, err := network.Settings(response.Proof)
+	return settings.Gateways, err
 }
 
 // streams dials the network's gateways as the operator would. It says no hello,
 // so the running operator keeps its own streams.
-func (e examination) streams(ctx context.Context, identity ed25519.PrivateKey) []Finding {
+func (e examination) streams(ctx context.Context, identity ed25519.PrivateKey, gateways []genesis.Gateway) []Finding {
 	dialer := stream.NewDialer(identity, e.Dialer.Proxy, e.Genesis.AllowPrivate)
-	findings := make([]Finding, len(e.Genesis.Gateways))
+	findings := make([]Finding, len(gateways))
 	var dialling sync.WaitGroup
-	for i, gateway := range records.Gateways(e.Genesis.Gateways, nil) {
+	for i, gateway := range records.Gateways(gateways, nil) {
 		dialling.Go(func() {
 			check := fmt.Sprintf("stream %d", i+1)
 			s, err := dialer.Dial(ctx, gateway)

@@ -89,3 +89,17 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func FuzzParseSettings(f *testing.F) {
+	f.Add(Recommended().Text())
+	f.Add(`{"min_stake":1,"gateways":[{"key":"00"}],"later":true}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		s, err := ParseSettings(text)
+		if err != nil {
+			return
+		}
+		if again, err := ParseSettings(s.Text()); err != nil || again.Text() != s.Text() {
+			t.Errorf("%s does not survive being written: %v", s.Text(), err)
+		}
+	})
+}

@@ -69,6 +69,12 @@ func playWithChurn(t *rapid.T) *world {
 	for i := range 5 {
 		p.must(p.register(fmt.Sprint("op", i+1), 10, 1))
 	}
+	// A poll seldom gets as far as paying, so some come back before the first is drawn.
+	for i := range p.below(4) {
+		name := fmt.Sprint("op", i+1)
+		p.must(p.leave(name))
+		p.must(p.register(name, 10, 2))
+	}
 	for range 70 {
 		name := fmt.Sprint("op", 1+p.below(6))
 		epoch := p.disk.operator(keyOf(name)).GetKey().GetEpoch()

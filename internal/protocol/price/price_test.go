@@ -1,0 +1,56 @@
+package price_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// These are the examples in docs/settings.md.
+func TestPricesOnAnEmptyNetwork(t *testing.T) {
+	for _, test := range []struct {
+		members, threshold, voters uint32
+		days                       int64
+		gateways                   int
+		fee, charge                uint64
+	}{
+		{11, 6, 30, 1, 2, 0, 0},
+		{11, 6, 1000, 7, 2, 0, 0},
+		{11, 6, 50_000, 7, 2, 0, 0},
+		{11, 6, 50_000, 7, 6, 0, 0},
+		{32, 32, 30, 1, 2, 0, 0},
+	} {
+		spec := &api.JobSpec{
+			Questions: []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}}, Registrar: make([]byte, 32),
+			Committee: test.members, Threshold: test.threshold, MaxVoters: test.voters, MaxWeight: uint64(test.voters),
+			ClosesMs: test.days*price.DayMs - 60_000, KeygenWindowMs: 60_000, DecryptWindowMs: 60_000,
+		}
+		params, err := records.Params(bfv.Standard, spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, room := genesis.Recommended(), price.RoomOf(spec, params, test.gateways, 2000)
+		holds := price.EndsBy(spec) + genesis.DefaultRetention.Milliseconds()
+		if fee, charge := price.LeastFee(s, spec, 0), price.Charge(s, room, holds, price.Load{Operators: 2000}); fee != test.fee || charge != test.charge {
+			t.Errorf("%+v: the fee is %d and the charge %d, for %+v", test, fee, charge, room)
+		}
+	}
+}
+
+func TestNoPriceOverflows(t *testing.T) {
+	const most = 1<<53 - 1
+	year := (365 * 24 * time.Hour).Milliseconds()
+	if fee := price.LeastFee(genesis.Settings{SeatFee: most}, &api.JobSpec{Committee: 32, ClosesMs: year}, 0); fee != price.Unpayable {
+		t.Errorf("the fee is %d", fee)
+	}
+	for _, s := range []genesis.Settings{{MemberCharge: most}, {LedgerCharge: most}, {DrawCharge: 1, DoublingPolls: 1}, {DrawCharge: 3, DoublingLedgerGiB: 1}} {
+		if charge := price.Charge(s, price.Room{Ledger: 1 << 40, Members: 1 << 50}, year, price.Load{OpenPolls: 64}); charge < 1<<63 {
+			t.Errorf("%+v: the charge is %d, which an account could hold", s, charge)
+		}
+	}
+}
