@@ -17,9 +17,6 @@ func (r *replica) startSealing() {
 	config := holds.Config{Signers: w.genesis.Signers, Alone: len(w.replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
 		return w.seals.Lapse(w.replicaKeys[r.index], uint32(r.index+1), gateway, from, until)
 	}}
-	for _, gateway := range w.genesis.Gateways {
-		config.Gateways = append(config.Gateways, holds.Key(gateway.Key))
-	}
 	r.listener = holds.New(config)
 	r.after(w.between(0, holds.TickEvery), func() {
 		r.every(holds.TickEvery, func() {
@@ -32,6 +29,9 @@ func (r *replica) startSealing() {
 
 func (r *replica) listen() {
 	view := holds.View{InTouch: r.serving(), Starved: r.starved, Called: r.called}
+	for _, gateway := range r.w.genesis.Gateways {
+		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
+	}
 	r.called = false
 	for _, job := range r.ledger.jobs {
 		if job.Stage == api.Stage_STAGE_VOTING {
