@@ -52,7 +52,13 @@ func (w *world) noteBalances(final bool) {
 	for key, name := range w.names {
 		accounts[name] = w.replicas[0].ledger.rules.Balance([]byte(key))
 	}
-	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts})
+	charged := map[string]uint64{}
+	for _, event := range w.log {
+		if charge := event.GetCharge(); charge != nil {
+			charged[w.names[string(charge.Account)]] += charge.Amount
+		}
+	}
+	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged})
 }
 
 // noteLeaf hears of each leaf from each replica, and again after each restart.

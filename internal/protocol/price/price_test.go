@@ -19,11 +19,11 @@ func TestPricesOnAnEmptyNetwork(t *testing.T) {
 		gateways                   int
 		fee, charge                uint64
 	}{
-		{11, 6, 30, 1, 2, 0, 0},
-		{11, 6, 1000, 7, 2, 0, 0},
-		{11, 6, 50_000, 7, 2, 0, 0},
-		{11, 6, 50_000, 7, 6, 0, 0},
-		{32, 32, 30, 1, 2, 0, 0},
+		{11, 6, 30, 1, 2, 165, 163},
+		{11, 6, 1000, 7, 2, 825, 223},
+		{11, 6, 50_000, 7, 2, 3520, 2824},
+		{11, 6, 50_000, 7, 6, 3520, 6395},
+		{32, 32, 30, 1, 2, 480, 525},
 	} {
 		spec := &api.JobSpec{
 			Questions: []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}}, Registrar: make([]byte, 32),

@@ -1,0 +1,30 @@
+# Settings and prices
+
+**The problem.** Prototype attacks on version 1: 10,000 polls with a fee of 0 closed the network for 90 days, for 10,000 coins. One coin bought 48 MB of dealings, or up to 874 GB on a member. Free
+writes in a loop grew each replica by 181 GB a day. A tenth of the stake bought a committee for 600 to 14,000 coins. And none of the prices could be changed.
+
+**Settings travel as the text that keepers read.** They are one Go struct, embedded in the genesis, and an amendment carries its JSON. A protobuf message would have been a second definition of the
+same fields, and a keeper would sign bytes that they cannot read. The rules take only the one encoding. Other nodes pass over unknown settings, so that they survive an edition.
+Gateways and operators get a hint of the number in messages that they exchange anyway, and then fetch the proof, so nobody polls.
+
+**Only what is burnt deters.** Promise 5 refunds a failed poll's fee, and an attacker can make its own polls fail. So the fee is only a wage, and room is in the charge.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| the charge pays for a poll's worst case, and members keep their quota for each serial and gateway | a cap on each poll's bytes at a member | one gateway could use up the cap, and lock honest voters out. The cost is that an honest poll books 24 times the members' room that it uses, with two gateways, which the price per GiB allows for |
+| room is booked by the day on which it is sure to be free | counting only open polls | a poll that is cancelled after its key leaves 42 MB of dealings for the retention, and frees its place at once |
+| the charge doubles in steps | a smooth curve, or a hard cap on room | a cap is what the attack used. Steps are integer arithmetic, and a quote stays exact between them |
+| the request names the most that it will be charged | a price fixed by the quote | a quote is unsigned advice, and needs no state |
+| revoking and enlarging are in the poll's charge | a charge on each | the registrar's key has no money, and each such write uses up a voter number, so they are bounded already |
+| rotation is free at a rate, with three to spare | free once a day | an operator that has staked all it has must be able to replace a lost key |
+| a charge is a field of its write's leaf | a leaf of its own | a leaf for each would double what the charge is meant to deter |
+
+**Measured**, on the rules alone with the defaults: 100 million coins buy 4,165 ninety-day polls, of which 58 million is burnt, and the next would burn 87,552 (`TestFillingTheNetworkIsUnaffordable`).
+That is also what an honest requester then pays, give or take its size: the attack has become a price rise, and has not gone.
+
+**Capacity** adds up voters / G over polls that overlap the new one. That is more than ever happens at one instant, so it errs towards refusing. An exact sweep would admit a little more, and is not what a keeper can check by hand.
+
+**Not solved.**
+- A write that is refused for want of money is remembered, so that a copy cannot succeed later, and is not charged. It makes no leaf, and the bound on remembered writes holds, but it does take an entry in the replicated log.
+- A booking of capacity costs no more than its poll's charge, so a rich requester can take a popular closing time.
+- The defaults are guesses at proportion. At the full target, with every poll at 50,000 voters, they would double the charge six times; such a network should raise `doubling-ledger-gib` with its disks.
