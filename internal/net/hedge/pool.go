@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -206,7 +208,9 @@ func (p *Pool) attempt(i int, request *http.Request, body []byte) (*http.Respons
 	if response.StatusCode == http.StatusServiceUnavailable && !p.IsSuspect(i) {
 		p.Check(i) // it may be cut off from its peers, and then all callers should leave it
 	}
-	if response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests {
+	// A refusal with no name is not our API's, but that of something in its way.
+	blocked := response.StatusCode == http.StatusForbidden && !bytes.Contains(answer, []byte(proto.MessageName(&api.Refusal{})))
+	if response.StatusCode >= 500 || response.StatusCode == http.StatusTooManyRequests || blocked {
 		return nil, fmt.Errorf("%s: %s: %.200q", request.URL.Host, response.Status, answer)
 	}
 	response.Body = io.NopCloser(bytes.NewReader(answer))

@@ -362,3 +362,18 @@ func TestACallerWhoInsistsReachesASuspect(t *testing.T) {
 		time.Sleep(time.Second)
 	})
 }
+
+func TestABlockedServerIsPassedOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		fakes[0].status.Store(http.StatusForbidden)
+		if name, err := get(t.Context(), pool, "/call"); name != "1" {
+			t.Errorf("the answer is %q, %v", name, err)
+		}
+		// A refusal with a name is an answer.
+		fakes[0].name = `{"details": [{"type": "quorumglass.v1.Refusal"}]}`
+		if name, err := get(Prefer(t.Context(), 0), pool, "/call"); name != fakes[0].name {
+			t.Errorf("the answer is %q, %v", name, err)
+		}
+	})
+}
