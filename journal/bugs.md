@@ -139,3 +139,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - rules: an operator that only sent heartbeats [was drawn for ever](setting-aside.md), and the poll's failure blamed nobody. Tests: `standing_test.go`.
 - ledger: one upgraded replica [stopped the others](editions.md). Tests: `quorumglass-lab upgrade`, `TestOnlyAnEditionThatHasBegunStopsAnOlderBuild`.
 - rules: prices and gateways could never change. Tests: `TestReplacingEveryGateway`, `TestRunbook`.
+- piecestore: damage to a file's last record could pass for a later format, and then the file was never mended. A later format now takes another name. Test: `TestDamageIsNotTakenForALaterVersion`.
+- hedge: a server that answered a bare 403 ended the call, with others at hand. Test: `TestABlockedServerIsPassedOver`.

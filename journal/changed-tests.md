@@ -335,3 +335,8 @@ What a reviewer should weigh:
 | A gateway may say `TooLate` of a ballot that it had in line, if its process ended between that try and the answer | the line died with the process, and the next sees only a ballot sent after the close | the voter's own verdict must be `NotCounted`. A pause or an earlier restart excuses nothing (two new cases). A gateway that did not restart was mended instead |
 | A poll may blame its members for a window in which a network's *only* replica was cut off | that replica sees exactly what it would if everybody else were cut off, and then it must blame them | everything, with two replicas or more, and for a lone one that is dead or paused |
 | The simulation logs a replica as restarting again, if a fault strikes the ledger while it is at the gate and under 1 s after some replica returned | the checker opens the gate in no time, and it takes some round trips. One replica of three was back for 115 ms, at 80 ms, when a second died | the checker itself is unchanged. A gate that takes over 1 s is not excused |
+
+## A later version's pieces
+
+`piecestore.TestARecordOfALaterVersionIsLeftAlone` wanted a file refused if its last record began `QGP2`. Two flipped bits give just that, and such a member never mended the file.
+The two demands cannot both be met inside one file, so a later format must take another name. `TestAFileOfALaterVersionIsLeftAlone` checks that, and the test of damage now also hits the last record.

@@ -17,6 +17,9 @@ import (
 //
 // The header has its own checksum so that a file can be indexed without
 // reading its pieces, and the magic lets a scan find its way past damage.
+//
+// Whatever else is in the file is damage, to be mended. A later format must take
+// another file name, since no bytes in this one could be told from damage for sure.
 const (
 	magic         = "QGP1"
 	fixedSize     = len(magic) + 32 + 4 + 4 + 1 + 1
@@ -75,41 +78,22 @@ func decodeHeader(data []byte) (h header, ok bool) {
 	return h, h.length <= maxPieceSize
 }
 
-var errVersion = errors.New("piecestore: the file has a record of a version that this program does not read")
-
-// ofAnotherVersion tells a record whose magic ends in another digit from one of
-// ours that is torn or damaged just there.
-func ofAnotherVersion(data []byte) bool {
-	at := len(magic) - 1
-	if len(data) < len(magic) || string(data[:at]) != magic[:at] || data[at] <= magic[at] || data[at] > '9' {
-		return false
-	}
-	_, ours := decodeHeader(append([]byte(magic), data[len(magic):]...))
-	return !ours
-}
-
 // scan visits every whole record with a sound header, and returns the offset
 // at which the last one ends. What lies beyond is a torn tail.
 func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
 	buffer := make([]byte, maxHeaderSize)
-	// Nothing of ours is ever written after a later version's record, so what has ours after it is damage.
-	foreign := false
 	for offset := int64(0); offset < size; {
 		n, err := r.ReadAt(buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
 		}
-		foreign = foreign || (offset == end && ofAnotherVersion(buffer[:n]))
 		h, ok := decodeHeader(buffer[:n])
 		if next := offset + h.size() + int64(h.length); ok && next <= size {
 			visit(offset, h)
-			offset, end, foreign = next, next, false
+			offset, end = next, next
 		} else if offset, err = findMagic(r, offset+1, size); err != nil {
 			return 0, err
 		}
-	}
-	if foreign {
-		return 0, errVersion
 	}
 	return end, nil
 }

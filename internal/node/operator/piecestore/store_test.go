@@ -215,33 +215,33 @@ func FuzzScan(f *testing.F) {
 	})
 }
 
-// Taken for a torn tail, the record would be cut off.
-func TestARecordOfALaterVersionIsLeftAlone(t *testing.T) {
-	contents, ends := threePieces(t)
-	for _, known := range []int{0, ends[1]} {
-		s := open(t, t.TempDir())
-		later := slices.Concat(contents[:known], []byte("QGP2 and whatever that version keeps"))
-		if err := os.WriteFile(s.path(job), later, 0o600); err != nil {
-			t.Fatal(err)
-		}
-		if err := s.Put(job, piece(7)); err == nil {
-			t.Error("the file was taken for this version's")
-		}
-		if !bytes.Equal(must(os.ReadFile(s.path(job))), later) {
-			t.Error("the file was changed")
-		}
+func TestAFileOfALaterVersionIsLeftAlone(t *testing.T) {
+	s := open(t, t.TempDir())
+	put(t, s, piece(0))
+	later, contents := s.path(job)+"2", []byte("whatever that version keeps")
+	if err := os.WriteFile(later, contents, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s = open(t, s.dir)
+	put(t, s, piece(1))
+	if !bytes.Equal(must(os.ReadFile(later)), contents) || len(must(s.Jobs())) != 1 {
+		t.Error("the file was changed, or taken for this version's")
 	}
 }
 
 // Two flips once made a header look like a later version's, and the file could never be opened again.
 func TestDamageIsNotTakenForALaterVersion(t *testing.T) {
-	contents, _ := threePieces(t)
-	contents[len(magic)-1] ^= 2
-	contents[40] ^= 2
-	s := open(t, t.TempDir())
-	os.WriteFile(s.path(job), contents, 0o600)
-	put(t, s, piece(0))
-	if got := held(t, s, 3); len(got) != 3 {
-		t.Errorf("holds %v", got)
+	_, ends := threePieces(t)
+	for _, record := range []int{0, ends[1]} {
+		contents, _ := threePieces(t)
+		contents[record+len(magic)-1] ^= 2
+		contents[record+40] ^= 2
+		s := open(t, t.TempDir())
+		os.WriteFile(s.path(job), contents, 0o600)
+		put(t, s, piece(0))
+		put(t, s, piece(2))
+		if got := held(t, s, 3); len(got) != 3 {
+			t.Errorf("with the record at %d damaged, it holds %v", record, got)
+		}
 	}
 }
