@@ -74,4 +74,12 @@ the product no longer links Lattigo. The tests still compare with it.
 
 `make test-timing` compares two classes of secret by Welch's t, in 14 cases, and plants a leak in two more to show that it could see one.
 
-The first run, at 10 s a case with AVX-512 and a load of 80, found no leak. But it **missed the leak planted in a whole ballot** (t = 4.3, where 5 is needed), so it says little of whole ballots. It did see the one in the NTT (t = 450).
+All three runs were on the crowded machine, and none found a leak. Two missed one of their planted leaks, so they say little of whole ballots.
+
+| Run | Largest t of the 14, where 5 is a leak | Planted in a whole ballot | Planted in the NTT | Would show in a whole ballot; in encrypting |
+|---|--:|--:|--:|--:|
+| AVX-512, 10 s a case | 2.8 | **4.3, missed** | 450 | 27 µs; 10 ns |
+| AVX-512, 20 s | 3.6 | 19.7 | 793 | 23 µs; 10 ns |
+| portable, 20 s | 2.7 | **3.9, missed** | 23 | 82 µs; 150 ns |
+
+AVX2 was not run. How many options a voter picked is the length of a list, and so must show, by nanoseconds.

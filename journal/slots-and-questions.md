@@ -21,6 +21,9 @@ One coefficient held both a count and its noise, and weights multiplied the nois
 
 These are 0.6 to 1.1 KB over the prototype's, for the [published bound](short-proof.md#whose-bound).
 
+`TestAPollForAMillion` made, verified and batched a million real ballots, and six proved shares gave the exact counts: 29 minutes on two cores. That is the cryptography alone. No
+network has carried such a poll, and no archive of one has been audited. The lab's `survey` passed once with 14,661 ballots, on a build from before sealing.
+
 ## One pass writes the rule and the vote
 
 A question needs its forms, for the verifier, and its bits, for the prover. Written apart, as in the prototype, the two can disagree about an order. `question.builder` does both at once: adding a bit takes

@@ -23,8 +23,7 @@ type Stream struct {
 }
 
 // Secret returns a stream freshly seeded by the operating system. It runs on
-// ChaCha8, which unlike AES takes constant time on every platform, WebAssembly
-// included. The caller should Wipe it.
+// ChaCha8, which unlike AES takes constant time on every platform. The caller should Wipe it.
 func Secret() *Stream {
 	var seed [32]byte
 	rand.Read(seed[:])
