@@ -141,3 +141,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - rules: prices and gateways could never change. Tests: `TestReplacingEveryGateway`, `TestRunbook`.
 - piecestore: damage to a file's last record could pass for a later format, and then the file was never mended. A later format now takes another name. Test: `TestDamageIsNotTakenForALaterVersion`.
 - hedge: a server that answered a bare 403 ended the call, with others at hand. Test: `TestABlockedServerIsPassedOver`.
+- ledger: starved replicas waited 6 s for a dead gateway, so a poll with too few ballots failed later than is promised. Found by the simulation. Test: `sim.TestAnEmptyPollWithDeadGatewaysFailsOnTime`.

@@ -340,3 +340,4 @@ What a reviewer should weigh:
 
 `piecestore.TestARecordOfALaterVersionIsLeftAlone` wanted a file refused if its last record began `QGP2`. Two flipped bits give just that, and such a member never mended the file.
 The two demands cannot both be met inside one file, so a later format must take another name. `TestAFileOfALaterVersionIsLeftAlone` checks that, and the test of damage now also hits the last record.
+`holds.TestAStarvedReplicaWaitsLonger` pins a constant, and followed it: a starved replica now waits 4.5 s, not 6, because the promises allow 6 s in all.

@@ -95,7 +95,7 @@ func (s *seating) start(a seat.Action) {
 		delete(s.running, a.ID)
 	case seat.Check:
 		s.pool.checkNext()
-		if a.ToLeader || len(s.w.replicas) == 1 {
+		if a.ToLeader {
 			s.pool.status(func(bool) {})
 		}
 	default:

@@ -40,6 +40,9 @@ func (r *replica) listen() {
 	}
 	self, lapses := uint32(r.index+1), r.listener.Tick(r.now(), view)
 	r.listener.Told(r.now(), self, lapses)
+	if r.listener.Summon() {
+		r.endStreams()
+	}
 	if len(lapses) > 0 {
 		r.tellAll(func(peer *replica) {
 			peer.listener.Told(peer.now(), self, lapses)

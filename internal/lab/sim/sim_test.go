@@ -96,3 +96,15 @@ func TestALiarAndADeadReplicaHideNoPoll(t *testing.T) {
 		passes(t, s)
 	}
 }
+
+// Both of these once failed later than the promises allow.
+func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
+	dead := Fault{At: 5.99, For: 40, Do: PowerCut, Whom: Gateways, Count: 3}
+	starved, alone := Quiet(1, 4, 5, 10, 1), Quiet(1, 1, 1, 10, 1)
+	starved.Faults = []Fault{dead, {At: 5, For: 20, Do: Starve, Whom: Replicas, Count: 5}}
+	alone.Faults = []Fault{dead, {At: 5, For: 10, Do: Kill, Whom: Replicas, Count: 1}}
+	for _, s := range []*Schedule{starved, alone} {
+		s.Workload.Polls[0].MinBallots, s.Workload.Polls[0].Windows.Decrypt = 2, 120
+		passes(t, s)
+	}
+}

@@ -149,10 +149,14 @@ func (r *replica) notify() {
 // tendStreams ends the streams of a replica that is out of touch, which would get no news.
 func (r *replica) tendStreams() {
 	if r.status.Refusal != nil && !r.status.Recovering {
-		for _, s := range r.streams {
-			s.end(struct{}{}, errUnavailable)
-		}
-		r.streams = nil
+		r.endStreams()
 	}
 	r.notify()
+}
+
+func (r *replica) endStreams() {
+	for _, s := range r.streams {
+		s.end(struct{}{}, errUnavailable)
+	}
+	r.streams = nil
 }

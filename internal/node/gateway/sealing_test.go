@@ -160,7 +160,7 @@ func TestARevokedPassCostsNobodyElse(t *testing.T) {
 	}
 }
 
-// Only the members' calls can show a network's one replica that it is not cut off.
+// With no gateway calling, a network's one replica must find out otherwise that it is not cut off.
 func TestALoneReplicaSealsWithEveryGatewayDead(t *testing.T) {
 	f := openFor(t, briefly, time.Hour)
 	if len(f.network.Ledgers) != 1 {

@@ -191,6 +191,9 @@ func (s *sealer) tick() {
 	now := s.replica.Now()
 	lapses := s.listener.Tick(now, view)
 	s.listener.Told(now, s.self, lapses)
+	if s.listener.Summon() {
+		s.state.Hub().EndAll(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica has heard from nobody; call again"))
+	}
 	var message rulespb.Lapses
 	for gateway, lapse := range lapses {
 		message.Entries = append(message.Entries, &rulespb.Lapses_Entry{Gateway: gateway[:], Lapse: lapse})

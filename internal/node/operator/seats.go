@@ -197,8 +197,7 @@ func (d *driver) start(action seat.Action) {
 		d.release(action.ID)
 	case seat.Check:
 		s.ledger.Check()
-		// A replica with no peers is never probed, and needs to hear that it is not cut off.
-		if action.ToLeader || len(s.config.Genesis.Replicas) == 1 {
+		if action.ToLeader {
 			s.spawn(func() { s.ledger.MeetLeader(s.ctx) })
 		}
 	default:

@@ -23,7 +23,7 @@ const (
 	// A replica that misses so many ticks was not listening.
 	maxMissed = 5
 	// starvedFactor is how many times as long a starved replica waits for a gateway.
-	starvedFactor = 4
+	starvedFactor = 3
 	// maxHolds bounds a seal's entry to some 500 KB.
 	maxHolds = 1000
 )
@@ -66,6 +66,9 @@ type Listener struct {
 	quietSince map[Key]time.Time
 	// witnessed has, for a replica that is alone, when it was first called well into a silence.
 	witnessed map[Key]time.Time
+	// doubting is set if a lapse wanted only a witness, and summoned is when one was last sought.
+	doubting bool
+	summoned time.Time
 	// lapses has the latest word of each replica, this one included.
 	lapses map[uint32]word
 	polls  map[uint64]*poll

@@ -158,5 +158,5 @@ func TestAStarvedReplicaWaitsLonger(t *testing.T) {
 	r.run(10 * time.Second)
 	delete(r.hears, b)
 	r.views[1].Starved, r.views[2].Starved = true, true
-	expect(t, r.run(time.Minute), "16s 1 [held lapsed]")
+	expect(t, r.run(time.Minute), "14.5s 1 [held lapsed]")
 }
