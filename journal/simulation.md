@@ -1,1 +1,80 @@
-# The simulation
+# One simulation of the whole network
+
+Version 1's gateway and operator read the clock themselves, so their faults showed only on real processes: one run a minute, never twice the same.
+Each failed run left a timer behind, and the tests that timed them had to excuse a busy machine. With lines, holds, seats and the voter's policy as cores,
+all of them can run with the rules and the replica under one seed. [The manual](../docs/simulation.md) says what it does. Its author wrote none of the cores.
+Every figure here was measured in it, unless it says otherwise.
+
+## Choices
+
+| Question | Chosen | Why not otherwise |
+|---|---|---|
+| Who judges? | the lab's checker, on a history | a judge of its own could be easier without anybody noticing. As it was, the simulation tested the checker too |
+| The drivers | written again, after the real ones | the real ones have goroutines, sockets and Pebble. `testing/synctest` gives them simulated time but not a repeatable order. Not tried |
+| Signatures | real for releases and lapses only | a forged seal must meet the real check. Real cosignatures would have cost about three times the rest of a schedule (estimated) |
+| The rules | a state for each replica, replayed at each restart | one shared state is cheaper, but a lagging replica's answers are part of what is tested |
+| Size | up to 24 voters, and a close at 6 s | 10,000 events and about 19 ms of one core. The faults that it found needed two or three things at once, and no crowd |
+| Showing that it can fail | `go test -overlay` on the source | the product has no switches |
+
+The second row is the price. Two of the faults below were in real drivers, and showed only because the copies were faithful. Each got a test on the real code as well.
+
+## What it found
+
+The lines, holds, seats and policy never gave a wrong tally, a fork or a second answer. These cost voters, or a poll.
+
+| Fault | How often | The cause, and the cure |
+|---|---|---|
+| A network's only replica, cut off, sealed a poll on every line | 47 in 6,000; 14 lost owed ballots | silence counts while a replica has a leader, and a lone one always has. It now needs somebody else to get through first |
+| A liar's `Gone` reached voters | about 15 in 6,000 | it was believed with no proof after the close. Now only once the retention can have ended |
+| A liar's refusal of a poll reached every voter | 4 in 40,000 | "ask k replicas" preferred the next, and the pool fell back to the liar if that was down. Now k different ones must agree |
+| A poll failed with all its members live | 1 in 40,000 | after a split they thought only the liar fit, so each try "elsewhere" went back to it while the pause doubled. A retry now insists on its replica |
+| In line, and then `TooLate` from the same process | 4 in 40,000 | the voter sent again just as the answer left. The lane now keeps a bit for each serial that was in line |
+| A poll with too few ballots failed late | 1 in 12,000 harsher schedules | starved replicas waited 6 s for a dead gateway, which is all that the promise allows. Now 4.5 s |
+
+**My first cure for the lone replica was wrong.** Members were to be its witnesses, with the probes that they send around a close. Those stop after 3 s, so a replica that
+came back later heard nobody, and an empty poll hung for 20 s. It took faults four times as long as the usual ones to show that. Now the replica ends its watches when it needs a caller,
+and the members need know nothing of it. The other way out, to hold such a poll until close + G, breaks the limit on when a seal is due.
+
+Three times it was the checker that asked the impossible: see [changed-tests](changed-tests.md#changes-to-the-checker-after-the-simulation-failed-by-it).
+
+The first 142,875 seeds then passed, before the last two cures, which came of harsher schedules: 400 voters, faults four times as long, or twice as many. With those cures, all 12,000 of them pass.
+
+## Can it fail?
+
+Twenty mutants of the product each fail a schedule: four of holding, six of lapses and the seal's proof, nine of the first four rules on clashes, and the false `Gone`.
+The slowest is caught by seed 806, so the sample that CI runs would catch them all.
+**The fifth rule on clashes is the audit's, and the simulation does not catch its removal**, since the audit needs real proofs. Its two mutants are put to the audit's own tests, which catch both.
+The simulation checks the same things of the log by itself.
+
+A receipt that ignored the leaf's marks at first lasted until seed 3,171: the replaying gateway's honest refusal nearly always came before its false receipt. It now lies there too.
+
+## What time costs
+
+The worst over several seeds and all five sizes, in seconds. [The limits](../docs/simulation.md#limits-on-time) are a little above these.
+
+| | 0 ms | 80 ms |
+|---|--:|--:|
+| a receipt: alone; in a surge | 0.012; 0.256 | 0.417; 0.657 |
+| the seal after the close: nobody in line; in a surge | 0.000; 0.047 | 0.040; **0.411** |
+| the tally after the close: the same | 0.037; 0.078 | 0.784; 1.153 |
+| a receipt when the leader is killed; loses its power | 0.210; 1.034 | 0.916; 1.696 |
+| the tally when it loses its power at the close | 0.914 | 2.765 |
+| a receipt; the tally, after a total outage (5 of 7) | 0.066; 0.528 | 1.256; 2.037 |
+
+Sealing was to add under 50 ms with nobody in line, and does. It was to add under 0.3 s to any poll, and **at 80 ms it does not**: the last batch and the release take five round trips.
+
+## Releasing early
+
+The alternative is to stop the line a second before the close, put the releases in the log meanwhile, and seal at the close itself. It is built in 3393c06 and taken back in be6104c.
+Fifty healthy polls of 600 voters, open for 30 s, half with even arrivals and half with a surge:
+
+| | The seal, median | The tally, median; worst | Voters lost of 30,000 |
+|---|--:|--:|--:|
+| holding, 0 ms | 0.015 | 0.046; 0.056 | 0 |
+| early, 0 ms | 0.000 | 0.026; 0.027 | 3,087 |
+| holding, 80 ms | 0.370 | 1.088; 1.129 | 116 |
+| early, 80 ms | 0.000 | 0.742; 0.744 | 3,272 |
+
+It saves 20 ms nearby and a third of a second across a continent, and turns away everybody who votes in the last second: a tenth, in so short a poll. The 116 were sent
+under half a round trip before the close. It is only an earlier close that voters were not told of, so holding stays.
+The experiment was not finished: 19 of 2,000 faulty schedules failed with it, which I did not trace.
