@@ -33,11 +33,12 @@ import (
 
 const (
 	// SignatureSize is that of one replica's time and signature.
-	SignatureSize = 8 + ed25519.SignatureSize
+	SignatureSize = timeSize + ed25519.SignatureSize
 	// maxLength leaves room for the signatures of outside witnesses, which are ignored.
 	maxLength = 8 << 10
 
 	keyIDSize = 4
+	timeSize  = 8
 	// cosignatureV1 is the byte by which a signed note's keys name that algorithm.
 	cosignatureV1 = 4
 )
@@ -86,14 +87,15 @@ func NewFormat(network [32]byte, roster genesis.Roster) (*Format, error) {
 		rosterLine: fmt.Sprintf("roster %x", roster.Hash()),
 		roster:     roster,
 	}
+	var known []note.Verifier
 	for i, replica := range roster.Replicas {
 		verifier, err := newVerifier(signerName(i), ed25519.PublicKey(replica.Key))
 		if err != nil {
 			return nil, fmt.Errorf("replica %d's key: %w", i+1, err)
 		}
-		f.verifiers = append(f.verifiers, verifier)
+		f.verifiers, known = append(f.verifiers, verifier), append(known, cofactored{verifier, replica.Key})
 	}
-	f.known = note.VerifierList(f.verifiers...)
+	f.known = note.VerifierList(known...)
 	return f, nil
 }
 
@@ -104,7 +106,8 @@ func (f *Format) text(head Head) string {
 	return fmt.Sprintf("%s\n%d\n%s\n%s\n", f.origin, head.N, head.Hash, f.rosterLine)
 }
 
-// Verify reports whether a replica has signed a head.
+// Verify reports whether a replica has signed a head. It is for signatures that will
+// be passed on, and so takes only those that hold without the cofactor too.
 func (f *Format) Verify(replica int, head Head, signature []byte) bool {
 	return f.verifiers[replica].Verify([]byte(f.text(head)), signature)
 }

@@ -3,12 +3,14 @@ package checkpoint
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
 	cosignature "github.com/transparency-dev/formats/note"
 	"golang.org/x/mod/sumdb/note"
 
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -18,6 +20,22 @@ func newVerifier(name string, key ed25519.PublicKey) (note.Verifier, error) {
 		return nil, err
 	}
 	return cosignature.NewVerifierForCosignatureV1(encoded)
+}
+
+// A cofactored verifier takes every signature that the network's one rule does, as the page
+// does. That is a few more than the library's, which leaves out the cofactor. A replica
+// could otherwise sign a false history that voters accept and no auditor can read.
+type cofactored struct {
+	note.Verifier
+	key []byte
+}
+
+func (v cofactored) Verify(text, signed []byte) bool {
+	if len(signed) != SignatureSize {
+		return false
+	}
+	message := fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", binary.BigEndian.Uint64(signed), text)
+	return signature.Claim{Key: v.key, Message: message, Signature: signed[timeSize:]}.Holds()
 }
 
 // Signer returns the place in the roster of the replica that has this key, and a
@@ -35,10 +53,10 @@ func (f *Format) Signer(key ed25519.PrivateKey) (replica int, sign func(Head) []
 		return 0, nil, err
 	}
 	return replica, func(head Head) []byte {
-		signature, err := signer.Sign([]byte(f.text(head)))
+		signed, err := signer.Sign([]byte(f.text(head)))
 		if err != nil {
 			panic(err) // only a text of too few lines is refused
 		}
-		return signature
+		return signed
 	}, nil
 }

@@ -14,6 +14,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 )
 
 // Version is the genesis format that this build reads and writes.
@@ -176,6 +178,9 @@ func (g *Genesis) Check() error {
 	for i, replica := range g.Replicas {
 		if !replicas.add(replica.Key) || !replicas.add(replica.Keeper) || replica.Address == "" {
 			return fmt.Errorf("replica %d needs an address, a key of its own and a keeper's key of its own", i+1)
+		}
+		if signature.SmallOrder(replica.Key) || signature.SmallOrder(replica.Keeper) {
+			return fmt.Errorf("replica %d has a key of small order, for which anybody can sign", i+1)
 		}
 	}
 	if err := g.Settings.Check(); err != nil {

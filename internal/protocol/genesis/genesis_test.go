@@ -66,6 +66,8 @@ func TestRefused(t *testing.T) {
 		"no member port":   func(g *Genesis) { g.Gateways[0].Address = "g" },
 		"repeated replica": func(g *Genesis) { g.Replicas[1].Key = g.Replicas[0].Key },
 		"one keeper twice": func(g *Genesis) { g.Replicas[1].Keeper = g.Replicas[0].Keeper },
+		"anybody's key":    func(g *Genesis) { g.Replicas[1].Key = append(Hex{1}, make(Hex, 31)...) },
+		"a keeper of zero": func(g *Genesis) { g.Replicas[1].Keeper = make(Hex, 32) },
 		"a huge number":    func(g *Genesis) { g.MinStake = 1 << 53 },
 		"a line separator": func(g *Genesis) { g.Name = "a\u2028b" },
 		"repeated account": func(g *Genesis) { g.Accounts[1].Key = g.Accounts[0].Key },
