@@ -128,14 +128,14 @@ func (w *worker) dropProver() {
 
 // giveShare is the only place where an operator decrypts. It takes the total that
 // the log proves and no other, and sends nothing until the keys folder has
-// recorded that total as the job's one answer.
+// recorded that total, less its withheld groups, as the job's one answer.
 func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
 	total, err := w.provedTotal(ctx, task.Job)
 	if err != nil {
 		return err
 	}
 	recorded := make(chan error, 1)
-	go func() { recorded <- w.keys.Answer(w.placeIn(task.Job), bfv.Digest(task.Job.Closed.TotalDigest)) }()
+	go func() { recorded <- w.keys.Answer(w.placeIn(task.Job), records.Decryption(task.Job)) }()
 	runtime.Gosched() // on one processor, the disk must start before the proof does
 
 	share, anchor, err := w.makeShare(ctx, task, total)

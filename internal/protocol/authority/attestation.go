@@ -6,6 +6,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/crypto/transcript"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -53,7 +54,8 @@ func (c *Checker) Statement(w *rulespb.Write, job *api.Job) (Statement, error) {
 		}
 	}
 	if isShare {
-		chain.Absorb(job.Closed.TotalDigest)
+		decryption := records.Decryption(job)
+		chain.Absorb(decryption[:])
 	}
 	return statementOf(attachmentLabel, chain), nil
 }

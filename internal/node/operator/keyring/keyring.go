@@ -120,7 +120,7 @@ func (r *Ring) each(seat Seat, visit func(*file) error) error {
 // Answer records for good, beside every secret that could answer again, that a
 // seat decrypts total. It fails with [ErrOtherTotal] if the seat has been used for
 // another. Two shares of different totals would expose ballots, so no share may
-// leave before Answer returns nil.
+// leave before Answer returns nil. The digest must cover the withheld groups too.
 func (r *Ring) Answer(seat Seat, total bfv.Digest) error {
 	return r.each(seat, func(f *file) error {
 		if _, err := f.mend(); err != nil {
