@@ -38,7 +38,7 @@ export function boundsOf(question) {
 
 export function isLegal(question, answer) {
   const { kind, options, min, max, optional, ties } = question;
-  if (!Array.isArray(answer) || !answer.every(Number.isInteger)) return false;
+  if (!Array.isArray(answer) || ![...answer].every(Number.isInteger)) return false; // every() alone passes over holes
   const within = (least, most, orNone) => answer.every((x) => ((least <= x) & (x <= most)) | (orNone & (x === noAnswer)));
   const isDistinct = () => new Set(answer).size === answer.length;
   if (kind === "pick") return min <= answer.length && answer.length <= max && within(0, options - 1) && isDistinct();
