@@ -142,3 +142,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - piecestore: damage to a file's last record could pass for a later format, and then the file was never mended. A later format now takes another name. Test: `TestDamageIsNotTakenForALaterVersion`.
 - hedge: a server that answered a bare 403 ended the call, with others at hand. Test: `TestABlockedServerIsPassedOver`.
 - ledger: starved replicas waited 6 s for a dead gateway, so a poll with too few ballots failed later than is promised. Found by the simulation. Test: `sim.TestAnEmptyPollWithDeadGatewaysFailsOnTime`.
+- operator: on a fork, honest members gave shares of one total with two sets of groups withheld, which [showed a lone voter's ballot](cryptography-review-2.md). Test: `TestOneTotalIsNotDecryptedForTwoSetsOfGroups`.
+- checkpoint: a replica could sign so that the page accepted and the audit did not, and so leave no usable proof of a fork. Test: `TestTheAuditTakesEveryCheckpointThatThePageDoes`.
+- genesis: a replica's or keeper's key could be of small order. Test: `genesis.TestRefused`.
+- web: the module took a hole in an answer's array for a number's least value. Test: `moduletest.TestVectors`.

@@ -3,6 +3,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { toHex } from "../module/bytes.js";
 import { digestOf } from "../module/crypto/ballot.js";
+import { isLegal } from "../module/crypto/question.js";
 import { orderOf, Policy } from "../module/net/policy.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
 import { makeBallot } from "../module/prover/vote.js";
@@ -14,6 +15,12 @@ test("ballots with fixed randomness are Go's, byte for byte", () => {
     assert.ok(Buffer.from(makeBallot(order)).equals(ballot), name);
     assert.equal(toHex(digestOf(ballot)), digest, name);
   }
+});
+
+test("an answer with a hole in it is not taken for the least value", () => {
+  const [question, answer] = [{ kind: "number", options: 2, min: 3, max: 9 }, []];
+  answer[1] = 5;
+  assert.ok(!isLegal(question, answer));
 });
 
 test("the prover leaves nothing in its vectors", () => {
