@@ -22,7 +22,7 @@ One coefficient held both a count and its noise, and weights multiplied the nois
 These are 0.6 to 1.1 KB over the prototype's, for the [published bound](short-proof.md#whose-bound).
 
 `TestAPollForAMillion` made, verified and batched a million real ballots, and six proved shares gave the exact counts: 29 minutes on two cores. That is the cryptography alone. No
-network has carried such a poll, and no archive of one has been audited. The lab's `survey` passed once with 14,661 ballots, on a build from before sealing.
+network has carried such a poll, and no archive of one has been audited. The lab's `survey`, of 14,665 voters, was run twice and passed: once before sealing was built, and once after.
 
 ## One pass writes the rule and the vote
 
