@@ -113,7 +113,7 @@ polls that name that key, which is all of them if the network names it.`,
 	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.IntVar(&config.Line, "line", gateway.DefaultLine, "the most ballots that may wait at once, at some 35 KB each; one poll may have half")
-	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "requests a second allowed to each client address but loopback; 0 for no limit")
+	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "calls a second that all clients share, counting each 16 KiB of a reply as one; 0 for no limit")
 	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
 	return serveNode(cmd, ":8080", func(ctx context.Context, n node) (err error) {
 		config.Identity, err = keyfile.Read(filepath.Join(keys, "identity.key"))

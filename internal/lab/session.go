@@ -103,8 +103,6 @@ func (s *session) flags(node *devnet.Node) []string {
 		flags = append(flags, "--listen", ":"+port)
 	}
 	if node.Kind == devnet.Gateway && s.listenAnywhere {
-		// One machine's address stands for thousands of voters, as loopback does.
-		flags = append(flags, "--rate", "0")
 		_, port, _ := net.SplitHostPort(node.MemberAddress)
 		flags = append(flags, "--listen-members", ":"+port)
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -23,8 +24,6 @@ const BaseURL = "http://pool"
 
 // maxWait bounds a call whose context has no deadline.
 const maxWait = time.Minute
-
-var errTooLarge = api.Refuse(api.Reason_REASON_TOO_LARGE, "a message may have at most %d bytes", rpc.MaxMessageSize)
 
 // Server is one member of a pool.
 type Server struct {
@@ -156,7 +155,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	if r.pinned {
 		return p.send(int(r.server), request.Clone(ctx))
 	}
-	body, err := readAll(request.Body, request.ContentLength)
+	body, err := readAll(ctx, request.Body, request.ContentLength)
 	if err != nil {
 		return nil, err
 	}
@@ -201,7 +200,7 @@ func (p *Pool) attempt(i int, request *http.Request, body []byte) (*http.Respons
 	if err != nil {
 		return nil, err
 	}
-	answer, err := readAll(response.Body, response.ContentLength)
+	answer, err := readAll(request.Context(), response.Body, response.ContentLength)
 	if err != nil {
 		return nil, err
 	}
@@ -246,23 +245,15 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 	return response, nil
 }
 
-// readAll reads and closes a body, whose length may be unknown (negative).
-func readAll(body io.ReadCloser, length int64) ([]byte, error) {
+// readAll reads and closes a body, whose length may be unknown (negative). If the call
+// is made for a request that this process serves, that request is charged.
+func readAll(ctx context.Context, body io.ReadCloser, length int64) ([]byte, error) {
 	if body == nil {
 		return nil, nil
 	}
 	defer body.Close()
-	if length > rpc.MaxMessageSize {
-		return nil, errTooLarge
+	if length == 0 {
+		length = -1 // a client's request says zero for unknown
 	}
-	if length > 0 {
-		data := make([]byte, length)
-		_, err := io.ReadFull(body, data)
-		return data, err
-	}
-	data, err := io.ReadAll(io.LimitReader(body, rpc.MaxMessageSize+1))
-	if len(data) > rpc.MaxMessageSize {
-		return nil, errTooLarge
-	}
-	return data, err
+	return limit.ReadAll(ctx, body, length, rpc.MaxMessageSize)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -135,9 +136,14 @@ func (w *watch) follow(parent context.Context, server int) error {
 			if err := w.deliver(held); err != nil {
 				return err
 			}
-			held = nil
-		} else if size += proto.Size(response) + responseOverhead; size > maxHeld {
-			return nil
+			limit.Unreserve(ctx, size)
+			held, size = nil, 0
+		} else {
+			more := proto.Size(response) + responseOverhead
+			size += more
+			if err := limit.Reserve(ctx, more); err != nil || size > maxHeld {
+				return err
+			}
 		}
 		spoke = w.timeSilence(ctx, cancel)
 	}

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // Left to themselves, Connect and protobuf copy a request's bytes twice on
@@ -19,47 +19,57 @@ import (
 
 type bodyKey struct{}
 
-// IsPlain reports whether a unary request is binary, uncompressed, and of a
-// declared length within the limit.
+type given struct {
+	data   []byte
+	charge func(bytes int) error
+}
+
+// IsPlain reports whether a unary request is binary and uncompressed.
 func IsPlain(r *http.Request) bool {
-	plain := r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
-	return plain && r.ContentLength > 0 && r.ContentLength <= MaxMessageSize
+	return r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
 }
 
 // Give returns a plain request whose body has been read into data, such that its
 // own bytes fields will point into that. The method may keep them. It must have
-// been set up with [HandlerOptions].
-func Give(r *http.Request, data []byte) *http.Request {
+// been set up with [HandlerOptions]. Before it is decoded, charge is asked for the memory.
+func Give(r *http.Request, data []byte, charge func(bytes int) error) *http.Request {
 	// Connect decodes an empty message, which fillFromBody completes.
-	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, data))
+	r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, given{data, charge}))
 	r.Body = http.NoBody
 	return r
 }
 
 func fillFromBody(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if data, ok := ctx.Value(bodyKey{}).([]byte); ok {
-			if err := unmarshalInPlace(data, request.Any().(proto.Message)); err != nil {
-				return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the request does not decode: %v", err)
+		if body, ok := ctx.Value(bodyKey{}).(given); ok {
+			if err := body.decode(request.Any().(proto.Message)); err != nil {
+				return nil, err
 			}
 		}
 		return next(ctx, request)
 	}
 }
 
-// maxFields keeps a request of millions of empty values from costing far more
-// memory than it was charged for.
-const maxFields = 1024
+func (g given) decode(m proto.Message) error {
+	size, err := wire.Measure(g.data, m)
+	if err == nil {
+		if refusal := g.charge(size); refusal != nil {
+			return refusal
+		}
+		err = unmarshalInPlace(g.data, m)
+	}
+	if err != nil {
+		return api.Refuse(api.Reason_REASON_MALFORMED, "the request does not decode: %v", err)
+	}
+	return nil
+}
 
 // unmarshalInPlace is [proto.Unmarshal], except that the values of m's own
 // bytes fields alias data.
 func unmarshalInPlace(data []byte, m proto.Message) error {
 	message := m.ProtoReflect()
 	var others []byte
-	for count := 0; len(data) > 0; count++ {
-		if count == maxFields {
-			return errors.New("it has too many fields")
-		}
+	for len(data) > 0 {
 		number, wireType, size := protowire.ConsumeField(data)
 		if size < 0 {
 			return protowire.ParseError(size)

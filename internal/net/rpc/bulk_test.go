@@ -31,7 +31,7 @@ func TestGivenRequestsArriveWhole(t *testing.T) {
 	_, plain := apiconnect.NewLedgerServiceHandler(hasher{}, HandlerOptions())
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		data, _ := io.ReadAll(r.Body)
-		plain.ServeHTTP(w, Give(r, data))
+		plain.ServeHTTP(w, Give(r, data, func(int) error { return nil }))
 	}))
 	defer server.Close()
 	client := apiconnect.NewLedgerServiceClient(server.Client(), server.URL, ClientOptions())
@@ -42,7 +42,7 @@ func TestGivenRequestsArriveWhole(t *testing.T) {
 	if err != nil || !proto.Equal(got, want) {
 		t.Errorf("the server got another request (%v)", err)
 	}
-	_, err = client.GetBlobs(t.Context(), &api.GetBlobsRequest{Hashes: make([][]byte, maxFields+1)})
+	_, err = client.SubmitBatch(t.Context(), &api.SubmitBatchRequest{Certificate: &api.Certificate{Entries: slices.Repeat([]*api.Certificate_Entry{{}}, 5000)}})
 	if api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
 		t.Errorf("a flood of fields was answered with %v", err)
 	}
@@ -54,7 +54,6 @@ func FuzzUnmarshalInPlace(f *testing.F) {
 	f.Add(valid[:len(valid)-1])
 	f.Add(slices.Concat(valid, []byte{2 << 3, 5, 9<<3 | 2, 1, 0}, valid))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		data = data[:min(len(data), maxFields)]
 		for _, want := range []proto.Message{new(api.GetBlobsRequest), new(api.SubmitRequest)} {
 			wantErr := proto.Unmarshal(data, want)
 			got := want.ProtoReflect().New().Interface()

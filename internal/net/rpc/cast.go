@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // Casting is the one call that does not go through Connect. It has two answers,
@@ -61,7 +62,7 @@ func parseCastAnswer(status int, body []byte) (*api.Receipt, error) {
 		return nil, parseRefusal(status, body)
 	}
 	answer := new(api.CastResponse)
-	err := proto.Unmarshal(body, answer)
+	err := wire.Unmarshal(body, answer)
 	switch {
 	case err != nil:
 		return nil, broken(err)
@@ -75,11 +76,11 @@ func parseCastAnswer(status int, body []byte) (*api.Receipt, error) {
 
 // parseRefusal reads an error in Connect's JSON form.
 func parseRefusal(status int, body []byte) error {
-	var wire struct{ Details []struct{ Value string } }
-	if json.Unmarshal(body, &wire) == nil && len(wire.Details) > 0 {
+	var sent struct{ Details []struct{ Value string } }
+	if json.Unmarshal(body, &sent) == nil && len(sent.Details) > 0 {
 		refusal := new(api.Refusal)
-		data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(wire.Details[0].Value, "="))
-		if err == nil && proto.Unmarshal(data, refusal) == nil && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
+		data, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(sent.Details[0].Value, "="))
+		if err == nil && wire.Unmarshal(data, refusal) == nil && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
 			return refusal
 		}
 	}

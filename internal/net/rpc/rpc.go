@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 )
 
 // MaxMessageSize bounds every message. The largest is a full batch of ballots.
@@ -21,11 +22,23 @@ const MaxMessageSize = 8 << 20
 // the server is ready to read it. That costs a round trip, and makes a refusal or a wait free.
 const LargeBody = 256 << 10
 
+// BulkyProcedures are the ledger's calls whose replies may be megabytes.
+var BulkyProcedures = []string{
+	apiconnect.LedgerServiceGetBlobsProcedure, apiconnect.LedgerServiceGetSlicesProcedure, apiconnect.LedgerServiceGetLeavesProcedure,
+	apiconnect.LedgerServiceListJobsProcedure, apiconnect.LedgerServiceListBatchesProcedure, apiconnect.LedgerServiceListOperatorsProcedure,
+}
+
+// IsProcedure reports whether a path is under the ledger's service.
+func IsProcedure(path string) bool {
+	return strings.HasPrefix(path, "/"+apiconnect.LedgerServiceName+"/")
+}
+
 // ClientOptions returns the options for every client. Nearly all of our bytes
 // are random, so compression is off: it only costs time.
 func ClientOptions() connect.ClientOption {
 	return connect.WithClientOptions(
 		connect.WithReadMaxBytes(MaxMessageSize),
+		connect.WithCodec(codec{}),
 		connect.WithAcceptCompression("gzip", nil, nil),
 		connect.WithInterceptors(translator(Refusal)),
 	)
@@ -35,6 +48,7 @@ func ClientOptions() connect.ClientOption {
 func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxMessageSize),
+		connect.WithCodec(codec{}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromBody)),
 	)
@@ -63,11 +77,11 @@ func Refusal(err error) error {
 
 // Named returns the refusal that a server sent with an error, if it sent one.
 func Named(err error) (*api.Refusal, bool) {
-	wire, ok := errors.AsType[*connect.Error](err)
+	sent, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil, false
 	}
-	for _, detail := range wire.Details() {
+	for _, detail := range sent.Details() {
 		value, _ := detail.Value()
 		if refusal, ok := value.(*api.Refusal); ok && refusal.Reason != api.Reason_REASON_UNSPECIFIED {
 			return refusal, true
@@ -90,11 +104,11 @@ func Error(err error) error {
 		return nil
 	}
 	refusal := refusalOf(err)
-	wire := connect.NewError(code(refusal.Reason), errors.New(refusal.Error()))
+	sent := connect.NewError(code(refusal.Reason), errors.New(refusal.Error()))
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {
-		wire.AddDetail(detail)
+		sent.AddDetail(detail)
 	}
-	return wire
+	return sent
 }
 
 // refusalOf names a handler's error, if it has no name.

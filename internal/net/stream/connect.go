@@ -55,7 +55,7 @@ func (d *Dialer) Dial(ctx context.Context, gateway *api.Gateway) (*Stream, error
 	}
 	config := transport.ClientTLS(gateway.GetKey(), nil)
 	config.Certificates, config.NextProtos = []tls.Certificate{d.identity}, []string{protocol}
-	w := &wire{Conn: conn}
+	w := &socket{Conn: conn}
 	secured := tls.Client(w, config)
 	err = secured.HandshakeContext(ctx)
 	if err == nil && secured.ConnectionState().NegotiatedProtocol != protocol {
@@ -134,7 +134,7 @@ func NewAcceptor(identity ed25519.PrivateKey) *Acceptor {
 func (a *Acceptor) Accept(conn net.Conn) (s *Stream, dialled string, err error) {
 	conn.SetDeadline(time.Now().Add(greetTimeout))
 	defer conn.SetDeadline(time.Time{})
-	w := &wire{Conn: conn}
+	w := &socket{Conn: conn}
 	secured := tls.Server(w, a.config)
 	err = secured.Handshake()
 	if err != nil {

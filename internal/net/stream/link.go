@@ -143,7 +143,7 @@ func (r *running) answers(s *Stream, now time.Time) bool {
 	if now.Sub(r.looked) < beat {
 		return r.tries == nil
 	}
-	news := s.wire.received.Load() - r.received
+	news := s.socket.received.Load() - r.received
 	r.received, r.looked = r.received+news, now
 	if news == 0 && r.pinged {
 		return false
@@ -194,7 +194,7 @@ func (r *running) use(ctx context.Context, s *Stream) {
 		return
 	}
 	r.abandonTries()
-	r.received, r.looked, r.pinged = s.wire.received.Load(), time.Now(), true
+	r.received, r.looked, r.pinged = s.socket.received.Load(), time.Now(), true
 	s.Hello(r.gateway.GetAddress())
 	if old := r.current.Swap(s); old != nil {
 		old.Close()

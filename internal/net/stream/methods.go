@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // A Method is a kind of call. None of them decrypts anything.
@@ -113,7 +114,7 @@ func (s *Stream) Ask(ctx context.Context, method Method, request proto.Message) 
 
 // Decode reads the body of a call that was made with [Stream.Ask].
 func (c *Call) Decode(request proto.Message) error {
-	err := proto.Unmarshal(c.Body, request)
+	err := wire.Unmarshal(c.Body, request)
 	if err != nil {
 		return api.Refuse(api.Reason_REASON_MALFORMED, "the request does not decode: %v", err)
 	}

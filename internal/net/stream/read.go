@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // A Call is one that the other end made.
@@ -67,8 +68,8 @@ func (s *Stream) readFrame(handlers Handlers, running *sync.WaitGroup) error {
 		return err
 	}
 	if h.length > 0 {
-		s.wire.SetReadDeadline(time.Now().Add(frameTimeout))
-		defer s.wire.SetReadDeadline(time.Time{})
+		s.socket.SetReadDeadline(time.Now().Add(frameTimeout))
+		defer s.socket.SetReadDeadline(time.Time{})
 	}
 	switch h.kind {
 	case kindCall:
@@ -113,7 +114,7 @@ func (s *Stream) readAnswer(h header) error {
 
 func decodeRefusal(body []byte) error {
 	refusal := new(api.Refusal)
-	if proto.Unmarshal(body, refusal) != nil || refusal.Reason == api.Reason_REASON_UNSPECIFIED {
+	if wire.Unmarshal(body, refusal) != nil || refusal.Reason == api.Reason_REASON_UNSPECIFIED {
 		return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the refusal does not decode")
 	}
 	return refusal

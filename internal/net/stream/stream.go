@@ -31,9 +31,9 @@ var errClosed = errors.New("it was closed")
 
 // A Stream is one end of a connection. It is safe for concurrent use.
 type Stream struct {
-	peer ed25519.PublicKey
-	tls  *tls.Conn
-	wire *wire
+	peer   ed25519.PublicKey
+	tls    *tls.Conn
+	socket *socket
 
 	ctx     context.Context
 	end     context.CancelCauseFunc
@@ -54,8 +54,8 @@ type Stream struct {
 	writing      bool
 }
 
-func newStream(conn *tls.Conn, wire *wire, peer ed25519.PublicKey) *Stream {
-	s := &Stream{peer: peer, tls: conn, wire: wire, asked: map[uint32]*asking{}, serving: map[uint32]context.CancelFunc{}}
+func newStream(conn *tls.Conn, wire *socket, peer ed25519.PublicKey) *Stream {
+	s := &Stream{peer: peer, tls: conn, socket: wire, asked: map[uint32]*asking{}, serving: map[uint32]context.CancelFunc{}}
 	s.ctx, s.end = context.WithCancelCause(context.Background())
 	for method := range s.room {
 		s.room[method] = semaphore.NewWeighted(int64(limits[method].window))
@@ -71,7 +71,7 @@ func (s *Stream) Close() { s.fail(errClosed) }
 
 func (s *Stream) fail(cause error) {
 	s.end(cause)
-	s.wire.Close() // not TLS's own Close, which would wait to say goodbye
+	s.socket.Close() // not TLS's own Close, which would wait to say goodbye
 }
 
 func (s *Stream) broken() error {

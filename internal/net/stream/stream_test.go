@@ -270,14 +270,14 @@ func TestAStreamIsSilentAwayFromAClose(t *testing.T) {
 		w := newWorld(t)
 		l, s := w.link(Open, nil)
 		synctest.Wait()
-		before := s.wire.received.Load()
+		before := s.socket.received.Load()
 		time.Sleep(time.Hour)
-		if s.wire.received.Load() != before || len(w.dials) != 1 {
+		if s.socket.received.Load() != before || len(w.dials) != 1 {
 			t.Error("something was sent or dialled")
 		}
 		l.SetNeed(Closing)
 		time.Sleep(pingEvery)
-		if s.wire.received.Load() == before {
+		if s.socket.received.Load() == before {
 			t.Error("no ping came near the close")
 		}
 	})

@@ -66,14 +66,14 @@ func (s *Stream) drain() {
 }
 
 func (s *Stream) write(frames ...*frame) error {
-	s.wire.SetWriteDeadline(time.Now().Add(frameTimeout))
-	defer s.wire.SetWriteDeadline(time.Time{})
+	s.socket.SetWriteDeadline(time.Now().Add(frameTimeout))
+	defer s.socket.SetWriteDeadline(time.Time{})
 	// Most writes are one ping or signature, and fit in one record.
 	if f := frames[0]; len(frames) == 1 && f.length <= maxRefusal {
 		_, err := s.tls.Write(append(f.encode(), slices.Concat(f.body...)...))
 		return err
 	}
-	return s.wire.gather(func() error {
+	return s.socket.gather(func() error {
 		for _, f := range frames {
 			for _, part := range append([][]byte{f.encode()}, f.body...) {
 				_, err := s.tls.Write(part)

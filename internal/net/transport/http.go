@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 )
 
 const (
@@ -43,6 +45,9 @@ func http2Config() *http.HTTP2Config {
 type Dialer struct {
 	// Identity, if set, is shown to servers.
 	Identity ed25519.PrivateKey
+	// Relay says that the calls are other people's. The identity is then charged for
+	// them apart from its own, and lends them none of its authority.
+	Relay bool
 	// Proxy, if set, carries every connection, as for a node behind a firewall:
 	// socks5://[user:password@]host:port. It sees only TLS.
 	Proxy *url.URL
@@ -54,11 +59,15 @@ type Dialer struct {
 func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
+	config := ClientTLS(server, d.Identity)
+	if d.Relay {
+		config.ServerName = relayName
+	}
 	return &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyURL(d.Proxy),
 			DialContext:         dial,
-			TLSClientConfig:     ClientTLS(server, d.Identity),
+			TLSClientConfig:     config,
 			TLSHandshakeTimeout: dialTimeout,
 			Protocols:           &protocols,
 			HTTP2:               http2Config(),
@@ -95,6 +104,7 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 		HTTP2:             http2Config(),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       15 * time.Minute,
+		ConnContext:       limit.WithConn,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}

@@ -66,8 +66,19 @@ func ClientTLS(server ed25519.PublicKey, identity ed25519.PrivateKey) *tls.Confi
 	return config
 }
 
-// Caller returns the identity that a request's sender proved, or nil.
-func Caller(r *http.Request) ed25519.PublicKey { return PeerKey(r.TLS) }
+// relayName is the server's name in the handshake of a connection that relays.
+const relayName = "relay"
+
+// Relays reports whether a request's sender passes it on for somebody else.
+func Relays(r *http.Request) bool { return r.TLS != nil && r.TLS.ServerName == relayName }
+
+// Caller returns the identity in whose name a request is made, or nil.
+func Caller(r *http.Request) ed25519.PublicKey {
+	if Relays(r) {
+		return nil
+	}
+	return PeerKey(r.TLS)
+}
 
 // PeerKey returns the identity that the other end of a connection proved, or nil.
 func PeerKey(state *tls.ConnectionState) ed25519.PublicKey {

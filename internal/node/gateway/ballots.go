@@ -30,7 +30,10 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 		}
 		return err == nil && !response.GetOperator().GetLeft(), err
 	}
-	g.members = members.New(members.Config{Identity: config.Identity, Address: address, Known: known, Changed: changed})
+	g.members = members.New(members.Config{
+		Identity: config.Identity, Address: address, Known: known, Changed: changed,
+		Strangers: g.limits.dialling, Members: g.limits.members,
+	})
 	g.reader = members.NewReader(g.members, g.relayed, network, stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate))
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorumglass_gateway_streams", Help: "Streams that operators and other gateways have open to this one.",

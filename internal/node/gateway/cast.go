@@ -6,6 +6,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -27,7 +28,7 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	p, timely, err := g.arrive(credential.Job)
+	p, timely, err := g.arrive(limit.CallerOf(ctx), credential.Job)
 	if err != nil {
 		return nil, err
 	}
@@ -49,6 +50,9 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 	if err != nil {
 		return nil, err
 	}
+	// From here on no stranger can take this voter's memory or connection.
+	limit.Promote(ctx, g.limits.inLine)
+	limit.ConnOf(ctx).Keep(g.limits.voters, limit.CallerOf(ctx))
 	if waitsInLine {
 		inLine()
 	}
@@ -68,10 +72,10 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 
 // arrive notes when a ballot came, before any work is done on it, and then waits for
 // its poll to be known. If it succeeds, the lane awaits Admit or Reject.
-func (g *gateway) arrive(id uint64) (p *poll, timely bool, err error) {
+func (g *gateway) arrive(caller limit.Caller, id uint64) (p *poll, timely bool, err error) {
 	var arrived time.Time
 	g.step(func(now time.Time) {
-		p, err = g.seek(id, maxSought)
+		p, err = g.seekFor(caller, id)
 		switch {
 		case err != nil:
 		case p.open():

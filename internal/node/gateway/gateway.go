@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
@@ -33,8 +34,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// DefaultRate suits a client address that a whole office or carrier shares.
-const DefaultRate = 200
+// DefaultRate is half a gigabit a second.
+const DefaultRate = 4000
 
 // DefaultLine is about a gigabyte of ballots.
 const DefaultLine = 32768
@@ -55,7 +56,8 @@ type Config struct {
 	CertFile, KeyFile string
 	// Line is the most ballots that may wait at once.
 	Line int
-	// Rate is the requests a second allowed to one client; zero means no limit.
+	// Rate is the calls a second that all clients share, with each 16 KiB of a reply
+	// counted as a call. Ballots and pages are free. Zero means no limit.
 	Rate float64
 	// ClientHeader names the header in which a reverse proxy gives the client's address.
 	ClientHeader string
@@ -76,6 +78,7 @@ type gateway struct {
 	key      ed25519.PublicKey
 	log      *slog.Logger
 	metrics  *metrics
+	limits   *limits
 
 	// Each has its own connections, so that what the public asks of the ledger
 	// cannot hold up a batch.
@@ -98,18 +101,10 @@ type gateway struct {
 	timer *time.Timer
 	wake  time.Time
 	polls map[uint64]*poll
-	// sought counts the polls that are being fetched.
-	sought int
 	// These are by operator.
 	seats     map[string][]seat
 	connected map[string]bool
 }
-
-// Limits on one client address's calls. All together may have twice as many.
-const (
-	maxRelaying = 1500
-	maxWatching = 750
-)
 
 // ballastSize is memory that the collector counts and nothing touches. A
 // gateway keeps a few megabytes and throws away 100 KB a ballot, so without it
@@ -134,7 +129,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	server := transport.NewServer(g.handler(ctx, config), nil)
+	server := transport.NewServer(g.handler(ctx), nil)
 	if config.CertFile != "" || config.KeyFile != "" {
 		server.TLSConfig, err = publicTLS(config.CertFile, config.KeyFile, config.Log)
 		if err != nil {
@@ -153,7 +148,7 @@ func Run(ctx context.Context, config Config) error {
 	go g.follow()
 	config.Ready(g.ready)
 	g.log.Info("gateway serving", "address", config.Listener.Addr().String(), "https", server.TLSConfig != nil)
-	return transport.Serve(ctx, server, config.Listener)
+	return transport.Serve(ctx, server, limit.Listen(config.Listener, g.limits.public))
 }
 
 func newGateway(ctx context.Context, config Config) (*gateway, error) {
@@ -162,7 +157,8 @@ func newGateway(ctx context.Context, config Config) (*gateway, error) {
 		return nil, err
 	}
 	// What is passed on for the public must not go in this gateway's name.
-	own, anonymous := transport.Dialer{Identity: config.Identity, Proxy: config.Proxy}, transport.Dialer{Proxy: config.Proxy}
+	own := transport.Dialer{Identity: config.Identity, Proxy: config.Proxy}
+	relay := transport.Dialer{Identity: config.Identity, Proxy: config.Proxy, Relay: true}
 	ledger := func(dialer transport.Dialer, followLeader bool) *ledgerclient.Client {
 		return ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: config.Ledgers, FollowLeader: followLeader})
 	}
@@ -174,9 +170,10 @@ func newGateway(ctx context.Context, config Config) (*gateway, error) {
 		identity: config.Identity,
 		key:      keyfile.Public(config.Identity),
 		log:      config.Log,
+		limits:   newLimits(config),
 		ledger:   ledger(own, true),
-		relayed:  ledger(anonymous, false),
-		watched:  ledger(anonymous, true),
+		relayed:  ledger(relay, false),
+		watched:  ledger(relay, true),
 		clockSet: make(chan struct{}),
 		early:    make(slots, maxEarly),
 		fetching: make(slots, maxFetching),
@@ -186,7 +183,7 @@ func newGateway(ctx context.Context, config Config) (*gateway, error) {
 		seats:     map[string][]seat{},
 		connected: map[string]bool{},
 	}
-	g.metrics = newMetrics(config.Metrics, g.places)
+	g.metrics = newMetrics(config.Metrics, g.places, g.limits.refused)
 	g.timer = time.AfterFunc(callTimeout, g.tick)
 	for replica := range config.Genesis.Replicas {
 		g.holders = append(g.holders, newHolder(g, replica, own))

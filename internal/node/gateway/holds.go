@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
@@ -139,7 +140,7 @@ func (h *holder) call(link *http.Client, request *api.KeepHoldsRequest) {
 	}
 	h.step(func(time.Time) {
 		for _, id := range response.Awaited[:min(len(response.Awaited), seal.MaxReleases)] {
-			p, _ := h.seek(id, maxSought)
+			p, _ := h.seekFor(limit.Key(ed25519.PublicKey(h.genesis.Replicas[h.replica].Key)), id)
 			if p.open() && p.release != nil {
 				h.queue(p)
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,7 +12,6 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -19,46 +19,44 @@ import (
 )
 
 const (
-	// maxGatewayRequest is ample: ballots come another way.
-	maxGatewayRequest = 4 << 10
-	// readTimeout suits a phone on a poor connection.
-	readTimeout = time.Minute
+	// maxQuestion bounds a request that is not a write or a ballot.
+	maxQuestion = 64 << 10
+	// maxWrite is ample for what the public writes. Operators send dealings to the replicas.
+	maxWrite = 256 << 10
 )
 
 // handler returns all that the gateway serves. Streams end when serving does.
-func (g *gateway) handler(serving context.Context, config Config) http.Handler {
-	limiter := newLimiter(config.Rate, config.ClientHeader)
-	atOnce := func(each int64, what string, next http.Handler) http.Handler {
-		refusal := api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway has too many %s under way", what)
-		return crossOrigin(limit.New(each).Limit(next, limiter.client, refusal))
+func (g *gateway) handler(serving context.Context) http.Handler {
+	l, mux := g.limits, http.NewServeMux()
+	call := func(pattern string, route limit.Route) {
+		route.MaxBody, route.Memory = cmp.Or(route.MaxBody, maxQuestion), perCall
+		mux.Handle(pattern, crossOrigin(l.charge(l.calls, route)))
 	}
-	mux := http.NewServeMux()
-	path, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
-	mux.Handle(path, crossOrigin(service))
-	mux.Handle(rpc.CastPath, crossOrigin(receiveBallots(g.cast, g.metrics)))
-	mux.Handle("/"+apiconnect.LedgerServiceName+"/", atOnce(maxRelaying, "calls", http.HandlerFunc(g.relay)))
-	getJob := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure, g.getJob, rpc.HandlerOptions(), connect.WithReadMaxBytes(maxGatewayRequest))
-	mux.Handle(apiconnect.LedgerServiceGetJobProcedure, atOnce(maxRelaying, "calls", getJob))
-	submit := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceSubmitProcedure, g.relayWrite, rpc.HandlerOptions())
-	mux.Handle(apiconnect.LedgerServiceSubmitProcedure, atOnce(maxRelaying, "calls", submit))
-	watch := apiconnect.LedgerServiceWatchJobsProcedure
-	mux.Handle(watch, atOnce(maxWatching, "watches", connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())))
-	mux.Handle("/", web.Handler(g.genesis.Brief(), g.key))
+	root, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions())
+	call(root, limit.Route{Serve: limit.Decoded(service)})
+	call(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
+	call("/"+apiconnect.LedgerServiceName+"/", limit.Route{Serve: g.relay})
+	for _, procedure := range rpc.BulkyProcedures {
+		call(procedure, limit.Route{Deposit: limit.Bulky, Serve: g.relay})
+	}
+	getJob, submit, watch := apiconnect.LedgerServiceGetJobProcedure, apiconnect.LedgerServiceSubmitProcedure, apiconnect.LedgerServiceWatchJobsProcedure
+	call(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions()))})
+	call(submit, limit.Route{MaxBody: maxWrite, Serve: limit.Decoded(connect.NewUnaryHandlerSimple(submit, g.relayWrite, rpc.HandlerOptions()))})
+	watcher := connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())
+	mux.Handle(watch, crossOrigin(l.charge(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)})))
+
+	ballots := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, g.metrics)}
+	mux.Handle("POST "+rpc.CastPath, crossOrigin(l.charge(l.uploads, ballots)))
+	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
+	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
-		_, pattern := mux.Handler(r)
-		if pattern != "/" && !limiter.allow(r) {
-			g.metrics.limited.Inc()
-			w.Header().Set("Access-Control-Allow-Origin", "*")
-			w.Header().Set("Retry-After", "1")
-			rpc.Refuse(w, r, api.Refuse(api.Reason_REASON_OVERLOADED, "too many requests from your address"))
-			return
+		w.Header().Set("Strict-Transport-Security", "max-age=31536000") // browsers heed it only over HTTPS
+		handler, _ := mux.Handler(r)
+		if _, ours := handler.(http.HandlerFunc); !ours { // the mux's own redirects are replies too
+			handler = l.charge(l.pages, limit.Route{Serve: limit.Bodiless(handler)})
 		}
-		if r.URL.Path != watch { // on HTTP/1.1 the deadline would end the stream
-			http.NewResponseController(w).SetReadDeadline(time.Now().Add(readTimeout))
-		}
-		mux.ServeHTTP(w, r)
+		handler.ServeHTTP(w, r)
 	})
 }
 
@@ -67,7 +65,7 @@ func (g *gateway) handler(serving context.Context, config Config) http.Handler {
 func crossOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
-		if r.Method != http.MethodOptions {
+		if r.Method != http.MethodOptions || r.ContentLength != 0 {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -13,10 +13,9 @@ type metrics struct {
 	batchSize   prometheus.Histogram
 	refused     prometheus.Counter
 	unsigned    prometheus.Counter
-	limited     prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, places func() float64) *metrics {
+func newMetrics(registerer prometheus.Registerer, places, overloaded func() float64) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("quorumglass_gateway_", registerer))
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -35,9 +34,9 @@ func newMetrics(registerer prometheus.Registerer, places func() float64) *metric
 		}),
 		refused:  counter("batches_refused_total", "Certified batches that the ledger refused."),
 		unsigned: counter("unsigned_total", "Times that a member was asked to sign a batch, and failed."),
-		limited:  counter("rate_limited_total", "Requests refused by the per-client limit."),
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "line_ballots", Help: "Ballots that wait for an answer."}, places)
+	with.NewCounterFunc(prometheus.CounterOpts{Name: "overloaded_total", Help: "Requests turned away or evicted by a limit."}, overloaded)
 	// An alert on a counter's rate misses its first burst unless it has seen a zero.
 	for _, reason := range []api.Reason{api.Reason_REASON_UNAVAILABLE, api.Reason_REASON_OVERLOADED} {
 		m.casts.WithLabelValues(reason.Name())

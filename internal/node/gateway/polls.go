@@ -14,18 +14,18 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
-	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
-	// maxSought bounds the polls that are being fetched on somebody's word, and
-	// maxEarly the ballots that wait for them with no pass checked.
-	maxSought = 512
-	maxEarly  = 2048
+	// maxEarly bounds the ballots that wait, with no pass checked, for their polls to be fetched.
+	maxEarly = 2048
+	// maxPolls bounds what a lying replica can have this gateway look up. It is far above the most that can be open.
+	maxPolls = 1 << 16
 	// maxFetching is how many polls are asked of the ledger at a time.
 	maxFetching = 32
 )
@@ -53,18 +53,22 @@ type poll struct {
 func (p *poll) open() bool { return p != nil && p.record != nil }
 
 // seek returns a poll, which may still be being fetched. It needs g.mu held.
-func (g *gateway) seek(id uint64, most int) (*poll, error) {
-	if p := g.polls[id]; p != nil {
-		return p, nil
+func (g *gateway) seek(id uint64) *poll {
+	if g.polls[id] == nil {
+		g.polls[id] = &poll{id: id, fetched: make(chan struct{})}
+		go g.fetch(g.polls[id])
 	}
-	if g.sought >= most {
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway is looking up too many polls")
+	return g.polls[id]
+}
+
+// seekFor is seek on the word of a ballot, whose pass cannot be checked until then.
+func (g *gateway) seekFor(caller limit.Caller, id uint64) (*poll, error) {
+	if g.polls[id] == nil {
+		if wait := g.limits.lookups.Take(caller, 1); wait > 0 {
+			return nil, limit.Overloaded("the rate at which this gateway looks up polls", wait)
+		}
 	}
-	p := &poll{id: id, fetched: make(chan struct{})}
-	g.polls[id] = p
-	g.sought++
-	go g.fetch(p)
-	return p, nil
+	return g.seek(id), nil
 }
 
 func (g *gateway) fetch(p *poll) {
@@ -73,7 +77,6 @@ func (g *gateway) fetch(p *poll) {
 	found, err := g.fetchProved(ctx, p.id)
 	g.step(func(now time.Time) {
 		defer close(p.fetched)
-		g.sought--
 		if err != nil {
 			p.err = err
 			delete(g.polls, p.id)
@@ -228,7 +231,9 @@ func (g *gateway) follow() {
 func (g *gateway) hear(now time.Time, record *api.Job) {
 	switch p := g.polls[record.GetId()]; {
 	case record.GetStage() == api.Stage_STAGE_VOTING && records.GatewayIndex(record.GetRequested().GetGateways(), g.key) >= 0:
-		g.seek(record.Id, maxSought+rules.MaxOpenJobs)
+		if len(g.polls) < maxPolls {
+			g.seek(record.Id)
+		}
 	case record.GetStage() > api.Stage_STAGE_VOTING && p.open():
 		g.hearOfEnd(now, p, record)
 	}

@@ -12,16 +12,19 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var got []byte
-		handler := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func()) (*api.Receipt, error) {
+		limits := newLimits(Config{})
+		receive := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func()) (*api.Receipt, error) {
 			got = data
 			return new(api.Receipt), nil
-		}, newMetrics(prometheus.NewRegistry(), nil))
+		}, newMetrics(prometheus.NewRegistry(), nil, nil))
+		handler := limits.charge(limits.uploads, limit.Route{MaxBody: maxBallot, Serve: receive})
 		post := func(body io.Reader, announced int) (status int) {
 			r, w := httptest.NewRequest(http.MethodPost, rpc.CastPath, body), httptest.NewRecorder()
 			r.ContentLength = int64(announced)
@@ -41,9 +44,9 @@ func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 		}
 
 		stalled, hangUp := io.Pipe()
-		for range maxReading {
+		for range 1024 {
 			go func() {
-				if status := post(stalled, 100); status != http.StatusServiceUnavailable {
+				if status := post(stalled, maxBallot); status != http.StatusServiceUnavailable {
 					t.Errorf("an upload that broke off got status %d, which does not say to send it again", status)
 				}
 			}()

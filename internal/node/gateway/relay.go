@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"maps"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -20,7 +22,7 @@ const relayTimeout = 15 * time.Second
 
 // relay passes a unary call on to the ledger without decoding it, so it works
 // for every encoding, and the megabytes of proofs are not copied yet again.
-func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
+func (g *gateway) relay(w http.ResponseWriter, r *http.Request, body []byte) {
 	ctx, cancel := context.WithTimeout(r.Context(), relayTimeout)
 	defer cancel()
 	if r.URL.Path != apiconnect.LedgerServiceGetStatusProcedure {
@@ -28,6 +30,7 @@ func (g *gateway) relay(w http.ResponseWriter, r *http.Request) {
 	}
 
 	request := r.Clone(ctx)
+	request.Body = io.NopCloser(bytes.NewReader(body))
 	maps.DeleteFunc(request.Header, func(name string, _ []string) bool {
 		return name != "Content-Type" && name != "Te" && !strings.HasPrefix(name, "Connect-") && !strings.HasPrefix(name, "Grpc-")
 	})
@@ -51,6 +54,9 @@ func (g *gateway) watchJobs(serving context.Context) func(context.Context, *api.
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(serving, cancel)()
+		if err := limit.Reserve(ctx, perWatchedID*len(request.Ids)); err != nil {
+			return err
+		}
 		return g.watched.Watch(ctx, request, stream.Send)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // attestPatience is how long a peer that has stored a blob gets to verify it,
@@ -159,7 +160,7 @@ func (n *node) attestForPeer(ctx context.Context, from int, question []byte, has
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	signed := new(api.SignedWrite)
-	if proto.Unmarshal(question, signed) != nil {
+	if wire.Unmarshal(question, signed) != nil {
 		signed = nil
 	}
 	write, err := records.OpenWrite(signed, n.network.ID)

@@ -6,19 +6,16 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // A leader with busyQueue requests waiting for a processor asks gateways to use the
-// other replicas too. Its lag would not tell: the door keeps that low.
+// other replicas too. Its lag would not tell: the queue keeps that low.
 const busyQueue = 16
 
 func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest) (response *api.SubmitBatchResponse, err error) {
@@ -26,7 +23,7 @@ func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest)
 	defer func() { n.metrics.observe("batch", began, err) }()
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	busy := n.door.Waiting()+n.pool.Waiting(workpool.Small) >= busyQueue && n.leads()
+	busy := n.limits.queue.Waiting()+n.pool.Waiting(workpool.Small) >= busyQueue && n.leads()
 
 	if len(request.Certificate.GetEntries()) == 0 {
 		return nil, api.Refuse(api.Reason_REASON_BAD_CERTIFICATE, "the certificate names no ballot")
@@ -118,7 +115,7 @@ func (n *node) GetFates(ctx context.Context, request *api.GetFatesRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	return response, admission.Reserve(ctx, proto.Size(response))
+	return response, nil
 }
 
 // notesOf proves what a job's gateways have logged of the ballots that they left in line.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 )
@@ -50,7 +50,7 @@ func (n *node) GetBlobs(ctx context.Context, request *api.GetBlobsRequest) (*api
 			if size += len(blob); size > maxBlobsBytes {
 				return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "only the first %d of these blobs fit a response", len(response.Blobs))
 			}
-			if err := admission.Reserve(ctx, len(blob)); err != nil {
+			if err := limit.Reserve(ctx, len(blob)); err != nil {
 				return nil, err
 			}
 			response.Blobs = append(response.Blobs, blob)
@@ -134,7 +134,7 @@ func (n *node) GetSlices(ctx context.Context, request *api.GetSlicesRequest) (*a
 		}
 		response.Slices = append(response.Slices, slices[member-1])
 	}
-	return response, admission.Reserve(ctx, len(response.Slices)*len(slices[0]))
+	return response, nil
 }
 
 func (n *node) dealtSlices(ctx context.Context, record *api.Job, members []uint32) (*api.GetSlicesResponse, error) {
@@ -145,13 +145,15 @@ func (n *node) dealtSlices(ctx context.Context, record *api.Job, members []uint3
 	if err != nil {
 		return nil, named(err)
 	}
-	return &api.GetSlicesResponse{Dealt: dealt}, admission.Reserve(ctx, len(dealt)*len(dealt[0].Slice))
+	return &api.GetSlicesResponse{Dealt: dealt}, limit.Reserve(ctx, len(dealt)*len(dealt[0].Slice))
 }
 
 // trimCaches keeps the caches to the jobs that are open, or that somebody is reading.
+// It also keeps the roles up to date.
 func (n *node) trimCaches(ctx context.Context) {
 	linger := min(linger, n.genesis.Retention())
 	every(ctx, trimEvery, func() {
+		n.learnRoles()
 		n.verifier.DropIdle()
 		n.verifier.DropEnded(n.openJobs(), linger)
 		n.smallBlobs.DropIdle(linger)

@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/url"
 	"runtime"
 	"sync/atomic"
@@ -29,33 +28,19 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/presence"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 	"github.com/quorumglass/quorumglass/internal/sys/lag"
-)
-
-// What one address's requests may hold. Either budget fits one replica's part of
-// a rush: the small one its shares, and the large one most of its dealings.
-const (
-	smallRequestBudget = 256 << 20
-	largeRequestBudget = 256 << 20
-
-	// maxLightRequest bounds the two requests that pass by those budgets.
-	maxLightRequest = 64 << 10
 )
 
 // HeapCeiling is the heap that a replica's process should keep to while it can.
@@ -111,8 +96,7 @@ type node struct {
 
 	replica  *replica.Replica
 	state    *state.State
-	door     *admission.Door
-	gate     *admission.Gate
+	limits   *limits
 	pool     *workpool.Pool
 	verifier *verify.Verifier
 	checker  *authority.Checker
@@ -158,10 +142,11 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 
 	server := transport.NewServer(n.sealer.notingCalls(n.handler()), n.secrets.identity)
+	listener := limit.Listen(cfg.Listener, n.limits.connections[stranger])
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	group.Go(func() error { return n.replica.Run(ctx) })
 	group.Go(func() error { return n.cosign(ctx) })
-	group.Go(func() error { return transport.Serve(ctx, server, cfg.Listener) })
+	group.Go(func() error { return transport.Serve(ctx, server, listener) })
 	for _, duty := range []func(context.Context){n.lag.Run, n.sealer.run, n.upgrader.run, n.keepInTouch, n.draw, n.prepareCloses, n.trimCaches, n.tellPeers, n.markAway} {
 		group.Go(func() error {
 			duty(ctx)
@@ -199,8 +184,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 		metrics:    newMetrics(),
 		life:       life,
 		checker:    checker,
-		door:       admission.NewDoor(),
-		gate:       admission.NewGate(smallRequestBudget, largeRequestBudget),
+		limits:     newLimits(),
 		pool:       workpool.New(runtime.GOMAXPROCS(0)),
 		presence:   presence.NewTracker(),
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
@@ -243,9 +227,10 @@ func open(life context.Context, cfg Config) (*node, error) {
 	n.replica.Listen(heardTopic, n.hearNews)
 	n.replica.Listen(silenceTopic, n.hearSilence)
 	n.backlog.Open, n.backlog.Swamped = n.openJobs, n.lag.Swamped
-	n.spares.Need, n.lag.Crowd = n.need, n.door.Crowd
+	n.spares.Need, n.lag.Crowd = n.need, n.limits.queue.Crowd
 	n.verifier = verify.New(network, n.pool, n.readBlob)
 	n.sealer, n.upgrader = newSealer(n), newUpgrader(n)
+	n.learnRoles()
 	return n, nil
 }
 
@@ -254,35 +239,6 @@ func (n *node) closeUnused() error {
 	ended, end := context.WithCancel(n.life)
 	end()
 	return n.replica.Run(ended)
-}
-
-func (n *node) handler() http.Handler {
-	path, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
-	clients := http.NewServeMux()
-	clients.Handle(path, n.gate.Wrap(service))
-	clients.Handle(apiconnect.LedgerServiceSubmitProcedure, n.refuseBulkUnlessServing(n.gate.Wrap(admission.ReadWhole(service))))
-	// Clients take an unanswered GetStatus for a dead replica, and a watch, which
-	// lasts, is bounded by the hub.
-	watches := limit.New(watch.MaxWatchers / 2)
-	light := http.MaxBytesHandler(service, maxLightRequest)
-	clients.Handle(apiconnect.LedgerServiceGetStatusProcedure, light)
-	clients.Handle(apiconnect.LedgerServiceWatchJobsProcedure, watches.Limit(light, limit.CallerOf, errWatches))
-
-	inTurn := n.door.Wrap(clients)
-	mux := http.NewServeMux()
-	mux.Handle(path, inTurn)
-	mux.HandleFunc(apiconnect.LedgerServiceGetStatusProcedure, func(w http.ResponseWriter, r *http.Request) {
-		// Good news keeps a caller calm, so it goes first. Bad news only brings it back.
-		if n.replica.Status().Leader >= 0 {
-			light.ServeHTTP(w, r)
-		} else {
-			inTurn.ServeHTTP(w, r)
-		}
-	})
-	// A gateway's silence ends its holds, so its word waits behind nothing.
-	mux.Handle(apiconnect.LedgerServiceKeepHoldsProcedure, withCaller(light))
-	mux.Handle(replica.PeerPath, n.replica.Handler())
-	return mux
 }
 
 // every calls f at intervals until ctx ends.

@@ -120,18 +120,13 @@ func (n *node) touch(ctx context.Context) error {
 	return n.replica.Barrier(ctx)
 }
 
-// refuseBulkUnlessServing turns a dealing away unread during an outage. Its sender
-// waits to be asked for the bytes, and would otherwise send them at every retry.
-func (n *node) refuseBulkUnlessServing(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ContentLength > rpc.LargeBody && n.replica.Status().Leader < 0 {
-			if err := n.ready(); err != nil {
-				rpc.Refuse(w, r, err)
-				return
-			}
-		}
-		next.ServeHTTP(w, r)
-	})
+// refuseBulk turns a dealing away unread during an outage. Its sender waits
+// to be asked for the bytes, and would otherwise send them at every retry.
+func (n *node) refuseBulk(r *http.Request) error {
+	if r.ContentLength > rpc.LargeBody && n.replica.Status().Leader < 0 {
+		return n.ready()
+	}
+	return nil
 }
 
 // ready returns nil while the replica can serve.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/admission"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
@@ -53,7 +53,7 @@ func page[M proto.Message](ctx context.Context, n *node, read func() (M, error))
 	if response, err = read(); err != nil {
 		return response, err
 	}
-	return response, admission.Reserve(ctx, proto.Size(response))
+	return response, limit.Reserve(ctx, proto.Size(response))
 }
 
 func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {

@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -209,7 +210,7 @@ func (s *sealer) tick() {
 // hear checks another replica's word on silent gateways.
 func (s *sealer) hear(told toldLapses) {
 	var message rulespb.Lapses
-	err := proto.Unmarshal(told.data, &message)
+	err := wire.Unmarshal(told.data, &message)
 	sound := err == nil && len(message.Entries) <= maxLapses
 	lapses := holds.Lapses{}
 	for _, entry := range message.Entries {

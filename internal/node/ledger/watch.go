@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
@@ -19,11 +20,11 @@ const (
 	maxKeepalive     = 30 * time.Second
 
 	maxWatchedIDs = 4096
+	// perWatchedID is the memory of an id in the hub's index.
+	perWatchedID = 256
 	// watchChunk is the size at which a response is sent with more to follow.
 	watchChunk = 256 << 10
 )
-
-var errWatches = api.Refuse(api.Reason_REASON_OVERLOADED, "your address has too many watches")
 
 func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
 	keepalive := cmp.Or(time.Duration(request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
@@ -34,6 +35,9 @@ func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, str
 		return api.Refuse(api.Reason_REASON_TOO_LARGE, "a watch may name at most %d jobs", maxWatchedIDs)
 	}
 	if err := checkOptionalKey("operator", request.Operator); err != nil {
+		return err
+	}
+	if err := limit.Reserve(ctx, perWatchedID*len(request.Ids)); err != nil {
 		return err
 	}
 	s := &watchStream{node: n, request: request, stream: stream, keepalive: keepalive, sent: request.AfterRevision}

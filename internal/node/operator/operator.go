@@ -54,7 +54,6 @@ type node struct {
 	identity ed25519.PrivateKey
 	public   ed25519.PublicKey
 
-	dialer   transport.Dialer
 	ledger   *ledgerclient.Client
 	head     *logHead
 	keys     *keyring.Ring
@@ -98,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func open(config Config) (*node, error) {
-	n := &node{config: config, log: config.Log, dialer: transport.Dialer{Proxy: config.Proxy}}
+	n := &node{config: config, log: config.Log}
 	var err error
 	if n.network, err = evidence.NewNetwork(config.Genesis); err != nil {
 		return nil, err
@@ -117,7 +116,8 @@ func open(config Config) (*node, error) {
 		return nil, err
 	}
 	n.public = keyfile.Public(n.identity)
-	n.ledger = ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: n.dialer, Addresses: config.Ledgers})
+	dialer := transport.Dialer{Identity: n.identity, Proxy: config.Proxy}
+	n.ledger = ledgerclient.New(config.Genesis, ledgerclient.Options{Dialer: dialer, Addresses: config.Ledgers})
 	n.metrics = newMetrics(config.Metrics)
 	n.links = newLinks(n)
 	n.governor = sched.NewGovernor(config.OwnsProcess)

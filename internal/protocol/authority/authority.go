@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // A Checker is safe for concurrent use.
@@ -59,7 +60,7 @@ func Encode(command *rulespb.Command) ([]byte, error) {
 // does not know: no signature would cover it, yet it could end up in a leaf.
 func (c *Checker) Decode(data []byte) (*rulespb.Command, error) {
 	command := new(rulespb.Command)
-	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, command)
+	err := wire.UnmarshalKnown(data, command)
 	// The library's errors differ on purpose from build to build, so none is passed on.
 	if err != nil || proto.Size(command) != len(data) {
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the command cannot be read, or has a field that this ledger does not know")

@@ -13,12 +13,12 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/mod/sumdb/tlog"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // Every failed check matches one of these under [errors.Is].
@@ -82,7 +82,7 @@ func (n *Network) Events(proof *api.LogProof) ([]Event, error) {
 			return nil, fmt.Errorf("%w: the inclusion proof of event %d does not hold", ErrNotInLog, leaf.GetIndex())
 		}
 		events[i] = Event{Event: new(api.Event), Index: leaf.GetIndex()}
-		if err := proto.Unmarshal(leaf.GetData(), events[i].Event); err != nil {
+		if err := wire.Unmarshal(leaf.GetData(), events[i].Event); err != nil {
 			return nil, fmt.Errorf("%w: leaf %d is not an event", ErrNotInLog, leaf.GetIndex())
 		}
 	}

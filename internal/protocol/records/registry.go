@@ -6,10 +6,9 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // A Registry is the operators as they stood at a request, ready to be drawn from.
@@ -42,7 +41,7 @@ func ParseRegistry(hash, data []byte) (*Registry, error) {
 		return nil, malformed("this is not the registry that the request names")
 	}
 	var registry api.Registry
-	if err := proto.Unmarshal(data, &registry); err != nil {
+	if err := wire.Unmarshal(data, &registry); err != nil {
 		return nil, malformed("cannot decode the registry: %v", err)
 	}
 	return NewRegistry(registry.Entries)

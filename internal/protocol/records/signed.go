@@ -1,9 +1,8 @@
 package records
 
 import (
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 // Abridge returns a signed write as a leaf keeps it. Of a request, a dealing, a
@@ -23,7 +22,7 @@ func Abridge(signer []byte, w *api.Write, signature []byte) *api.Signed {
 // ActionOf returns the action that a leaf keeps with a signature, as a Write with nothing else set.
 func ActionOf(signed *api.Signed) (*api.Write, error) {
 	w := new(api.Write)
-	if proto.Unmarshal(signed.GetAction(), w) != nil || w.Action == nil {
+	if wire.Unmarshal(signed.GetAction(), w) != nil || w.Action == nil {
 		return nil, malformed("the signature comes with no action that can be read")
 	}
 	return w, nil

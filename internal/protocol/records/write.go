@@ -12,6 +12,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 const (
@@ -92,7 +93,7 @@ func DecodeWrite(signed *api.SignedWrite, network [32]byte) (*api.Write, error) 
 		return nil, err
 	}
 	w := new(api.Write)
-	if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(signed.Write, w) != nil {
+	if wire.UnmarshalKnown(signed.Write, w) != nil {
 		return nil, malformed("cannot decode the write")
 	}
 	again, err := encodeWrite(nil, w)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	// Known reports whether a key is that of an operator or a gateway. Until it has,
 	// that key's stream works, but may be closed to make room for another.
 	Known func(ctx context.Context, key ed25519.PublicKey) (bool, error)
+	// Strangers holds connections until their keys are known, and Members from then on.
+	Strangers, Members *limit.Budget
 	// Changed is told when an operator gains or loses its stream. It must not
 	// wait, nor call the hub.
 	Changed func(operator ed25519.PublicKey, connected bool)
@@ -45,23 +48,22 @@ type Hub struct {
 	lookups  chan struct{}
 
 	mu     sync.Mutex
-	lobby  lobby
 	guests map[string]*guest // by key
 }
 
 // A guest is one connection.
 type guest struct {
-	net.Conn
-	dismiss context.CancelFunc
-	stream  *stream.Stream // nil until it has said hello
-	// admitted is closed when it leaves the lobby for good.
+	*limit.Conn
+	stream *stream.Stream // nil until it has said hello
+	// admitted is closed once its key is known.
 	admitted chan struct{}
+	admit    func()
 }
 
-// Close ends all that is being done for the guest.
-func (g *guest) Close() error {
-	g.dismiss()
-	return nil
+// Connections returns the usual budgets. That of strangers has room for all the
+// operators of a large network to dial at once.
+func Connections() (strangers, members *limit.Budget) {
+	return limit.NewBudget(4096, 4096), limit.NewBudget(16384, 16384)
 }
 
 // New returns a hub that has no streams until it is told to Serve.
@@ -69,15 +71,19 @@ func New(config Config) *Hub {
 	if config.Changed == nil {
 		config.Changed = func(ed25519.PublicKey, bool) {}
 	}
+	if config.Strangers == nil {
+		config.Strangers, config.Members = Connections()
+	}
 	return &Hub{
 		config: config, acceptor: stream.NewAcceptor(config.Identity),
-		lookups: make(chan struct{}, maxLookups), lobby: newLobby(lobbySize), guests: map[string]*guest{},
+		lookups: make(chan struct{}, maxLookups), guests: map[string]*guest{},
 	}
 }
 
 // Serve takes streams until ctx ends, and then closes them and the listener. The
 // handlers get only the calls of keys that are known.
 func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.Handlers) {
+	listener = limit.Listen(listener, h.config.Strangers)
 	var guests sync.WaitGroup
 	defer guests.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
@@ -90,19 +96,25 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.
 			slog.Warn("cannot take an operator's connection", "err", err)
 			sleep.For(ctx, retryPause)
 		default:
-			ctx, dismiss := context.WithCancel(ctx)
-			context.AfterFunc(ctx, func() { conn.Close() })
-			g := &guest{Conn: conn, dismiss: dismiss, admitted: make(chan struct{})}
-			h.mu.Lock()
-			h.lobby.enter(g)
-			h.mu.Unlock()
-			guests.Go(func() { h.host(ctx, g, handlers) })
+			guests.Go(func() { h.host(ctx, h.newGuest(conn.(*limit.Conn)), handlers) })
 		}
 	}
 }
 
+func (h *Hub) newGuest(conn *limit.Conn) *guest {
+	g := &guest{Conn: conn, admitted: make(chan struct{})}
+	g.admit = sync.OnceFunc(func() {
+		conn.Keep(h.config.Members, limit.Key(g.stream.Peer()))
+		close(g.admitted)
+	})
+	return g
+}
+
 func (h *Hub) host(ctx context.Context, g *guest, handlers stream.Handlers) {
-	defer g.Close()
+	ctx, dismiss := context.WithCancel(ctx)
+	defer dismiss()
+	g.OnClose(dismiss)
+	context.AfterFunc(ctx, func() { g.Close() })
 	defer h.part(g)
 
 	s, dialled, err := h.acceptor.Accept(g.Conn)
@@ -132,14 +144,13 @@ func (h *Hub) join(g *guest, s *stream.Stream) {
 func (h *Hub) part(g *guest) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lobby.leave(g)
 	if g.stream != nil && h.guests[string(g.stream.Peer())] == g {
 		delete(h.guests, string(g.stream.Peer()))
 		h.config.Changed(g.stream.Peer(), false)
 	}
 }
 
-// lookUp leaves an unknown key in the lobby, since a "no" is only one replica's word.
+// lookUp leaves an unknown key among the strangers, since a "no" is only one replica's word.
 func (h *Hub) lookUp(ctx context.Context, g *guest) {
 	select {
 	case h.lookups <- struct{}{}:
@@ -150,24 +161,11 @@ func (h *Hub) lookUp(ctx context.Context, g *guest) {
 	for {
 		known, err := h.config.Known(ctx, g.stream.Peer())
 		if known {
-			h.admit(g)
+			g.admit()
 		}
 		if err == nil || sleep.For(ctx, retryPause) != nil {
 			return
 		}
-	}
-}
-
-func (h *Hub) admit(g *guest) {
-	select {
-	case <-g.admitted:
-		return
-	default:
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.lobby.leave(g) {
-		close(g.admitted)
 	}
 }
 
@@ -179,7 +177,7 @@ func (h *Hub) Stream(operator ed25519.PublicKey) (*stream.Stream, error) {
 	if g == nil {
 		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "operator %.4x… has no stream to this gateway", []byte(operator))
 	}
-	h.admit(g)
+	g.admit()
 	return g.stream, nil
 }
 

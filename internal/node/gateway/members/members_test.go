@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 )
 
@@ -20,7 +21,7 @@ type fixture struct {
 	changes  chan bool
 }
 
-// start serves a hub that has a small lobby, and knows one operator.
+// start serves a hub that has room for few strangers, and knows one operator.
 func start(t *testing.T) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -31,7 +32,7 @@ func start(t *testing.T) *fixture {
 	f := &fixture{t: t, operator: operator, dialer: stream.NewDialer(secret, nil, true), changes: make(chan bool, 10)}
 	f.gateway = &api.Gateway{Key: key, Address: listener.Addr().String()}
 	f.Hub = New(Config{
-		Identity: identity, Address: f.gateway.Address,
+		Identity: identity, Address: f.gateway.Address, Strangers: limit.NewBudget(8, 8), Members: limit.NewBudget(8, 8),
 		Known: func(_ context.Context, key ed25519.PublicKey) (bool, error) { return key.Equal(operator), nil },
 		Changed: func(key ed25519.PublicKey, connected bool) {
 			if key.Equal(operator) {
@@ -39,7 +40,6 @@ func start(t *testing.T) *fixture {
 			}
 		},
 	})
-	f.lobby = newLobby(8)
 	go f.Serve(t.Context(), listener, stream.Handlers{stream.Rebuild: func(_ context.Context, call *stream.Call) error { return call.Reply(nil) }})
 	return f
 }
@@ -125,26 +125,5 @@ func TestStrangersCannotCrowdOutMembers(t *testing.T) {
 	defer cancel()
 	if _, err := stranger.Call(ctx, stream.Rebuild); err == nil {
 		t.Error("a stranger's call was served")
-	}
-}
-
-type connFrom struct {
-	net.Conn
-	ip     net.IP
-	closed bool
-}
-
-func (c *connFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: c.ip, Port: 1} }
-func (c *connFrom) Close() error         { c.closed = true; return nil }
-
-func TestAFloodEvictsItself(t *testing.T) {
-	l := newLobby(64)
-	member := &connFrom{ip: net.IPv4(203, 0, 113, 1)}
-	l.enter(member)
-	for i := range 10_000 {
-		l.enter(&connFrom{ip: net.IPv4(198, 51, 100, byte(i%12))})
-	}
-	if member.closed || !l.leave(member) || l.room != 1 {
-		t.Errorf("the member was evicted, or the lobby has room for %d", l.room)
 	}
 }

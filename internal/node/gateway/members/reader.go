@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/pieces"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -22,10 +23,11 @@ import (
 
 const (
 	gatherTimeout = 20 * time.Second
-	// These count batches, of 2 MB or so at most. Auditors and operators have
-	// places of their own, so that neither can keep the other out.
-	maxForAuditors  = 128
-	maxForOperators = 64
+	// perBallot is about the memory that it takes to rebuild one.
+	perBallot = 48 << 10
+	// Operators may have so many batches rebuilt at once, and so many a second: all, and each.
+	maxForOperators                 = 64
+	rebuildsPerSecond, rebuildsEach = 256, 32
 	// jobsCached is in bytes.
 	jobsCached = 4 << 20
 )
@@ -48,7 +50,8 @@ type Reader struct {
 	fellows atomic.Pointer[fellows]
 	changed chan struct{}
 
-	auditors, operators *semaphore.Weighted
+	operators *semaphore.Weighted
+	rebuilds  *limit.Rate
 }
 
 // A jobKey lasts a second, since a job's keepers can change.
@@ -63,7 +66,7 @@ func NewReader(hub *Hub, ledger Ledger, network []*api.Gateway, dialer *stream.D
 	r := &Reader{
 		hub: hub, ledger: ledger, jobs: cache.New[jobKey, *api.GetJobResponse](jobsCached),
 		dialer: dialer, changed: make(chan struct{}, 1),
-		auditors: semaphore.NewWeighted(maxForAuditors), operators: semaphore.NewWeighted(maxForOperators),
+		operators: semaphore.NewWeighted(maxForOperators), rebuilds: limit.NewRate(rebuildsPerSecond, rebuildsEach),
 	}
 	r.SetNetwork(network)
 	return r
@@ -123,10 +126,6 @@ func (r *Reader) Handlers() stream.Handlers {
 
 // Ballots returns a batch's ballots, in the order of its certificate's entries.
 func (r *Reader) Ballots(ctx context.Context, job uint64, batch uint32) ([][]byte, error) {
-	if !r.auditors.TryAcquire(1) {
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway is fetching too many batches")
-	}
-	defer r.auditors.Release(1)
 	_, ballots, err := r.gather(ctx, job, batch)
 	return ballots, err
 }
@@ -140,6 +139,9 @@ func (r *Reader) gather(ctx context.Context, id uint64, number uint32) (*api.Job
 	}
 	if len(listed.Batches) == 0 {
 		return nil, nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "poll %d has no batch %d", id, number)
+	}
+	if err := limit.Reserve(ctx, perBallot*len(listed.Batches[0].GetCertificate().GetEntries())); err != nil {
+		return nil, nil, err
 	}
 	found, err := r.job(ctx, id)
 	if err != nil {
@@ -159,7 +161,7 @@ func (r *Reader) gather(ctx context.Context, id uint64, number uint32) (*api.Job
 
 func (r *Reader) job(ctx context.Context, id uint64) (*api.GetJobResponse, error) {
 	return r.jobs.Get(ctx, jobKey{id, time.Now().Unix()}, func() (*api.GetJobResponse, int, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherTimeout) // others may be waiting too
+		ctx, cancel := context.WithTimeout(context.Background(), gatherTimeout) // others may be waiting too
 		defer cancel()
 		response, err := r.ledger.GetJob(ctx, &api.GetJobRequest{Id: id, WithKeepers: true})
 		if err == nil && !pieces.CanCode(response.GetJob()) {
@@ -209,6 +211,13 @@ func (r *Reader) serveRelay(ctx context.Context, call *stream.Call) error {
 
 // serveRebuild spares an operator's link all but the one piece that it needs.
 func (r *Reader) serveRebuild(ctx context.Context, call *stream.Call) error {
+	// An operator that is over its rate waits: its window then holds it back.
+	for caller := limit.Key(call.Peer()); ; {
+		wait := r.rebuilds.Take(caller, 1)
+		if wait == 0 || sleep.For(ctx, wait) != nil {
+			break
+		}
+	}
 	request := new(api.RebuildRequest)
 	err := call.Decode(request)
 	if err == nil {

@@ -70,7 +70,7 @@ type Gauge struct {
 	// Open returns the jobs that are not final.
 	Open func() []*api.Job
 	// Swamped, if set, reports whether the replica is too busy to keep up. What is
-	// lacking may then be at its door, and spares would only join the queue.
+	// lacking may then be waiting for a processor there, and spares would only join the queue.
 	Swamped func() bool
 
 	mu               sync.Mutex

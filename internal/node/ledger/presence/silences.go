@@ -3,9 +3,8 @@ package presence
 import (
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
 const (
@@ -44,7 +43,7 @@ func (s *Silences) Take() map[int]*rulespb.Silence {
 	silences := map[int]*rulespb.Silence{}
 	for peer, data := range latest {
 		silence := new(rulespb.Silence)
-		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, silence) == nil {
+		if wire.UnmarshalKnown(data, silence) == nil {
 			silences[peer] = silence
 		}
 	}

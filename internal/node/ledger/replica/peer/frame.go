@@ -10,12 +10,11 @@ import (
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpb"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -26,10 +25,8 @@ const (
 
 	frameHeader  = 5
 	maxFrameSize = 8 << 20
-	// maxParts bounds the messages within one. Each takes fifty times more memory than an
-	// empty one does in a frame, and a replica never sends more than its MiB of ticks.
-	maxParts = 1 << 16
-	maxDepth = 8
+	// maxDecoded bounds the memory of a frame's lists. The longest that a replica sends is its MiB of ticks.
+	maxDecoded = 8 << 20
 )
 
 var errFrame = errors.New("malformed frame")
@@ -78,31 +75,10 @@ func (f *frameReader) next() (m core.Message, err error) {
 }
 
 func unmarshal(data []byte, m proto.Message) error {
-	if countParts(data, m.ProtoReflect().Descriptor(), maxDepth) > maxParts {
-		return fmt.Errorf("%w: it has too many parts", errFrame)
+	if err := wire.UnmarshalWithin(data, m, maxDecoded); err != nil {
+		return fmt.Errorf("%w: %w", errFrame, err)
 	}
-	return proto.Unmarshal(data, m)
-}
-
-// countParts counts the messages in an encoding, as far as that can be read.
-func countParts(data []byte, of protoreflect.MessageDescriptor, depth int) (parts int) {
-	if depth == 0 {
-		return maxParts
-	}
-	for len(data) > 0 && parts <= maxParts {
-		number, kind, size := protowire.ConsumeField(data)
-		if size < 0 {
-			break
-		}
-		field := of.Fields().ByNumber(number)
-		if kind == protowire.BytesType && field != nil && field.Message() != nil {
-			_, _, tagSize := protowire.ConsumeTag(data)
-			inner, _ := protowire.ConsumeBytes(data[tagSize:])
-			parts += 1 + countParts(inner, field.Message(), depth-1)
-		}
-		data = data[size:]
-	}
-	return parts
+	return nil
 }
 
 const (

@@ -18,8 +18,8 @@ const (
 
 var gatherBuffers = sync.Pool{New: func() any { return new([gatherSize]byte) }}
 
-// A wire is the connection beneath TLS.
-type wire struct {
+// A socket is the connection beneath TLS.
+type socket struct {
 	net.Conn
 	// received counts bytes rather than frames, so that a slow link is not taken for a silent one.
 	received atomic.Int64
@@ -30,7 +30,7 @@ type wire struct {
 	held   int
 }
 
-func (w *wire) Read(p []byte) (int, error) {
+func (w *socket) Read(p []byte) (int, error) {
 	if !w.greeted && w.received.Load() > maxGreeting {
 		return 0, errors.New("stream: the handshake is too long")
 	}
@@ -41,7 +41,7 @@ func (w *wire) Read(p []byte) (int, error) {
 
 // gather sends what write writes in few system calls. Left alone, TLS makes one
 // for each record of 16 KiB, and wakes the other end as often.
-func (w *wire) gather(write func() error) error {
+func (w *socket) gather(write func() error) error {
 	buffer := gatherBuffers.Get().(*[gatherSize]byte)
 	defer gatherBuffers.Put(buffer)
 	w.mu.Lock()
@@ -57,7 +57,7 @@ func (w *wire) gather(write func() error) error {
 	return err
 }
 
-func (w *wire) Write(record []byte) (int, error) {
+func (w *socket) Write(record []byte) (int, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.buffer == nil {
@@ -74,7 +74,7 @@ func (w *wire) Write(record []byte) (int, error) {
 }
 
 // flush needs w.mu held.
-func (w *wire) flush() error {
+func (w *socket) flush() error {
 	_, err := w.Conn.Write(w.buffer[:w.held])
 	w.held = 0
 	return err

@@ -1,0 +1,219 @@
+package limit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+const (
+	// PerRequest is what any request costs, in memory and of a rate: its goroutine, its buffers and its work.
+	PerRequest = 16 << 10
+	// Bulky is the deposit of a request whose reply may be megabytes.
+	Bulky = 1 << 20
+
+	// transferTime is how long a body or a reply may take. It suits a phone on a poor connection.
+	transferTime = time.Minute
+	// maxRefusing bounds the refusals that wait to be read.
+	maxRefusing = 1024
+
+	// A request that is not plain protobuf cannot be measured before it is decoded, so it
+	// must be short, and is charged for the worst.
+	maxUnmeasured, unmeasuredGrowth = 256 << 10, 64
+)
+
+// An Allowance is what one kind of caller may use of a server.
+type Allowance struct {
+	// Name says in a refusal whose allowance it is, or for what.
+	Name string
+	// Memory is for requests under way and their replies, in bytes.
+	Memory *Budget
+	// Rate, if set, is for replies, in bytes a second. Each also costs PerRequest.
+	Rate *Rate
+	// Queue, if set, is where requests wait for a processor once they have been read.
+	Queue *Queue
+
+	refused atomic.Uint64
+}
+
+// Refused counts the requests that were turned away or evicted.
+func (a *Allowance) Refused() uint64 { return a.refused.Load() }
+
+// A Route is one kind of request.
+type Route struct {
+	MaxBody int
+	// Memory is held besides PerRequest.
+	Memory int
+	// Deposit is spent of the rate until the size of the reply is known.
+	Deposit int
+	// Serve is given the whole body, and may keep it.
+	Serve func(w http.ResponseWriter, r *http.Request, body []byte)
+}
+
+// Serve charges a request to a caller, from its first byte to the last of its reply.
+func (a *Allowance) Serve(w http.ResponseWriter, r *http.Request, caller Caller, route Route) {
+	t, ctx := newTicket(w, r, a, caller)
+	err := t.serve(r.WithContext(ctx), route)
+	err = cmp.Or(t.ended(), err)
+	if err == nil {
+		return
+	}
+	if t.replying {
+		panic(http.ErrAbortHandler) // half a reply must not pass for a whole one
+	}
+	if api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
+		a.refused.Add(1)
+	}
+	Refuse(w, r, caller, err)
+}
+
+// refusing is shared by all of a process's servers, since it only has to be small.
+var refusing = NewBudget(maxRefusing, maxRefusing)
+
+// Refuse sends an error to a request that has no allowance. That too takes memory for
+// as long as the caller does not read it.
+func Refuse(w http.ResponseWriter, r *http.Request, caller Caller, err error) {
+	t, _ := newTicket(w, r, &Allowance{Memory: refusing}, caller)
+	defer t.close()
+	t.beginReply()
+	t.hold.Seize(1)
+	w.Header().Del("Content-Length")
+	w.Header().Del("Content-Encoding")
+	w.Header().Set("Cache-Control", "no-store")
+	if over, ok := errors.AsType[overloaded](err); ok {
+		w.Header().Set("Retry-After", strconv.Itoa(over.seconds))
+	}
+	if r.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close") // or the server would wait for the rest of the body
+		t.controller.SetReadDeadline(time.Now())
+	}
+	rpc.Refuse(w, r, err)
+	t.controller.Flush()
+}
+
+// overloaded is a refusal that says when to try again.
+type overloaded struct {
+	*api.Refusal
+	seconds int
+}
+
+func (o overloaded) Unwrap() error { return o.Refusal }
+
+// Overloaded returns a refusal that names a limit, and says when to try again.
+func Overloaded(limit string, wait time.Duration) error {
+	seconds := int(wait/time.Second) + 1
+	return overloaded{api.Refuse(api.Reason_REASON_OVERLOADED, "you are over your share of %s; try again in %d s", limit, seconds), seconds}
+}
+
+// Decoded is a route's Serve for a Connect handler that has [rpc.HandlerOptions].
+func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte) {
+	return func(w http.ResponseWriter, r *http.Request, body []byte) {
+		t := ticketOf(r.Context())
+		if rpc.IsPlain(r) {
+			next.ServeHTTP(w, rpc.Give(r, body, t.grow))
+			return
+		}
+		err := tooLarge(maxUnmeasured)
+		if len(body) <= maxUnmeasured {
+			err = t.grow(unmeasuredGrowth * len(body))
+		}
+		if err != nil {
+			rpc.Refuse(w, r, err)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
+	}
+}
+
+// Bodiless is a route's Serve for a handler that reads no body.
+func Bodiless(next http.Handler) func(http.ResponseWriter, *http.Request, []byte) {
+	return func(w http.ResponseWriter, r *http.Request, _ []byte) { next.ServeHTTP(w, r) }
+}
+
+// Reserve charges ctx's request, if it has one, for memory that goes into its reply.
+// If that is refused, the request ends.
+func Reserve(ctx context.Context, bytes int) error {
+	t := ticketOf(ctx)
+	if t == nil {
+		return nil
+	}
+	t.spend(&t.reserved, bytes)
+	return t.grow(bytes)
+}
+
+// Unreserve gives back memory that a request which lasts has done with.
+func Unreserve(ctx context.Context, bytes int) {
+	if t := ticketOf(ctx); t != nil {
+		t.hold.Shrink(bytes)
+	}
+}
+
+// CallerOf returns who is charged for ctx's request.
+func CallerOf(ctx context.Context) Caller { return cmp.Or(ticketOf(ctx), new(ticket)).caller }
+
+// Promote moves ctx's request to a budget of those that have proved their right to
+// wait, where it holds only PerRequest. It must be called on the handler's goroutine.
+func Promote(ctx context.Context, to *Budget) {
+	if t := ticketOf(ctx); t != nil {
+		t.hold.Release()
+		t.hold = to.Hold(t.caller, t.evict)
+		t.hold.Seize(PerRequest)
+	}
+}
+
+// ReadAll reads a body of at most so many bytes, and reserves its memory. The length
+// is the declared one, or negative.
+func ReadAll(ctx context.Context, body io.Reader, length int64, most int) ([]byte, error) {
+	return readAll(body, length, most, true, func(bytes int) error { return Reserve(ctx, bytes) })
+}
+
+// readAll sets aside no more than twice what has arrived, unless it is to believe the
+// declared length. That spares the copies.
+func readAll(body io.Reader, length int64, most int, believe bool, charge func(bytes int) error) ([]byte, error) {
+	if length > int64(most) {
+		return nil, tooLarge(most)
+	}
+	end := most + 1
+	if length >= 0 {
+		end = int(length)
+	}
+	var data []byte
+	for len(data) < end {
+		if len(data) == cap(data) {
+			size := min(max(2*len(data), 1<<10), end)
+			if believe && length >= 0 {
+				size = end
+			}
+			if err := charge(size - len(data)); err != nil {
+				return nil, err
+			}
+			data = append(make([]byte, 0, size), data...)
+		}
+		n, err := body.Read(data[len(data):cap(data)])
+		data = data[:len(data)+n]
+		switch {
+		case err == io.EOF && (length < 0 || len(data) == end):
+			end = len(data)
+		case err != nil:
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the message did not arrive whole: %v", err)
+		}
+	}
+	if len(data) > most {
+		return nil, tooLarge(most)
+	}
+	return data, nil
+}
+
+func tooLarge(most int) error {
+	return api.Refuse(api.Reason_REASON_TOO_LARGE, "this message may have at most %d bytes", most)
+}

@@ -1,0 +1,208 @@
+package limit
+
+import (
+	"container/heap"
+	"container/list"
+	"sync"
+	"time"
+)
+
+// stale is the age at which a hold gives way to a larger one. Without it many callers,
+// each stalling on a little, could keep out every large request for good.
+const stale = time.Second
+
+// A Budget is an amount that callers hold parts of. It is safe for concurrent use.
+type Budget struct {
+	size, each int
+
+	mu     sync.Mutex
+	used   int
+	owners map[Caller]*owner
+	byHeld owners
+}
+
+// An owner is a caller that has holds.
+type owner struct {
+	held  int
+	holds list.List // oldest first
+	// leaving counts its holds that were evicted and have not been released. Their
+	// room has gone to others, so until they are, it cannot Grow.
+	leaving int
+	index   int
+}
+
+// A Hold is one request's or connection's part of a budget.
+type Hold struct {
+	budget *Budget
+	caller Caller
+	evict  func()
+	since  time.Time
+
+	// The budget's lock guards the rest.
+	owner   *owner        // nil once released
+	element *list.Element // nil once evicted or released
+	amount  int
+}
+
+// NewBudget returns a budget of which no one caller may hold more than each.
+func NewBudget(size, each int) *Budget {
+	return &Budget{size: size, each: each, owners: map[Caller]*owner{}}
+}
+
+// Used is what all callers hold now.
+func (b *Budget) Used() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// Hold returns a hold of nothing, which must be released. If its room goes to another
+// caller, evict is called on that one's goroutine, and must bring the release about.
+func (b *Budget) Hold(caller Caller, evict func()) *Hold {
+	h := &Hold{budget: b, caller: caller, evict: evict, since: time.Now()}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	h.owner = b.owners[caller]
+	if h.owner == nil {
+		h.owner = new(owner)
+		b.owners[caller] = h.owner
+		heap.Push(&b.byHeld, h.owner)
+	}
+	h.element = h.owner.holds.PushBack(h)
+	return h
+}
+
+// Grow reports whether the hold could be made so much larger. In a full budget it can,
+// at the cost of callers that hold more than this one.
+func (h *Hold) Grow(amount int) bool { return h.grow(amount, false) }
+
+// Seize is Grow for what must never be turned away, or whoever filled the budget could
+// keep the rest out. If need be it evicts its own caller's oldest hold.
+func (h *Hold) Seize(amount int) { h.grow(amount, true) }
+
+func (h *Hold) grow(amount int, seize bool) bool {
+	b, rival := h.budget, h.rival
+	if seize {
+		rival = h.anyRival
+	}
+	var evicted []*Hold
+	b.mu.Lock()
+	may := func() bool { return h.element != nil && (seize || h.owner.leaving == 0) }
+	for may() && !h.fits(amount) {
+		victim := rival(amount)
+		if victim == nil {
+			break
+		}
+		victim.remove()
+		victim.owner.leaving++
+		evicted = append(evicted, victim)
+	}
+	grown := may() && h.fits(amount)
+	if grown {
+		h.add(amount)
+	}
+	b.mu.Unlock()
+	for _, victim := range evicted {
+		victim.evict()
+	}
+	return grown
+}
+
+func (h *Hold) fits(amount int) bool {
+	return h.budget.used+amount <= h.budget.size && h.owner.held+amount <= h.budget.each
+}
+
+func (h *Hold) rival(amount int) *Hold {
+	own, most := h.owner, h.budget.byHeld[0]
+	if most == own || most.held == 0 || own.held+amount > h.budget.each {
+		return nil
+	}
+	oldest := most.holds.Front().Value.(*Hold)
+	others := own.held - h.amount
+	if most.held > own.held+amount || (most.held > others && time.Since(oldest.since) >= stale) {
+		return oldest
+	}
+	return nil
+}
+
+func (h *Hold) anyRival(amount int) *Hold {
+	most := h.budget.byHeld[0]
+	if h.owner.held+amount > h.budget.each || most.held == 0 {
+		most = h.owner
+	}
+	return most.holds.Front().Value.(*Hold)
+}
+
+// Shrink gives back part of the hold.
+func (h *Hold) Shrink(amount int) {
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	h.add(-min(amount, h.amount))
+}
+
+// Touch makes the hold the last of its caller's to be evicted.
+func (h *Hold) Touch() {
+	h.budget.mu.Lock()
+	defer h.budget.mu.Unlock()
+	if h.element != nil {
+		h.owner.holds.MoveToBack(h.element)
+	}
+}
+
+// Release gives back all of the hold. Doing so again does nothing.
+func (h *Hold) Release() {
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch {
+	case h.owner == nil:
+		return
+	case h.element == nil:
+		h.owner.leaving--
+	default:
+		h.remove()
+	}
+	if h.owner.holds.Len() == 0 && h.owner.leaving == 0 {
+		heap.Remove(&b.byHeld, h.owner.index)
+		delete(b.owners, h.caller)
+	}
+	h.owner = nil
+}
+
+func (h *Hold) remove() {
+	h.add(-h.amount)
+	h.owner.holds.Remove(h.element)
+	h.element = nil
+}
+
+func (h *Hold) add(amount int) {
+	if amount == 0 {
+		return
+	}
+	h.amount += amount
+	h.owner.held += amount
+	h.budget.used += amount
+	heap.Fix(&h.budget.byHeld, h.owner.index)
+}
+
+// owners is a heap, with the one that holds most on top.
+type owners []*owner
+
+func (o owners) Len() int           { return len(o) }
+func (o owners) Less(i, j int) bool { return o[i].held > o[j].held }
+
+func (o owners) Swap(i, j int) {
+	o[i], o[j] = o[j], o[i]
+	o[i].index, o[j].index = i, j
+}
+
+func (o *owners) Push(x any) {
+	x.(*owner).index = len(*o)
+	*o = append(*o, x.(*owner))
+}
+
+func (o *owners) Pop() any {
+	last := (*o)[len(*o)-1]
+	*o = (*o)[:len(*o)-1]
+	return last
+}

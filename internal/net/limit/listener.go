@@ -1,0 +1,145 @@
+package limit
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+const (
+	// keptDescriptors are for the disk, and for the connections that a node opens itself.
+	keptDescriptors = 2048
+	// strangersPerSecond bounds the handshakes of connections that prove nothing.
+	strangersPerSecond = 2000
+)
+
+// FitDescriptors shrinks all of a process's budgets of connections alike, if it may
+// not open so many files. It must be called before they are used.
+func FitDescriptors(budgets ...*Budget) { fit(maxDescriptors(), budgets) }
+
+func fit(descriptors int, budgets []*Budget) {
+	room, wanted := max(descriptors-keptDescriptors, descriptors/2), 0
+	for _, b := range budgets {
+		wanted += b.size
+	}
+	for _, b := range budgets {
+		b.size = max(1, b.size*min(room, wanted)/wanted)
+	}
+}
+
+// Listen charges each connection to its address in strangers, until it is closed or
+// [Conn.Keep] moves it. A full budget closes an old connection, and never the new one.
+func Listen(inner net.Listener, strangers *Budget) net.Listener {
+	return &listener{inner, strangers, NewRate(strangersPerSecond, strangersPerSecond)}
+}
+
+type listener struct {
+	net.Listener
+	strangers  *Budget
+	handshakes *Rate
+}
+
+// Accept returns a [*Conn].
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		inner, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		caller := Remote(inner.RemoteAddr().String())
+		if l.handshakes.Take(caller, 1) > 0 {
+			inner.Close()
+			continue
+		}
+		c := &Conn{Conn: inner, listener: l}
+		c.move(l.strangers, caller)
+		return c, nil
+	}
+}
+
+// A Conn is a connection that is charged to somebody.
+type Conn struct {
+	net.Conn
+	listener *listener
+
+	mu      sync.Mutex
+	hold    *Hold
+	closed  bool
+	onClose func()
+}
+
+// Keep moves the connection to a budget of callers that have proved who they are.
+// Called again, it notes that the connection is in use.
+func (c *Conn) Keep(known *Budget, caller Caller) {
+	if c != nil {
+		c.move(known, caller)
+	}
+}
+
+func (c *Conn) move(to *Budget, caller Caller) {
+	c.mu.Lock()
+	from := c.hold
+	if c.closed || (from != nil && from.budget == to) {
+		c.mu.Unlock()
+		from.Touch()
+		return
+	}
+	hold := to.Hold(caller, func() { c.Close() })
+	c.hold = hold
+	c.mu.Unlock()
+
+	if from != nil {
+		from.Release()
+	}
+	if from != nil && from.budget == c.listener.strangers {
+		c.listener.handshakes.Spend(from.caller, -1)
+	}
+	hold.Seize(1)
+}
+
+// OnClose has f called once the connection is closed, as it may be to make room for another.
+func (c *Conn) OnClose(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.onClose = f
+	if c.closed {
+		f()
+	}
+}
+
+// Close gives the connection's place back.
+func (c *Conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed && c.onClose != nil {
+		c.onClose()
+	}
+	c.closed = true
+	c.hold.Release()
+	return c.Conn.Close()
+}
+
+// CloseWrite lets an HTTP/1.1 server send its refusal before it hangs up on an unread body.
+func (c *Conn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
+type connKey struct{}
+
+// WithConn is an HTTP server's ConnContext, for the sake of [ConnOf].
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// ConnOf returns the connection that a request came on, or nil, which may be kept too.
+func ConnOf(ctx context.Context) *Conn {
+	conn, _ := ctx.Value(connKey{}).(*Conn)
+	return conn
+}

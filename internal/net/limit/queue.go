@@ -1,0 +1,166 @@
+package limit
+
+import (
+	"container/list"
+	"context"
+	"runtime"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	// A process is crowded when so many goroutines are ready to run, for each
+	// processor and at least.
+	crowdPerProcessor, leastCrowd = 4, 32
+	// lookEvery is how often a queue that is not empty looks whether the crowd has thinned.
+	lookEvery = 500 * time.Microsecond
+)
+
+// A Queue keeps requests waiting while the process is crowded. Allowances take turns,
+// and so do the callers of each. Its length is bounded by their memory.
+//
+// The runtime has no priorities. If every request is let in, a message between
+// replicas queues behind thousands at each of the dozen goroutines that it passes
+// through, the quorum is lost, and the retries keep it lost. A request that waits
+// here costs no processor time, and neither does its caller.
+type Queue struct {
+	// room is how many more goroutines the process could take now.
+	room func() int
+
+	mu      sync.Mutex
+	places  int // what is left of the last look
+	waiting int
+	turns   turns
+	looking bool
+}
+
+// NewQueue returns a queue for this process's processors.
+func NewQueue() *Queue {
+	return &Queue{room: func() int { return max(crowdPerProcessor*runtime.GOMAXPROCS(0), leastCrowd) - runnable() }}
+}
+
+func runnable() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}
+
+// Waiting counts the requests in the queue.
+func (q *Queue) Waiting() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.waiting
+}
+
+// Crowd counts all that wait for a processor, in the queue and beyond it.
+func (q *Queue) Crowd() int { return q.Waiting() + runnable() }
+
+// wait returns when it is the caller's turn, or ctx has ended. The nil Queue has no wait.
+func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller) error {
+	if q == nil {
+		return nil
+	}
+	called := q.join(allowance, caller)
+	if called == nil {
+		return nil
+	}
+	select {
+	case <-called:
+		return nil
+	case <-ctx.Done():
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if q.turns.remove(allowance, caller, called) {
+			q.waiting--
+		}
+		return ctx.Err()
+	}
+}
+
+// join returns nil if there is no need to wait.
+func (q *Queue) join(allowance *Allowance, caller Caller) chan struct{} {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.looking {
+		if q.places <= 0 {
+			q.places = q.room()
+		}
+		if q.places > 0 {
+			q.places--
+			return nil
+		}
+		q.looking = true
+		go q.look()
+	}
+	called := make(chan struct{})
+	q.turns.push(allowance, caller, called)
+	q.waiting++
+	return called
+}
+
+func (q *Queue) look() {
+	for looking := true; looking; {
+		time.Sleep(lookEvery)
+		q.mu.Lock()
+		// At least one, so that a crowd of the process's own shuts nobody out for good.
+		for q.places = max(q.room(), 1); q.places > 0 && q.waiting > 0; q.places-- {
+			close(q.turns.pop().(chan struct{}))
+			q.waiting--
+		}
+		looking = q.waiting > 0
+		q.looking = looking
+		q.mu.Unlock()
+	}
+}
+
+// turns is a tree of keys in which the branches of each take turns. The zero value is empty.
+type turns struct {
+	key      any
+	order    list.List // of *turns
+	branches map[any]*list.Element
+}
+
+func (t *turns) push(path ...any) {
+	if len(path) == 0 {
+		return
+	}
+	if t.branches == nil {
+		t.branches = map[any]*list.Element{}
+	}
+	if t.branches[path[0]] == nil {
+		t.branches[path[0]] = t.order.PushBack(&turns{key: path[0]})
+	}
+	t.branches[path[0]].Value.(*turns).push(path[1:]...)
+}
+
+// pop removes the leaf whose turn it is, and returns its key.
+func (t *turns) pop() any {
+	first := t.order.Front()
+	if first == nil {
+		return t.key
+	}
+	t.order.MoveToBack(first)
+	defer t.prune(first)
+	return first.Value.(*turns).pop()
+}
+
+// remove reports whether the leaf was still there.
+func (t *turns) remove(path ...any) bool {
+	if len(path) == 0 {
+		return true
+	}
+	branch := t.branches[path[0]]
+	if branch == nil {
+		return false
+	}
+	defer t.prune(branch)
+	return branch.Value.(*turns).remove(path[1:]...)
+}
+
+func (t *turns) prune(element *list.Element) {
+	if branch := element.Value.(*turns); branch.order.Len() == 0 {
+		t.order.Remove(element)
+		delete(t.branches, branch.key)
+	}
+}

@@ -1,0 +1,218 @@
+package limit
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A ticket is what one request has of its allowance. It is also the handler's
+// ResponseWriter, so that every reply is charged and has a deadline.
+type ticket struct {
+	http.ResponseWriter
+	controller *http.ResponseController
+	allowance  *Allowance
+	caller     Caller
+	hold       *Hold
+	cancel     context.CancelFunc
+
+	// Only the handler's goroutine uses these.
+	status  int // held back until the reply is known to fit
+	flushed bool
+
+	mu sync.Mutex
+	// refusal is why the request was ended, if it was.
+	refusal          error
+	replying, closed bool
+	// The rate is charged the most of these.
+	deposit, reserved, sent int
+}
+
+type ticketKey struct{}
+
+func newTicket(w http.ResponseWriter, r *http.Request, a *Allowance, caller Caller) (*ticket, context.Context) {
+	ctx, cancel := context.WithCancel(r.Context())
+	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), allowance: a, caller: caller, cancel: cancel}
+	t.hold = a.Memory.Hold(caller, t.evict)
+	return t, context.WithValue(ctx, ticketKey{}, t)
+}
+
+func ticketOf(ctx context.Context) *ticket {
+	t, _ := ctx.Value(ticketKey{}).(*ticket)
+	return t
+}
+
+// serve returns an error if the handler's reply, or some of it, was not sent.
+func (t *ticket) serve(r *http.Request, route Route) error {
+	defer t.close()
+	if err := t.take(PerRequest + route.Deposit); err != nil {
+		return err
+	}
+	t.deposit = route.Deposit
+	if err := t.grow(PerRequest + route.Memory + headerSize(r)); err != nil {
+		return err
+	}
+	// The body is read before any wait, since HTTP/2 would hold it meanwhile at nobody's charge.
+	body, err := t.read(r, route.MaxBody)
+	if err == nil {
+		err = t.allowance.Queue.wait(r.Context(), t.allowance, t.caller)
+	}
+	if err != nil {
+		return err
+	}
+	route.Serve(t, r, body)
+	if r.ProtoMajor > 1 {
+		t.Flush() // or the last of the reply would wait for its reader at nobody's charge
+	}
+	if !t.replying {
+		return t.begin()
+	}
+	return nil
+}
+
+func headerSize(r *http.Request) int {
+	size := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			size += len(name) + len(value) + 64
+		}
+	}
+	return size
+}
+
+func (t *ticket) read(r *http.Request, most int) ([]byte, error) {
+	if r.ContentLength == 0 {
+		return nil, nil
+	}
+	t.controller.SetReadDeadline(time.Now().Add(transferTime))
+	if err := t.ended(); err != nil {
+		return nil, err // the deadline that ended it may just have been replaced
+	}
+	// A declared length is believed only while there is room to spare, so that
+	// declaring much and sending nothing can never fill a budget.
+	memory := t.allowance.Memory
+	body, err := readAll(r.Body, r.ContentLength, most, memory.Used() < memory.size/4, t.grow)
+	if r.ProtoMajor == 1 && err == nil {
+		t.controller.SetReadDeadline(time.Time{}) // or it would end the request too
+	}
+	return body, err
+}
+
+func (t *ticket) take(bytes int) error {
+	if wait := t.allowance.Rate.Take(t.caller, bytes); wait > 0 {
+		return t.end(Overloaded("the rate for "+t.allowance.Name, wait))
+	}
+	return nil
+}
+
+// spend adds to one of the ticket's counts of bytes.
+func (t *ticket) spend(count *int, bytes int) {
+	if t.allowance.Rate == nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	before := max(t.deposit, t.reserved, t.sent)
+	*count += bytes
+	t.allowance.Rate.Spend(t.caller, max(t.deposit, t.reserved, t.sent)-before)
+}
+
+func (t *ticket) grow(bytes int) error {
+	if t.hold.Grow(bytes) {
+		return nil
+	}
+	t.evict()
+	return t.ended()
+}
+
+func (t *ticket) evict() { t.end(Overloaded("the memory for "+t.allowance.Name, 0)) }
+
+// end wakes the handler from whatever it waits for. It returns the first reason that it was given.
+func (t *ticket) end(refusal error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.refusal != nil || t.closed { // once closed, the writer is not ours to touch
+		return t.refusal
+	}
+	t.refusal = refusal
+	t.cancel()
+	past := time.Unix(1, 0)
+	t.controller.SetReadDeadline(past)
+	if t.replying {
+		t.controller.SetWriteDeadline(past)
+	}
+	return refusal
+}
+
+func (t *ticket) ended() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.refusal
+}
+
+func (t *ticket) close() {
+	t.mu.Lock()
+	t.closed = true
+	unused := t.refusal == nil || t.reserved+t.sent == 0
+	t.mu.Unlock()
+	t.cancel()
+	t.hold.Release()
+	if unused {
+		t.spend(&t.deposit, -t.deposit)
+	}
+}
+
+// beginReply gives the reply its deadline, unless the request has been ended.
+func (t *ticket) beginReply() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.refusal == nil && (!t.replying || t.flushed) {
+		t.replying, t.flushed = true, false
+		t.controller.SetWriteDeadline(time.Now().Add(transferTime))
+	}
+	return t.refusal
+}
+
+// begin sends the status, if it has not been sent.
+func (t *ticket) begin() error {
+	if t.replying && !t.flushed {
+		return t.ended()
+	}
+	err := t.beginReply()
+	if err == nil && t.status != 0 {
+		t.ResponseWriter.WriteHeader(t.status)
+		t.status = 0
+	}
+	return err
+}
+
+func (t *ticket) WriteHeader(status int) { t.status = status }
+
+func (t *ticket) Write(data []byte) (int, error) {
+	if t.flushed { // a stream is charged like a new request for each message
+		if err := t.take(0); err != nil {
+			return 0, err
+		}
+	}
+	t.spend(&t.sent, len(data))
+	// A short write goes into a buffer that PerRequest has paid for.
+	if len(data) > PerRequest/4 {
+		if err := t.grow(len(data)); err != nil {
+			return 0, err
+		}
+		defer t.hold.Shrink(len(data))
+	}
+	if err := t.begin(); err != nil {
+		return 0, err
+	}
+	return t.ResponseWriter.Write(data)
+}
+
+// Flush implements [http.Flusher]. What is written after it has a deadline of its own.
+func (t *ticket) Flush() {
+	if !t.flushed && t.begin() == nil {
+		t.controller.Flush()
+		t.flushed = true
+	}
+}

@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+)
+
+const (
+	// maxWrite has room for a dealing to the largest committee, and for a batch that clashes throughout.
+	maxWrite = rpc.MaxMessageSize
+	// maxQuestion bounds every other request.
+	maxQuestion = 64 << 10
+
+	// connectionsPerKey leaves room for those that a node has lost without closing them.
+	connectionsPerKey = 32
+)
+
+// A role is what a replica knows a key to be.
+type role int
+
+const (
+	stranger role = iota
+	// A worker is an operator, or a gateway that only polls name. Anybody can pay to be one.
+	worker
+	gateway // of the network
+	peer
+)
+
+// limits is what each kind of caller may use of a replica. docs/limits.md explains the sizes.
+type limits struct {
+	roles atomic.Pointer[map[string]role]
+	queue *limit.Queue
+
+	strangers, relayed, workers, gateways *limit.Allowance
+	// signsOfLife is for the two calls whose absence is taken for death.
+	signsOfLife *limit.Allowance
+	connections map[role]*limit.Budget
+}
+
+func newLimits() *limits {
+	const mib = 1 << 20
+	queue := limit.NewQueue()
+	l := &limits{
+		queue:     queue,
+		strangers: &limit.Allowance{Name: "strangers at this replica", Memory: limit.NewBudget(128*mib, 128*mib), Rate: limit.NewRate(64*mib, 64*mib), Queue: queue},
+		// A gateway shares out the rate of what it relays, since only it knows for whom.
+		relayed:     &limit.Allowance{Name: "calls that gateways relay", Memory: limit.NewBudget(256*mib, 256*mib), Queue: queue},
+		workers:     &limit.Allowance{Name: "operators and polls' own gateways", Memory: limit.NewBudget(384*mib, 64*mib), Rate: limit.NewRate(1024*mib, 16*mib), Queue: queue},
+		gateways:    &limit.Allowance{Name: "the network's gateways", Memory: limit.NewBudget(128*mib, 128*mib), Queue: queue},
+		signsOfLife: &limit.Allowance{Name: "holds and status", Memory: limit.NewBudget(64*mib, 8*mib), Rate: limit.NewRate(1024*mib, 16*mib)},
+		connections: map[role]*limit.Budget{
+			stranger: limit.NewBudget(4096, 4096),
+			worker:   limit.NewBudget(16384, connectionsPerKey),
+			gateway:  limit.NewBudget(1024, connectionsPerKey),
+			peer:     limit.NewBudget(512, connectionsPerKey),
+		},
+	}
+	limit.FitDescriptors(l.connections[stranger], l.connections[worker], l.connections[gateway], l.connections[peer])
+	return l
+}
+
+// sum adds up a figure over all the allowances.
+func (l *limits) sum(figure func(*limit.Allowance) uint64) (total uint64) {
+	for _, a := range []*limit.Allowance{l.strangers, l.relayed, l.workers, l.gateways, l.signsOfLife} {
+		total += figure(a)
+	}
+	return total
+}
+
+func (l *limits) refused() uint64 { return l.sum((*limit.Allowance).Refused) }
+
+func (l *limits) used() uint64 {
+	return l.sum(func(a *limit.Allowance) uint64 { return uint64(a.Memory.Used()) })
+}
+
+// learnRoles copies from the state who is who, so that no request waits for its lock.
+// Until it is next called, a new operator or gateway is a stranger.
+func (n *node) learnRoles() {
+	roles := map[string]role{}
+	for _, operator := range n.state.Operators() {
+		roles[string(operator.Identity)] = worker
+	}
+	for _, job := range n.openJobs() {
+		for _, named := range job.Requested.GetGateways() {
+			roles[string(named.Key)] = worker
+		}
+	}
+	// One that has been dropped is still known for its open polls.
+	for _, named := range n.state.Settings().Gateways {
+		roles[string(named.Key)] = gateway
+	}
+	for _, member := range n.genesis.Replicas {
+		roles[string(member.Key)] = peer
+	}
+	n.limits.roles.Store(&roles)
+}
+
+// identify returns who is to be charged for a request, and keeps a known caller's connection.
+func (l *limits) identify(r *http.Request) (*limit.Allowance, limit.Caller, role) {
+	key := transport.PeerKey(r.TLS)
+	role := (*l.roles.Load())[string(key)]
+	if role == stranger {
+		return l.strangers, limit.Remote(r.RemoteAddr), stranger
+	}
+	caller := limit.Key(key)
+	limit.ConnOf(r.Context()).Keep(l.connections[role], caller)
+	switch relays := transport.Relays(r); {
+	case relays && role == gateway:
+		return l.relayed, caller, stranger
+	case relays:
+		return l.strangers, caller, stranger
+	case role == gateway:
+		return l.gateways, caller, role
+	}
+	return l.workers, caller, role
+}
+
+func (n *node) handler() http.Handler {
+	_, service := apiconnect.NewLedgerServiceHandler(n, rpc.HandlerOptions())
+	question := limit.Route{MaxBody: maxQuestion, Serve: limit.Decoded(service)}
+	routes := map[string]limit.Route{
+		apiconnect.LedgerServiceSubmitProcedure:      {MaxBody: maxWrite, Serve: question.Serve},
+		apiconnect.LedgerServiceSubmitBatchProcedure: {MaxBody: maxWrite, Serve: question.Serve},
+		apiconnect.LedgerServiceKeepHoldsProcedure:   {MaxBody: maxQuestion, Serve: limit.Decoded(withCaller(service))},
+	}
+	for _, path := range rpc.BulkyProcedures {
+		routes[path] = limit.Route{MaxBody: maxQuestion, Deposit: limit.Bulky, Serve: question.Serve}
+	}
+	peers := http.NewServeMux()
+	peers.Handle(replica.PeerPath, n.replica.Handler())
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		allowance, caller, role := n.limits.identify(r)
+		route, listed := routes[r.URL.Path]
+		if !listed {
+			route = question
+		}
+		switch {
+		case role == peer && !rpc.IsProcedure(r.URL.Path):
+			peers.ServeHTTP(w, r)
+			return
+		case !rpc.IsProcedure(r.URL.Path):
+			route = limit.Route{MaxBody: maxQuestion, Serve: limit.Bodiless(peers)} // which refuses it
+		case role != stranger && n.isSignOfLife(r):
+			allowance = n.limits.signsOfLife
+		}
+		if err := n.refuseBulk(r); err != nil {
+			limit.Refuse(w, r, caller, err)
+			return
+		}
+		allowance.Serve(w, r, caller, route)
+	})
+}
+
+// isSignOfLife reports whether a call must wait behind nothing. A gateway's silence ends
+// its holds, and clients take a slow GetStatus for a dead replica. With no leader that
+// one may wait: a fast "no leader" only brings a retry.
+func (n *node) isSignOfLife(r *http.Request) bool {
+	isStatus := r.URL.Path == apiconnect.LedgerServiceGetStatusProcedure
+	return r.URL.Path == apiconnect.LedgerServiceKeepHoldsProcedure || (isStatus && n.replica.Status().Leader >= 0)
+}
