@@ -34,7 +34,7 @@ func trialCommands() []*cobra.Command {
 	whale := scaleCommand("whale", "Pause an operator that is on 40 or more committees", workloads.Whale,
 		func(w *workload.Workload) *trial.Trial { return trial.Whale(w, committees) })
 	whale.Flags().IntVar(&committees, "committees", 40, "how many committees the operator must be on")
-	commands := []*cobra.Command{whale, scaleCommand("rush", "Start 300 polls in one second and close them in one second", workloads.Rush, trial.Rush), replicaCommand(), upgradeCommand()}
+	commands := []*cobra.Command{whale, scaleCommand("rush", "Start 300 polls in one second and close them in one second", workloads.Rush, trial.Rush), replicaCommand(), upgradeCommand(), siegeCommand()}
 
 	for _, s := range staged {
 		var r runner

@@ -35,8 +35,9 @@ func TestTrials(t *testing.T) {
 	start("rush", nil, "rush", "testdata/rush.json")
 	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")
 	group.Wait()
-	// These go alone. The flood takes all the cores that there are, and the soak's
+	// These go alone. The flood and the siege take all the cores that there are, and the soak's
 	// many timed faults would come late while other networks were starting.
 	try("flood", nil, "flood", "--profile", "toy")
+	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false")
 	try("soak", nil, "soak", "--length", "15s", "--polls", "12", "--operators", "20", "--seed", "1")
 }

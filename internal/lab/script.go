@@ -14,6 +14,8 @@ import (
 // A Script does to a run on one machine what a workload cannot say. The relay
 // reads every write that the operators make for a job.
 type Script struct {
+	// Direct leaves the relay out, so that the replicas see the operators' own keys.
+	Direct bool
 	// Holds are in force from before the first request. Jobs are numbered from 1.
 	Holds []relay.Hold
 	// Play starts a moment before time zero. The network is examined only once it has returned,
@@ -40,7 +42,7 @@ func (p *player) cast() func(context.Context, []byte) (*api.Receipt, error) {
 }
 
 func (p *player) prepareScript() error {
-	if p.Script == nil {
+	if p.Script == nil || p.Script.Direct {
 		return nil
 	}
 	for _, operator := range p.network.Operators {

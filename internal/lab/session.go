@@ -121,7 +121,9 @@ func (s *session) roundTrip() time.Duration {
 
 func (s *session) relaysEverything() bool { return s.plan.Cuts() || s.roundTrip() > 0 }
 
-func (s *session) holdsWrites() bool { return s.plan.TargetsCombiners() || s.Script != nil }
+func (s *session) holdsWrites() bool {
+	return s.plan.TargetsCombiners() || (s.Script != nil && !s.Script.Direct)
+}
 
 // proxy returns nil for those who need not go through the relay. To hold back a
 // combiner, only operators need.

@@ -169,14 +169,11 @@ func (r *Report) timeKeys() {
 
 func (r *Report) countBallots() {
 	r.Ballots = Ballots{Refused: map[string]int{}, Sent: map[string]int{}}
-	var waits, lags []float64
+	var lags []float64
 	for _, p := range r.judgement.Polls {
 		r.Ballots.Acknowledged += len(p.Acknowledged)
 		r.Ballots.Lost += p.Lost
 		r.Ballots.LostOwed += p.LostOwed
-		for _, wait := range p.ReceiptWaits {
-			waits = append(waits, wait.Seconds)
-		}
 		for _, cast := range p.Casts {
 			r.Ballots.Sent[string(cast.Kind)]++
 			lags = append(lags, cast.Sent-cast.Scheduled)
@@ -189,7 +186,7 @@ func (r *Report) countBallots() {
 		r.Ballots.Batches += counted.Batches
 		r.Ballots.CountedAfterClose += counted.AfterClose
 	}
-	r.Ballots.Valid, r.ReceiptWait, r.SendLag = r.Ballots.Sent[string(plan.Valid)], waitOf(waits), waitOf(lags)
+	r.Ballots.Valid, r.ReceiptWait, r.SendLag = r.Ballots.Sent[string(plan.Valid)], ReceiptWait(r.judgement), waitOf(lags)
 }
 
 func (r *Report) countFaults() {
@@ -219,4 +216,15 @@ func (r *Report) countAudits() {
 		r.Audits.Seconds = max(r.Audits.Seconds, round(audit.To-from))
 		r.Audits.Longest = max(r.Audits.Longest, round(audit.To-audit.From))
 	}
+}
+
+// ReceiptWait summarizes how long the voters of all polls waited.
+func ReceiptWait(j *check.Judgement) Wait {
+	var seconds []float64
+	for _, p := range j.Polls {
+		for _, wait := range p.ReceiptWaits {
+			seconds = append(seconds, wait.Seconds)
+		}
+	}
+	return waitOf(seconds)
 }

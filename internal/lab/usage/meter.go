@@ -74,7 +74,7 @@ func (m *Meter) Sample() history.Sample {
 	largest := map[string]*Process{}
 	for _, p := range m.processes {
 		sample.CPU[p.Kind] += (p.cpu() - p.cpuBefore).Seconds()
-		if size := residentSize(p.Pid()); size > sample.RSS[p.Kind] {
+		if size := ResidentSize(p.Pid()); size > sample.RSS[p.Kind] {
 			sample.RSS[p.Kind], largest[p.Kind] = size, p
 		}
 	}

@@ -49,7 +49,8 @@ func (t traffic) plus(u traffic) traffic {
 	return traffic{t.read + u.read, t.written + u.written, t.disk + u.disk}
 }
 
-func residentSize(pid int) uint64 {
+// ResidentSize returns the memory of a process in bytes, or zero if it has gone.
+func ResidentSize(pid int) uint64 {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
 	fields := strings.Fields(string(text))
 	if len(fields) < 2 {

@@ -1,0 +1,162 @@
+// Package siege is the trial of a network's limits: strangers at many addresses, one
+// registered operator and one funded requester use up all that they can, beside honest polls.
+//
+// The attackers keep to a pace, so that they meet the nodes' limits and not the machine's.
+package siege
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/trial"
+	"github.com/quorumglass/quorumglass/internal/lab/usage"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// documented is each kind of node's memory in docs/limits.md. That of a gateway is
+// without its line, which honest voters do not fill here.
+var documented = map[devnet.Kind]uint64{devnet.Ledger: 2 << 30, devnet.Gateway: 2 << 30, devnet.Operator: 1 << 30}
+
+// Options are a siege's size.
+type Options struct {
+	Profile string
+	Length  time.Duration
+	// Addresses is how many the strangers have, up to 256.
+	Addresses int
+	// Idle is how many idle connections each address holds at a replica's port.
+	Idle int
+}
+
+// Calm returns the honest polls alone, to compare with.
+func Calm(options Options) *trial.Trial {
+	t := polls(options)
+	t.Script.Play = func(_ context.Context, scene *lab.Scene) error {
+		scene.Begin(workload.Kill, trial.Operators(scene, 1, 1)...)
+		return nil
+	}
+	return t
+}
+
+// polls has one open throughout, and others that begin and end all through the siege.
+func polls(options Options) *trial.Trial {
+	seconds := options.Length.Seconds()
+	long, short := trial.Polls(1, int(15*seconds), seconds), trial.Polls(int(seconds/15)+1, int(1.5*seconds), seconds)
+	short.Requested, short.Closes = workload.Range{seconds / 10, seconds / 4}, workload.Range{seconds * 0.75, seconds}
+	long.Arrival, short.Arrival = workload.Even, workload.Surge
+	t := trial.New("siege", options.Profile, long, short)
+	t.Workload.Network.Operators++ // the first turns attacker
+	t.Script.Direct = true
+	t.Review = func(j *check.Judgement) {
+		complete, lost, voters := 0, 0, 0
+		for _, p := range j.Polls {
+			if p.Complete() {
+				complete++
+			}
+			lost, voters = lost+p.LostOwed, voters+p.Voters
+		}
+		t.Expect(complete == len(j.Polls), "every honest poll completes", "%d of %d", complete, len(j.Polls))
+		t.Expect(lost == 0, "no owed ballot is lost", "%d of %d", lost, voters)
+	}
+	return t
+}
+
+// New returns the honest polls under siege.
+func New(options Options) *trial.Trial {
+	t := polls(options)
+	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
+		scene.Begin(workload.Kill, trial.Operators(scene, 1, 1)...)
+		operator, err := keyfile.Read(filepath.Join(scene.Network.Operators[0].KeysDir, "identity.key"))
+		if err != nil {
+			return err
+		}
+		s := &siege{Options: options, Trial: t, scene: scene, operator: operator, tallies: map[string]*tally{}}
+		return s.play(ctx)
+	}
+	return t
+}
+
+type siege struct {
+	Options
+	*trial.Trial
+	scene     *lab.Scene
+	operator  ed25519.PrivateKey
+	attackers sync.WaitGroup
+
+	mu      sync.Mutex
+	tallies map[string]*tally // by attack
+}
+
+// A tally is how an attack has fared.
+type tally struct{ made, stopped int }
+
+func (s *siege) count(attack string, made, stopped int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.tallies[attack] == nil {
+		s.tallies[attack] = new(tally)
+	}
+	s.tallies[attack].made += made
+	s.tallies[attack].stopped += stopped
+}
+
+func (s *siege) play(ctx context.Context) error {
+	job, err := trial.Reach(ctx, s.scene, 0, api.Stage_STAGE_VOTING)
+	if err != nil {
+		return err
+	}
+	atLedger, atGateway, err := s.requests(ctx, job)
+	if err != nil {
+		return err
+	}
+	ctx, lift := context.WithCancel(ctx)
+	defer lift()
+	for i := range s.Addresses {
+		s.stranger(ctx, net.IPv4(127, 77, byte(i/250), byte(1+i%250)), atLedger, atGateway)
+	}
+	s.insider(ctx, atLedger)
+	s.attackers.Go(func() { s.watchMemory(ctx, lift) })
+
+	for poll := range s.scene.Plan.Polls {
+		s.scene.Tracker.Await(ctx, poll, api.Stage_STAGE_COMPLETE) // the review says what came of it
+	}
+	lift()
+	s.attackers.Wait()
+	stopped := 0
+	for _, attack := range slices.Sorted(maps.Keys(s.tallies)) {
+		t := s.tallies[attack]
+		stopped += t.stopped
+		s.Expect(t.made > 0, attack, "%d made, and %d refused or cut off", t.made, t.stopped)
+	}
+	s.Expect(stopped > 0, "the attacks reach the limits", "%d were stopped", stopped)
+	return nil
+}
+
+// watchMemory lifts the siege if a node passes its memory, before the machine runs out.
+func (s *siege) watchMemory(ctx context.Context, lift func()) {
+	peaks := map[devnet.Kind]uint64{}
+	for sleep.For(ctx, 100*time.Millisecond) == nil {
+		for _, node := range s.scene.Network.Nodes() {
+			peaks[node.Kind] = max(peaks[node.Kind], usage.ResidentSize(node.Pid()))
+			if peaks[node.Kind] > documented[node.Kind] {
+				lift()
+			}
+		}
+	}
+	for _, kind := range slices.Sorted(maps.Keys(documented)) {
+		what := fmt.Sprintf("no %s passes its documented memory", kind)
+		s.Expect(peaks[kind] > 0 && peaks[kind] <= documented[kind], what, "%d of %d MiB", peaks[kind]>>20, documented[kind]>>20)
+	}
+}
