@@ -14,7 +14,7 @@ import (
 // returns what it prints.
 func (s *site) shell(dir, begins, more string, replacements ...string) string {
 	s.t.Helper()
-	command := find(`(?m)^(?:sudo -u quorumglass )?(`+begins+`(?:.*\\\n)*.*)`, read("../docs/runbook.md"))
+	command := find(`(?m)^(?:sudo -u quorumglass-\w+ )?(`+begins+`(?:.*\\\n)*.*)`, read("../docs/runbook.md"))
 	cmd := exec.Command("sh", "-ec", strings.NewReplacer(replacements...).Replace(command)+" "+more)
 	cmd.Dir, cmd.Env = dir, []string{"PATH=" + filepath.Dir(s.binary) + ":" + os.Getenv("PATH"), "SSL_CERT_FILE=" + filepath.Join(s.dir, "fullchain.pem")}
 	output, err := cmd.CombinedOutput()
@@ -79,7 +79,7 @@ func (m *machine) join(number int) string {
 		m.run("key", "new", keeper)
 	}
 	return m.shell(m.root, "quorumglass found join", "",
-		"--number 3", fmt.Sprint("--number ", number), "KEEPER_KEY", m.run("key", "show", keeper), "/var/lib/quorumglass", m.root)
+		"--number 3", fmt.Sprint("--number ", number), "KEEPER_KEY", m.run("key", "show", keeper), "/var/lib/quorumglass-ledger", m.root)
 }
 
 // send puts files in every keeper's folder.

@@ -121,7 +121,7 @@ func (s *site) certify() {
 func (s *site) prepare(kind string, settings ...string) *machine {
 	s.prepared++
 	m := &machine{site: s, kind: kind, host: fmt.Sprint(s.subnet, s.prepared), root: s.t.TempDir()}
-	config := find("(?s)`/etc/quorumglass/"+kind+"\\.conf`[^`]*(?:`quorumglass`[^`]*)?```ini\n(.*?)```", read("../docs/runbook.md"))
+	config := find("(?s)`/etc/quorumglass/"+kind+"\\.conf`[^`]*(?:`quorumglass-gateway`[^`]*)?```ini\n(.*?)```", read("../docs/runbook.md"))
 	write(m.path(kind+".conf"), m.adapt(config+strings.Join(settings, "\n")))
 	s.t.Cleanup(func() {
 		m.kill()
@@ -139,7 +139,7 @@ func (m *machine) adapt(text string) string {
 		"/etc/quorumglass/genesis.json", filepath.Join(m.dir, "founding/genesis.json"),
 		"/etc/quorumglass/"+m.kind+".conf", m.path(m.kind+".conf"),
 		"/etc/quorumglass", m.dir,
-		"/var/lib/quorumglass", m.root,
+		"/var/lib/quorumglass-"+m.kind, m.root,
 		"= :443", "= "+m.host+":8443",
 		"= :", "= "+m.host+":",
 		"127.0.0.1", m.host,
