@@ -9,9 +9,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 // A leader with busyQueue requests waiting for a processor asks gateways to use the
@@ -23,7 +23,7 @@ func (n *node) SubmitBatch(ctx context.Context, request *api.SubmitBatchRequest)
 	defer func() { n.metrics.observe("batch", began, err) }()
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	busy := n.limits.queue.Waiting()+n.pool.Waiting(workpool.Small) >= busyQueue && n.leads()
+	busy := n.limits.queue.Waiting()+n.pool.Waiting(sched.Small) >= busyQueue && n.leads()
 
 	if len(request.Certificate.GetEntries()) == 0 {
 		return nil, api.Refuse(api.Reason_REASON_BAD_CERTIFICATE, "the certificate names no ballot")

@@ -35,12 +35,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/authority"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
 	"github.com/quorumglass/quorumglass/internal/sys/lag"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 // HeapCeiling is the heap that a replica's process should keep to while it can.
@@ -97,7 +97,7 @@ type node struct {
 	replica  *replica.Replica
 	state    *state.State
 	limits   *limits
-	pool     *workpool.Pool
+	pool     *sched.Scheduler
 	verifier *verify.Verifier
 	checker  *authority.Checker
 	presence *presence.Tracker
@@ -185,7 +185,7 @@ func open(life context.Context, cfg Config) (*node, error) {
 		life:       life,
 		checker:    checker,
 		limits:     newLimits(),
-		pool:       workpool.New(runtime.GOMAXPROCS(0)),
+		pool:       sched.NewSparing(runtime.GOMAXPROCS(0)),
 		presence:   presence.NewTracker(),
 		smallBlobs: cache.New[replica.Hash, []byte](smallBlobBudget),
 		jobProofs:  cache.New[uint64, *api.LogProof](jobProofBudget),

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 const metricPrefix = "quorumglass_ledger_"
@@ -112,8 +112,8 @@ func (n *node) collectors() []prometheus.Collector {
 		gauge("blob_cache_bytes", "Memory that holds the small blobs that were lately read.", n.smallBlobs.Bytes),
 		gauge("log_cache_bytes", "Memory that holds the newest entries of the replicated log.", func() uint64 { return status().LogCacheBytes }),
 		gauge("database_cache_bytes", "Memory that holds the database's cache and memtables.", n.state.DatabaseMemory),
-		gauge("shares_waiting", "Shares and other urgent work waiting for a processor.", func() int { return n.pool.Waiting(workpool.Urgent) }),
-		gauge("dealings_waiting", "Dealings waiting for a processor.", func() int { return n.pool.Waiting(workpool.Bulk) }),
+		gauge("shares_waiting", "Shares and other urgent work waiting for a processor.", func() int { return n.pool.Waiting(sched.Urgent) }),
+		gauge("dealings_waiting", "Dealings waiting for a processor.", func() int { return n.pool.Waiting(sched.Bulk) }),
 	}
 }
 

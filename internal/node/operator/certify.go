@@ -56,7 +56,7 @@ func (c *certifier) certify(ctx context.Context, job uint64, gateway int, ballot
 	buffer := pieceBuffers.Get().(*[]byte)
 	defer pieceBuffers.Put(buffer)
 	var batch ballot.Batch
-	err = c.cpu.Do(ctx, sched.Ballots, deadline, c.metrics.timed("batch", func() (err error) {
+	err = c.cpu.DoBy(ctx, sched.Bulk, deadline, c.metrics.timed("batch", func() (err error) {
 		batch, _, err = box.poll.NewBatch(verified)
 		if err == nil {
 			params := box.poll.Job.Params()
@@ -99,7 +99,7 @@ func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Ti
 	verdicts := make([]ballot.Verdict, len(ballots))
 	for from := 0; from < len(ballots); from += ballotsPerTask {
 		to := min(from+ballotsPerTask, len(ballots))
-		err := c.cpu.Do(ctx, sched.Ballots, deadline, c.metrics.timed("verify", func() error {
+		err := c.cpu.DoBy(ctx, sched.Bulk, deadline, c.metrics.timed("verify", func() error {
 			box.verify(verdicts[from:to], serials[from:to], ballots[from:to])
 			return nil
 		}))

@@ -109,11 +109,11 @@ func (w *worker) work(ctx context.Context, task seat.Action) (err error) {
 
 // compute runs work in its turn, by the stage's deadline, and times it.
 func (w *worker) compute(ctx context.Context, task seat.Action, name string, work func() error) error {
-	class := sched.Committee
+	class := sched.Urgent
 	if task.Stage == api.Stage_STAGE_VOTING {
 		class = sched.Background
 	}
-	return w.cpu.Do(ctx, class, task.Deadline, w.metrics.timed(name, work))
+	return w.cpu.DoBy(ctx, class, task.Deadline, w.metrics.timed(name, work))
 }
 
 func (w *worker) deal(ctx context.Context, task seat.Action) error {

@@ -1,5 +1,5 @@
-// Package sched shares an operator's processors among its jobs, and keeps
-// the process small while there is nothing to do.
+// Package sched shares a node's processors among its jobs, and keeps
+// an operator's process small while there is nothing to do.
 package sched
 
 import (
@@ -13,42 +13,68 @@ import (
 type Class int
 
 const (
-	// Committee work, a dealing or a share, goes first. Anyone can send ballots
-	// for free, and must not be able to starve it.
-	Committee Class = iota
-	// Ballots are batches to be verified.
-	Ballots
+	// Small work takes a fraction of a millisecond, like checking a certificate.
+	Small Class = iota
+	// Urgent work is what a poll's deadline is waiting for.
+	Urgent
+	// Bulk work comes in bursts that last for seconds, and must not starve the rest.
+	Bulk
 	// Background work has nobody waiting for it.
 	Background
+	classes
 )
 
 // A Scheduler runs a bounded number of tasks at once: the most urgent class
 // first, and within a class the earliest deadline. Its queue is as long as the
 // number of its callers, which they must bound.
 type Scheduler struct {
-	slots  int
+	// A class starts work only while fewer than its slots are running in all.
+	slots  [classes]int
 	demand func(tasks int)
 
 	mu       sync.Mutex
 	running  int
 	waiting  queue
+	counts   [classes]int // of those waiting
 	arrivals uint64
 }
 
 // New returns a scheduler of so many slots. It reports every change in the
 // number of tasks, running and waiting, to demand, one call at a time.
 func New(slots int, demand func(tasks int)) *Scheduler {
-	return &Scheduler{slots: slots, demand: demand}
+	return &Scheduler{slots: [classes]int{slots, slots, slots, slots}, demand: demand}
+}
+
+// NewSparing returns a scheduler for a process that has more to do than its tasks.
+// Bulk work leaves a quarter of the processors free. Small work has slots of its own,
+// so it never waits for work of another class to end.
+func NewSparing(processors int) *Scheduler {
+	bulk := max(1, processors*3/4)
+	slots := [classes]int{Small: processors + max(1, processors/4), Urgent: processors, Bulk: bulk, Background: bulk}
+	return &Scheduler{slots: slots, demand: func(int) {}}
+}
+
+// Waiting counts the tasks of a class that have no slot yet.
+func (s *Scheduler) Waiting(class Class) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts[class]
 }
 
 // Do waits for a slot and calls work, which must compute and never wait. If ctx
 // ends first, the work is dropped.
-func (s *Scheduler) Do(ctx context.Context, class Class, deadline time.Time, work func() error) error {
+func (s *Scheduler) Do(ctx context.Context, class Class, work func() error) error {
+	return s.DoBy(ctx, class, time.Time{}, work)
+}
+
+// DoBy is Do for work that has a deadline.
+func (s *Scheduler) DoBy(ctx context.Context, class Class, deadline time.Time, work func() error) error {
 	t := &task{class: class, deadline: deadline, start: make(chan struct{})}
 	s.mu.Lock()
 	s.arrivals++
 	t.arrival = s.arrivals
 	heap.Push(&s.waiting, t)
+	s.counts[class]++
 	s.dispatch()
 	s.mu.Unlock()
 	defer s.leave(t)
@@ -70,15 +96,18 @@ func (s *Scheduler) leave(t *task) {
 		s.running--
 	} else {
 		heap.Remove(&s.waiting, t.index)
+		s.counts[t.class]--
 	}
 	s.dispatch()
 }
 
 func (s *Scheduler) dispatch() {
 	s.demand(s.running + len(s.waiting))
-	for s.running < s.slots && len(s.waiting) > 0 {
+	for len(s.waiting) > 0 && s.running < s.slots[s.waiting[0].class] {
+		t := heap.Pop(&s.waiting).(*task)
 		s.running++
-		close(heap.Pop(&s.waiting).(*task).start)
+		s.counts[t.class]--
+		close(t.start)
 	}
 }
 

@@ -16,13 +16,13 @@ func TestOrderAndDropping(t *testing.T) {
 		var demand int
 		s := New(1, func(tasks int) { demand = tasks })
 		busy := make(chan struct{})
-		go s.Do(t.Context(), Background, time.Time{}, func() error { <-busy; return nil })
+		go s.DoBy(t.Context(), Background, time.Time{}, func() error { <-busy; return nil })
 		synctest.Wait()
 
 		var ran []string
 		queue := func(ctx context.Context, name string, class Class, in time.Duration) {
 			go func() {
-				err := s.Do(ctx, class, time.Now().Add(in), func() error { ran = append(ran, name); return nil })
+				err := s.DoBy(ctx, class, time.Now().Add(in), func() error { ran = append(ran, name); return nil })
 				if !errors.Is(err, ctx.Err()) {
 					t.Errorf("%s: got %v, want %v", name, err, ctx.Err())
 				}
@@ -31,11 +31,11 @@ func TestOrderAndDropping(t *testing.T) {
 		}
 		unwanted, drop := context.WithCancel(t.Context())
 		queue(t.Context(), "prepare", Background, 0)
-		queue(t.Context(), "first batch", Ballots, time.Second)
-		queue(t.Context(), "second batch", Ballots, time.Second)
-		queue(t.Context(), "late dealing", Committee, time.Hour)
-		queue(unwanted, "unwanted share", Committee, time.Second)
-		queue(t.Context(), "share", Committee, time.Minute)
+		queue(t.Context(), "first batch", Bulk, time.Second)
+		queue(t.Context(), "second batch", Bulk, time.Second)
+		queue(t.Context(), "late dealing", Urgent, time.Hour)
+		queue(unwanted, "unwanted share", Urgent, time.Second)
+		queue(t.Context(), "share", Urgent, time.Minute)
 		drop()
 		if synctest.Wait(); demand != 6 {
 			t.Errorf("demand is %d with one task running and five waiting", demand)
@@ -57,7 +57,7 @@ func TestSlotsAreNeitherExceededNorLost(t *testing.T) {
 		callers.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i%50)*20*time.Microsecond)
 			defer cancel()
-			s.Do(ctx, Class(i%3), time.Now(), func() error {
+			s.DoBy(ctx, Class(i%3), time.Now(), func() error {
 				if running.Add(1) > slots {
 					t.Error("more tasks than slots are running")
 				}

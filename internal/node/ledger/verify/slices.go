@@ -7,7 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 // summed is what follows from a job's t dealings. It is derived here, and not in
@@ -105,11 +105,11 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 }
 
 // readingClass keeps those who read old jobs from delaying open ones.
-func readingClass(job *api.Job) workpool.Class {
+func readingClass(job *api.Job) sched.Class {
 	if job.Stage.Final() {
-		return workpool.Bulk
+		return sched.Bulk
 	}
-	return workpool.Urgent
+	return sched.Urgent
 }
 
 func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/node/ledger/workpool"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/cache"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 // The caches hold the 300 jobs of a rush with committees of 20. Beyond that they
@@ -40,7 +40,7 @@ type BlobReader func(ctx context.Context, hash [32]byte) ([]byte, error)
 // A Verifier is safe for concurrent use. The job records given to it must be the ledger's own.
 type Verifier struct {
 	network records.Network
-	pool    *workpool.Pool
+	pool    *sched.Scheduler
 	blob    BlobReader
 
 	contexts *cache.Cache[uint64, *bfv.Job]
@@ -56,7 +56,7 @@ type seat struct {
 }
 
 // New returns a verifier with empty caches.
-func New(network records.Network, pool *workpool.Pool, blob BlobReader) *Verifier {
+func New(network records.Network, pool *sched.Scheduler, blob BlobReader) *Verifier {
 	return &Verifier{
 		network:  network,
 		pool:     pool,
@@ -116,7 +116,7 @@ func (v *Verifier) Certificate(ctx context.Context, job *api.Job, certificate *a
 		return nil, err
 	}
 	var clean *api.Certificate
-	err = v.pool.Do(ctx, workpool.Small, func() error {
+	err = v.pool.Do(ctx, sched.Small, func() error {
 		batch, err := records.VerifyCertificate(jobContext, job, certificate)
 		if err != nil {
 			return err
@@ -133,7 +133,7 @@ func (v *Verifier) Certificate(ctx context.Context, job *api.Job, certificate *a
 // A Proof is a dealing, an anchor or a share that is ready to be checked.
 type Proof struct {
 	// Class is how urgent the check is.
-	Class workpool.Class
+	Class sched.Class
 	// Check takes milliseconds of one processor, and waits for nothing.
 	Check func() error
 	// KeyPart and SlicesHash are what the ledger's state takes from a dealing.
@@ -156,7 +156,7 @@ func (v *Verifier) Dealing(ctx context.Context, job *api.Job, member int, dealin
 	keys, err := v.committeeKeys(ctx, job)
 	check := func() error { return records.Refusal(jobContext.VerifyDealing(member, keys, dealing)) }
 	slicesHash := sha256.Sum256(records.SliceHashes(parts.Slices))
-	return Proof{Class: workpool.Bulk, Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
+	return Proof{Class: sched.Bulk, Check: check, KeyPart: parts.KeyPart, SlicesHash: slicesHash[:]}, err
 }
 
 // Anchor gathers what it takes to check a member's anchor.
@@ -173,7 +173,7 @@ func (v *Verifier) Anchor(ctx context.Context, job *api.Job, member int, anchor 
 		_, err := verifier.VerifyAnchor(anchor)
 		return records.Refusal(err)
 	}
-	return Proof{Class: workpool.Bulk, Check: check}, err
+	return Proof{Class: sched.Bulk, Check: check}, err
 }
 
 // Share gathers what it takes to check a member's share of a closed job's total.
@@ -199,7 +199,7 @@ func (v *Verifier) Share(ctx context.Context, job *api.Job, total []byte, member
 		}
 		return records.Refusal(verifier.Verify(ciphertext, job.GetClosed().GetWithheld(), share))
 	}
-	return Proof{Class: workpool.Urgent, Check: check}, err
+	return Proof{Class: sched.Urgent, Check: check}, err
 }
 
 func tooLarge(what string, size, limit int) error {

@@ -1,4 +1,4 @@
-package workpool
+package sched
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 
 func TestOrderAndLimits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := New(1)
+		pool := NewSparing(1)
 		started, finish := make(chan string, 10), make(chan struct{})
 		submit := func(ctx context.Context, class Class, name string) {
 			go pool.Do(ctx, class, func() error {
