@@ -121,8 +121,13 @@ func (s *siege) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	after := ctx
 	ctx, lift := context.WithCancel(ctx)
 	defer lift()
+	reviewSpending, err := s.spend(ctx)
+	if err != nil {
+		return err
+	}
 	for i := range s.Addresses {
 		s.stranger(ctx, net.IPv4(127, 77, byte(i/250), byte(1+i%250)), atLedger, atGateway)
 	}
@@ -141,7 +146,7 @@ func (s *siege) play(ctx context.Context) error {
 		s.Expect(t.made > 0, attack, "%d made, and %d refused or cut off", t.made, t.stopped)
 	}
 	s.Expect(stopped > 0, "the attacks reach the limits", "%d were stopped", stopped)
-	return nil
+	return reviewSpending(after)
 }
 
 // watchMemory lifts the siege if a node passes its memory, before the machine runs out.
