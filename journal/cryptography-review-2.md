@@ -30,7 +30,8 @@ Making the page strict instead would have left two rules in the network. Test: `
 | The short proof's three rows | *Run*, in exact fractions. The folds give 150.6, 152.7 and 150.5 bits, the sumcheck 147.1, and the columns with grinding 128.03, 128.35 and 128.42. The first row has nothing to spare. 2 is no cube modulo q |
 | Fiat-Shamir | *Read.* Every message is absorbed before the next draw. The statement's chain fixes the rule, slots, key, credential, weight, group and ciphertext. Both λ are drawn, after e |
 | Its zero knowledge | *Read.* Given F, each m1 keeps T + 2 free coefficients for T openings. Each data row keeps one, and there are 66 or more in a column. The masks' stream follows from the statement as well as the seed |
-| Slots | *Run.* A decoder written from the document alone was exact at 154,068 corners of the noise room, with 1 to 5 slots and totals up to q - 1. That tests the formula; the Go was read against it |
+| Slots | *Run.* A decoder written from the document alone was exact at 154,068 corners of the noise room, with 1 to 5 slots and totals up to q - 1. The Go decoder was exact at 1,261,458, with up to 6 slots |
+| Forged ballots | *Run*, on a toy poll with all seven kinds, groups and a weight. Each of 1,124 entries of the witness was set to 2, -2 and 1/2, and 3,000 votes had bits changed at random. Each was proved with its true z and with one patched into trits: 12,744 proofs, and no illegal vote verified. 17 looked like forgeries at first, wrongly: patching a bit that no counter reads had restored the honest ballot |
 | Weights and forms | *Read.* No sum of weights passes 2^57, and no form can wrap. Each kind's forms admit only its answers |
 | C2 left out | *Run.* For all 5,356 coalitions of t - 1, at every t and n up to 12, the honest members' masks have full rank on the coalition's other shares. *Read*: a member with a key of its own choosing learns only its own share |
 | Go against JavaScript | *Run*, with the existing comparison at 12 times its size: 2,500 random toy polls gave the same ballots and outcomes, and 50,000 answers the same verdicts |
@@ -52,4 +53,4 @@ Making the page strict instead would have left two rules in the network. Test: `
 ## Not looked at
 
 The hardness of the lattice problems, and the leak through smudging. The engine of dealings and shares, which the first review covered. The assembly. Timing. The audit's code, and the second verifier.
-Snapshots and the reset, but for their labels. Prices, settings and editions, which were not yet written. No new forger was written for the short proof: its own were run, and reading suggested no other.
+Snapshots and the reset, but for their labels. Prices and editions; of settings, only the keepers' signatures were read. No new forger attacked the short proof's messages, as opposed to its witness: its own were run, and reading suggested no other.
