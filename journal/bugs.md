@@ -136,7 +136,7 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: a voter who was in line, missed the answer and sent again was told `TooLate`. Test: `line.TestAVoterWhoWasInLineIsNeverTooLate`.
 - rules: [polls with a fee of 0](prices.md) could take every place for 90 days, for a coin each. Test: `TestFillingTheNetworkIsUnaffordable`.
 - rules: room on disks, and writes that can be repeated, cost nothing; and a committee could be bought by asking again, at a coin a try. Tests: `TestScenarios/prices.txt`, `TestBookedRoomRaisesTheChargeUntilItIsFree`.
-- rules: an operator that only sent heartbeats [was drawn for ever](setting-aside.md), and the poll's failure blamed nobody. Tests: `standing_test.go`.
+- rules: an operator that only sent heartbeats [was drawn for ever](setting-aside.md), and the poll's failure blamed nobody. Tests: `standing_test.go`, `TestAPollNamesTheMembersThatWereOutOfReach`.
 - ledger: one upgraded replica [stopped the others](editions.md). Tests: `quorumglass-lab upgrade`, `TestOnlyAnEditionThatHasBegunStopsAnOlderBuild`.
 - rules: prices and gateways could never change. Tests: `TestReplacingEveryGateway`, `TestRunbook`.
 - piecestore: damage to a file's last record could pass for a later format, and then the file was never mended. A later format now takes another name. Test: `TestDamageIsNotTakenForALaterVersion`.

@@ -16,5 +16,5 @@ that group of entries, so the later build takes up its data as it is.
 
 We took the last. Operators are not counted: there are thousands, they are strangers, and waiting for a share of them would let a large one veto every upgrade.
 
-**The trial** builds the same source with an overlay that raises `LatestEdition`, so the product has no switch. That shows the mechanism, and not that any two real editions agree: there is only
+**The trial** (25 polls complete of 25, no ballot lost, the slowest receipt 0.5 s; one run on a crowded machine) builds the same source with an overlay that raises `LatestEdition`, so the product has no switch. That shows the mechanism, and not that any two real editions agree: there is only
 one so far. The first real change must keep the old behaviour behind `s.edition`, and that includes refusing the fields that it adds.

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -113,6 +114,9 @@ func (p *player) readCharges(ctx context.Context) (charged []string, err error) 
 			if err := proto.Unmarshal(leaf.Data, event); err != nil {
 				return nil, err
 			}
+			if event.Charge != nil && !chargeable(event) {
+				return nil, fmt.Errorf("leaf %d has a charge, for something that must be free", r.leaves)
+			}
 			r.leaves++
 			if key := string(event.Charge.GetAccount()); p.names[key] != "" {
 				r.byKey[key] += event.Charge.Amount
@@ -120,4 +124,9 @@ func (p *player) readCharges(ctx context.Context) (charged []string, err error) 
 			}
 		}
 	}
+}
+
+func chargeable(event *api.Event) bool {
+	w, _ := records.ActionOf(cmp.Or(event.Signed...))
+	return event.GetRequested() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
 }

@@ -138,7 +138,7 @@ func (l *leaver) staying(ctx context.Context) (stakes map[string]uint64, me *api
 		for _, op := range page.Operators {
 			if string(op.Identity) == string(l.public) {
 				me = op
-			} else if !op.Away && !op.Leaving && op.Stake > 0 {
+			} else if !op.Away && op.AsideUntilMs == 0 && !op.Leaving && op.Stake > 0 {
 				stakes[string(op.Identity)] = op.Stake
 			}
 		}

@@ -22,6 +22,8 @@ const (
 	// The time aside doubles with each further miss, up to about three weeks.
 	firstAside    = int64(time.Hour / time.Millisecond)
 	mostDoublings = 9
+	// Misses that are further apart than this are bad luck, and do not add up.
+	missesLast = int64(30 * 24 * time.Hour / time.Millisecond)
 )
 
 // noteWork is called when a member has dealt, or given a share.
@@ -63,27 +65,31 @@ func waitedSince(record *api.Job) (since int64, fair bool) {
 	return since, record.Final.TimeMs-since >= fairChance
 }
 
-// shunned returns the members that none of the network's gateways could reach, if
-// two or more of those had waited long enough to say so.
+// shunned returns the members that no gateway could reach, if two or more of the
+// network's had waited long enough to say so. Any gateway can speak for a member,
+// so a requester gains nothing by listing an honest one as its own.
 func shunned(record *api.Job) []uint32 {
-	var witnesses []*api.Hold
+	witnesses := 0
 	for i, hold := range record.GetSealed().GetHolds() {
 		own := slices.ContainsFunc(record.Spec().Gateways, func(g *api.Gateway) bool { return key(g.Key) == key(record.Requested.Gateways[i].Key) })
 		waited := record.Spec().ClosesMs - max(record.Keyed.TimeMs, hold.GetRelease().GetServingSinceMs())
 		if hold.Release != nil && !own && waited >= fairChance {
-			witnesses = append(witnesses, hold)
+			witnesses++
 		}
 	}
-	if len(witnesses) < 2 {
+	if witnesses < 2 {
 		return nil
 	}
-	return seal.Unreached(witnesses, record.BatchesSigned)
+	return seal.Unreached(record.Sealed.Holds, record.BatchesSigned)
 }
 
 // countMiss changes and stores a copy of an operator's record, as does setAside.
 func (s *State) countMiss(op *api.Operator) {
 	if op.Misses > 0 && s.step.now < op.MissedMs+missSpacing {
 		return
+	}
+	if s.step.now > op.MissedMs+missesLast {
+		op.Misses = 0
 	}
 	op.Misses, op.MissedMs = op.Misses+1, s.step.now
 	until := op.AsideUntilMs

@@ -99,6 +99,18 @@ func TestOneThatNeverReachesTheGatewaysIsSetAside(t *testing.T) {
 	w.require(w.drawable(3) && w.state.Operator(keyOf("op4")).Misses == 0, "signing a batch did not clear op4")
 }
 
+func TestMissesCountOnlyInARun(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	for range 3 {
+		w.poll(nil, op4, op4)
+		w.now = w.now.Add(31 * 24 * time.Hour)
+	}
+	for range 3 {
+		w.poll(func(spec *api.JobSpec) { spec.ClosesMs = w.now.Add(time.Minute).UnixMilli() }, op4, op4)
+	}
+	w.require(w.state.Operator(keyOf("op4")).Misses == 1, "op4 is %v", w.state.Operator(keyOf("op4")))
+}
+
 func TestOneThatNeverDealsIsSetAside(t *testing.T) {
 	w := newWorkplace(t)
 	for range 3 {
@@ -127,6 +139,12 @@ func TestNoRequesterOrOneGatewayMakesAMiss(t *testing.T) {
 		"a short poll":       func(w workplace) { w.poll(closeSoon, op4, op4) },
 		"a short window":     timeOut(func(spec *api.JobSpec) { spec.KeygenWindowMs = 59_000 }),
 		"an early close":     timeOut(closeSoon),
+		"two gateways, and an honest one listed as the requester's own": func(w workplace) {
+			settings := w.state.Settings()
+			settings.Gateways = networkGateways("a", "b", "gw1")
+			w.must(w.amend(1, settings))
+			w.poll(func(spec *api.JobSpec) { withGateways(spec, 1) }, op4, op4, nil)
+		},
 		"one gateway, and the requester's own": func(w workplace) {
 			settings := w.state.Settings()
 			settings.Gateways = settings.Gateways[:1]

@@ -71,7 +71,9 @@ test("an app creates a poll, and a pass that it issues votes", async () => {
   const organiser = await connectOrganiser({ gateways: [gateway], networkId, key });
   const questions = [{ text: "Größe?", kind: "scale", min: 1, max: 3, labels: ["S", "", "L"], optional: true }, { options: ["a", "b"], max: 1 }];
   const plan = { title: "Shirts", questions, groups: ["x", "y"], rollSize: 30, maxWeight: 2 ** 40, closesMs: Date.now() + 600_000, committee: 5, threshold: 3, fee: 1000 };
-  const created = await organiser.createPoll(plan);
+  const price = await organiser.quote(plan);
+  assert.deepEqual(price, { fee: 0, maxCharge: 1 });
+  const created = await organiser.createPoll({ ...plan, ...price });
   const { pass, link } = (await organiser.poll(created.id)).issue(32, { weight: 2 ** 39, group: "y" });
   assert.equal(link, `${gateway}/vote#${pass}`);
   assert.deepEqual(readPass(pass), { poll: created.id, serial: 32, weight: 2 ** 39, group: 1 });

@@ -69,9 +69,10 @@ function summaryOf(operators) {
   );
 }
 
-function presence({ away, leaving, left }) {
+function presence({ away, asideUntilMs, leaving, left }) {
   if (left) return h("span.pill.plain", "Left");
   if (away) return h("span.pill.bad", "Away");
+  if (asideUntilMs) return h("span.pill.bad", "Set aside");
   return leaving ? h("span.pill.warn", "Leaving") : h("span.pill.good", "Present");
 }
 

@@ -76,6 +76,7 @@ func changed(command *rulespb.Command, change func(*rulespb.Write)) *rulespb.Com
 func playForgeries(t testing.TB) *script {
 	s := newScript(t)
 	s.forgeWrites()
+	s.forgeChanges()
 	s.forgeKey()
 	s.forgeVoting()
 	return s

@@ -56,7 +56,7 @@ func newScript(t testing.TB) *script {
 	s := &script{t: t, genesis: genesis.New("test", "toy"), now: time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC), forged: map[uint64]bool{}}
 	s.genesis.Signers = 4
 	for _, name := range replicaNames {
-		s.genesis.Replicas = append(s.genesis.Replicas, genesis.Replica{Key: publicOf(name)})
+		s.genesis.Replicas = append(s.genesis.Replicas, genesis.Replica{Key: publicOf(name), Keeper: publicOf("keeper of " + name)})
 	}
 	s.beacon = beacontest.Enrol(s.genesis, 1)
 	for _, name := range append([]string{"alice"}, operatorNames...) {
