@@ -56,7 +56,7 @@ func (j *judge) outcome(p *Poll) {
 	case r.Keyed == nil:
 		j.failedIn(p, p.keyGen())
 	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
-		if r.Failure == committeeUnreachable && !j.faultedBeforeSeal(p) {
+		if r.Failure == committeeUnreachable && r.Sealed != nil && !j.faultedBeforeSeal(p) {
 			j.violateIn(p, Timeliness, "blames its committee, with no fault")
 		}
 		if !lackedBallots(r) {

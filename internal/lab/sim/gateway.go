@@ -119,7 +119,13 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 		return
 	}
 	g.tracef("releases job %d", p.id)
-	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, p.since)
+	var unreached []int
+	for operator, m := range g.streams {
+		if number := p.record.MemberNumber(g.w.operators[operator]); number > 0 && m == nil {
+			unreached = append(unreached, number)
+		}
+	}
+	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, p.since, unreached...)
 	for replica := range g.unsent {
 		g.queue(replica, p)
 	}
