@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
 func TestModuleInNode(t *testing.T) {
@@ -28,6 +29,10 @@ func TestModuleInNode(t *testing.T) {
 	n.voteInTownMeeting(t, closed)
 	open := n.open(t, townMeeting(time.Hour))
 	n.awaitResult(t, closed)
+	// The module's default key window is too short unless it follows the settings.
+	settings := n.Genesis.Settings
+	settings.MinWindowMs = (2 * time.Minute).Milliseconds()
+	must(t, n.client.Amend(t.Context(), devnettest.FirstAmendment(t, n.Network, settings)))
 	liar := newWire(t, n.gateway)
 	liar.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Key[0] ^= 1 }))
 	laggard := newWire(t, n.gateway)

@@ -32,7 +32,7 @@ class Organiser {
   }
 
   async quote(plan, options) {
-    const spec = this.#specOf(plan);
+    const spec = await this.#specOf(plan, options);
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await read(this.#network.gateways, this.#network.link, (call) => call("GetQuote", { spec }), options);
     return { fee: Number(leastFee), maxCharge: Math.max(Number(charge), 1) };
@@ -40,7 +40,7 @@ class Organiser {
 
   async createPoll(plan, options) {
     const { gateways, link } = this.#network;
-    const spec = this.#specOf(plan);
+    const spec = await this.#specOf(plan, options);
     // It is signed once, so that sending it again makes no second poll.
     const write = this.#signed({ request: spec });
     return read(gateways, link, async (call) => {
@@ -61,8 +61,13 @@ class Organiser {
     return this.#issuerOf(record);
   }
 
-  #specOf(plan) {
-    return { ...withDefaults(plan, this.#network.evidence.genesis), questions: plan.questions.map(withApiKind), registrar: this.#key };
+  async #specOf(plan, options) {
+    const { evidence, gateways, link } = this.#network;
+    const settings = await read(gateways, link, async (call) => {
+      const response = await call("GetSettings");
+      return checked(() => evidence.settings(response));
+    }, options);
+    return { ...withDefaults(plan, settings), questions: plan.questions.map(withApiKind), registrar: this.#key };
   }
 
   #signed(action) {

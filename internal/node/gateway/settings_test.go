@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"crypto/ed25519"
 	"os/exec"
 	"path/filepath"
 	"testing"
@@ -14,7 +13,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -35,12 +33,7 @@ func TestReplacingEveryGateway(t *testing.T) {
 	for range 4 {
 		settings.Gateways = append(settings.Gateways, f.startGateway(binary))
 	}
-	keeper, err := keyfile.Read(filepath.Join(f.network.Dir, "replica-1", "keeper.key"))
-	f.must(err)
-	amendment := &api.Amendment{Number: 1, Settings: settings.Text()}
-	signature := ed25519.Sign(keeper, records.AmendmentMessage(f.network.Genesis.ID(), amendment))
-	amendment.Signatures = []*api.Amendment_Signature{{Replica: 1, Signature: signature}}
-	f.must(old.Amend(ctx, amendment))
+	f.must(old.Amend(ctx, devnettest.FirstAmendment(t, f.network, settings)))
 	f.network.Gateways[0].Kill()
 
 	// No open poll brings the members to the new gateways: they must have followed the settings.

@@ -38,6 +38,11 @@ export class Evidence {
     return record;
   }
 
+  /** Returns the network's settings as an answer to GetSettings proves them. */
+  settings({ proof }) {
+    return proof ? JSON.parse(this.#log.events(proof)[0].amended.settings) : this.genesis;
+  }
+
   /** Returns what a prover needs of a poll that has a key, having checked its digests. */
   setting(record, encodedKey) {
     const { requested: { spec, digest }, drawn, keyed } = record;
