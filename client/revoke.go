@@ -77,3 +77,22 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (serials []u
 	}
 	return serials, from + uint32(len(events)), err
 }
+
+// IsRevoked reports whether a pass has been withdrawn. A yes is proved, and a no is the word of two gateways.
+func (c *Client) IsRevoked(ctx context.Context, id uint64, serial uint32) (bool, error) {
+	return ask(ctx, c, question[bool]{
+		first: id,
+		put: func(ctx context.Context, g *gateway) (bool, error) {
+			response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
+			if err != nil {
+				return false, err
+			}
+			fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
+			if err != nil {
+				return false, falseAnswer(err)
+			}
+			return slices.Contains(fates.Revoked, serial), nil
+		},
+		doubt: func(revoked bool) bool { return !revoked },
+	})
+}

@@ -42,10 +42,20 @@ func Handler(briefGenesis, key []byte) http.Handler {
 	given := map[string]any{"genesis": string(briefGenesis), "key": key}
 	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", given) }))
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
-	for _, pattern := range []string{"/{$}", "/polls/{id}", "/operators", "/operators/{identity}", "/network"} {
+	for _, pattern := range []string{"/{$}", "/polls/{id}", "/results/{id}", "/operators", "/operators/{identity}", "/network"} {
 		mux.Handle("GET "+pattern, explorer)
 	}
 	return mux
+}
+
+// Console serves the page of the organiser's console, whose site must also serve [Static].
+func Console() http.Handler {
+	return lazily(func() *file {
+		f := page("console", "'none'", nil)
+		policy := f.header.Get("Content-Security-Policy")
+		f.header.Set("Content-Security-Policy", strings.Replace(policy, "connect-src *", "connect-src 'self'; frame-src 'self'", 1))
+		return f
+	})
 }
 
 // ServePreview serves the voting page for a poll that is only a draft, whose questions must be

@@ -40,6 +40,7 @@ type demo struct {
 	port   int
 	voters int
 	voting time.Duration
+	stay   bool
 
 	network *devnet.Network
 	client  *client.Client
@@ -54,7 +55,8 @@ func demoCommand() *cobra.Command {
 		Short: "Run a poll from request to audit on a network on this machine",
 		Long: `Start a network on this machine, run a poll with simulated voters, kill a member of
 its committee on the way, and print and audit the tally. On a terminal the network
-then stays up, with an open poll, until Ctrl-C. Nothing is left behind.
+then stays up until Ctrl-C, with an open poll, and a console with a sample roll and
+a mailbox for polls of your own. Nothing is left behind.
 
 This one machine is every party and holds every key, so it could read any ballot.`,
 		Args: cobra.NoArgs,
@@ -67,6 +69,7 @@ This one machine is every party and holds every key, so it could read any ballot
 	cmd.Flags().IntVar(&d.port, "port", 8080, "the first gateway's port, or the next free one")
 	cmd.Flags().IntVar(&d.voters, "voters", 100, "how many simulated voters")
 	cmd.Flags().DurationVar(&d.voting, "closes", 0, "how long after its request the poll closes (default 12s, or more on a slow machine)")
+	cmd.Flags().BoolVar(&d.stay, "stay", false, "stay up afterwards even if the output is not a terminal")
 	return cmd
 }
 
@@ -98,7 +101,7 @@ func (d *demo) run(ctx context.Context) error {
 	if err := d.runPoll(ctx); err != nil {
 		return err
 	}
-	if !isTerminal(d.out) {
+	if !d.stay && !isTerminal(d.out) {
 		return nil
 	}
 	return d.play(ctx)

@@ -19,7 +19,7 @@ type lateIssue struct {
 	issuer                issuer
 	source                rollSource
 	replace, registerPath string
-	group                 string
+	group, address        string
 	first                 uint32
 	hasFirst              bool
 }
@@ -29,8 +29,9 @@ func issueCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "issue POLL",
 		Short: "Replace a lost pass, or add voters",
-		Long: `Replace a lost pass with --replace. The new one has the same voter number, weight
-and group, and whichever of the two votes first is counted.
+		Long: `Replace a lost or misdirected pass with --replace. The old one is revoked, in public,
+and only if it has not voted. The new one has the same weight and group, and one of
+the poll's spare numbers.
 
 Add voters with --voters or --roll. They get the poll's spare numbers, and its
 roll grows by as many.
@@ -42,6 +43,7 @@ Both read the poll's register, the file that "poll create" wrote beside the pass
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&l.replace, "replace", "", "the `voter` whose pass is lost: a number, or else an address, or the name of one who has none")
+	flags.StringVar(&l.address, "address", "", "with --replace: the voter's right `address`, if the old one was wrong")
 	l.source.addFlags(flags)
 	flags.StringVar(&l.group, "group", "", "the `group` of the new voters, in a poll that has groups, unless their roll says")
 	flags.Uint32Var(&l.first, "first", 0, "the first voter `number`; those given out before are replaced (default the next free one)")
@@ -80,6 +82,10 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 	if err != nil {
 		return err
 	}
+	old := first
+	if l.replace != "" {
+		first = register.next(job)
+	}
 	l.issuer.path = cmp.Or(l.issuer.path, fmt.Sprintf("poll-%d-credentials-from-%d.csv", id, first))
 	if err := l.issuer.prepare(s); err != nil {
 		return err
@@ -87,22 +93,35 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 	if registrar := job.Spec().GetRegistrar(); !bytes.Equal(registrar, keyfile.Public(l.issuer.registrar)) {
 		return usagef("poll %d's registrar is %x; name its key file with --registrar", id, registrar)
 	}
-	if err := register.enter(job, first, list); err != nil {
-		return err
+	if l.replace != "" {
+		first, err = l.revoke(ctx, c, job, register, old)
+	} else {
+		err = l.enrol(ctx, c, job, register, first, list)
 	}
-	if err := checkGroups(job.Spec(), register.Voters[first:][:list.Voters]); err != nil {
+	if err != nil {
 		return err
-	}
-	if end := first + uint32(list.Voters); end > job.RollSize() {
-		if err := c.Enlarge(ctx, l.issuer.registrar, id, end); err != nil {
-			return hintIfUnanswered(err, "no pass was issued; try again, with --first %d", first)
-		}
 	}
 	issued, err := l.issuer.issue(ctx, s, c, job.Spec(), register, first, list)
 	if err != nil {
 		return err
 	}
 	return s.print(issued)
+}
+
+// enrol enters a list from first on, and enlarges the poll's roll by those of it who are new.
+func (l *lateIssue) enrol(ctx context.Context, c *client.Client, job *api.Job, register *register, first uint32, list rollView) error {
+	if err := register.enter(job, first, list); err != nil {
+		return err
+	}
+	if err := checkGroups(job.Spec(), register.Voters[first:][:list.Voters]); err != nil {
+		return err
+	}
+	// A replaced pass takes a number, and adds nobody to the roll.
+	end, revoked := first+uint32(list.Voters), job.GetRoll().GetRevoked()
+	if end <= job.RollSize()+revoked {
+		return nil
+	}
+	return hintIfUnanswered(c.Enlarge(ctx, l.issuer.registrar, job.GetId(), end-revoked), "no pass was issued; try again, with --first %d", first)
 }
 
 func (l *lateIssue) firstNumber(job *api.Job, register *register) (uint32, error) {

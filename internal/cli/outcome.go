@@ -158,9 +158,12 @@ func (q questionResult) writeRanking(w io.Writer) {
 		outcome = strings.Join(q.Winners, " and ") + " tie for first place"
 	}
 	fmt.Fprintf(w, "  By %s, %s.\n", method, outcome)
-	if q.rule.Kind == question.Borda {
-		return
+	if q.rule.Kind != question.Borda {
+		q.writePairs(w)
 	}
+}
+
+func (q questionResult) writePairs(w io.Writer) {
 	fmt.Fprintln(w, "\n  Votes that placed the row above the column:")
 	var names []string
 	for _, o := range q.Options {

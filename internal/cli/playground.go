@@ -21,7 +21,7 @@ const (
 	playVoting = 5 * time.Minute
 )
 
-// play keeps the demo's network up, with an open poll, until ctx ends.
+// play keeps the demo's network up, with an open poll and a console, until ctx ends.
 func (d *demo) play(ctx context.Context) error {
 	for _, node := range d.network.Operators {
 		if err := node.Start(); err != nil { // only the one that was killed is not running
@@ -35,19 +35,7 @@ func (d *demo) play(ctx context.Context) error {
 	if err := d.invite(ctx, id); err != nil {
 		return err
 	}
-	result, err := fetchResult(ctx, d.session, d.client, id, true)
-	switch {
-	case ctx.Err() != nil:
-		return nil
-	case err != nil:
-		fmt.Fprintf(d.out, "\n%v\n", err)
-	default:
-		fmt.Fprintln(d.out)
-		newResultView(result).writeText(d.out)
-	}
-	fmt.Fprintln(d.out, "\nThe network stays up for polls of your own, until Ctrl-C.")
-	<-ctx.Done()
-	return nil
+	return d.serveConsole(ctx)
 }
 
 // invite prints a voting link and the commands to try. Serial 0 is the link's,
@@ -88,7 +76,6 @@ func (d *demo) invite(ctx context.Context, id uint64) error {
   quorumglass results %[3]d --wait
   quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 5 --min-ballots 1 --closes 2m
 
-Ctrl-C stops the network.
 `, filepath.Dir(binary), pass(1).Text(), id)
 	return nil
 }

@@ -13,8 +13,8 @@ import (
 )
 
 func pollCommand() *cobra.Command {
-	return group("poll", "Create, follow and cancel polls",
-		createCommand(), issueCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
+	return group("poll", "Create polls, invite their voters, and follow them",
+		createCommand(), issueCommand(), inviteCommand(), remindCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
 }
 
 // pollCommandWith is networkCommand for a command whose one argument is a poll.

@@ -25,6 +25,9 @@ type register struct {
 	Poll    uint64 `json:"poll"`
 	// Voters is indexed by voter number. One of weight 0 is not known.
 	Voters roll.Roll `json:"voters"`
+	// Revoked has the numbers whose voters have been given new ones, and Revoking those that may be revoked and have not.
+	Revoked  []uint32 `json:"revoked,omitempty"`
+	Revoking []uint32 `json:"revoking,omitempty"`
 
 	path string
 }
@@ -73,7 +76,7 @@ func (r *register) next(job *api.Job) uint32 {
 	if job.Spec().GetRollSize() == 0 && len(r.Voters) > 0 {
 		return uint32(len(r.Voters)) // the poll named no roll, so its size tells nothing
 	}
-	return max(uint32(len(r.Voters)), job.RollSize())
+	return max(uint32(len(r.Voters)), job.RollSize()+job.GetRoll().GetRevoked())
 }
 
 // find returns the number of a voter who is named by number, address or name.
@@ -83,7 +86,7 @@ func (r *register) find(who string) (uint32, error) {
 		return uint32(serial), nil
 	}
 	key := roll.Voter{Name: who}.Key()
-	place := slices.IndexFunc(r.Voters, func(v roll.Voter) bool { return v.Key() == key })
+	place := slices.IndexFunc(r.current(), func(v roll.Voter) bool { return v.Key() == key })
 	if place < 0 {
 		return 0, withHint(usagef("%s does not list %q", r.path, who), "give the voter's number, or their address if the roll has one")
 	}
@@ -103,17 +106,17 @@ func (r *register) enter(job *api.Job, first uint32, list rollView) error {
 		r.Voters = append(r.Voters, make(roll.Roll, int(end)-len(r.Voters))...)
 	}
 	numbers := map[string]int{}
-	for serial, v := range r.Voters {
+	for serial, v := range r.current() {
 		numbers[v.Key()] = serial
 	}
-	// Only in such a poll can it be known, with no record, that a weight was 1.
-	uniform := spec.GetMaxWeight() == uint64(spec.GetMaxVoters()) && len(spec.GetGroups()) == 0
-	before := r.Voters.Weight()
+	before := r.current().Weight()
 	for i, v := range list.Roll {
 		serial := int(first) + i
 		had := r.Voters[serial]
 		other, listed := numbers[v.Key()]
 		switch {
+		case slices.Contains(r.Revoked, uint32(serial)):
+			return usagef("voter number %d has been revoked", serial)
 		case listed && v.Key() != "" && other != serial:
 			return withHint(usagef("%s, row %d: %s has voter number %d already", list.File, v.Row, v.Label(), other),
 				"delete the row; a lost pass is replaced with --replace %d", other)
@@ -121,14 +124,14 @@ func (r *register) enter(job *api.Job, first uint32, list rollView) error {
 			return withHint(usagef("%s, row %d: voter number %d was issued to %s with weight %d and group %q, and that cannot change",
 				list.File, v.Row, serial, cmp.Or(had.Label(), "a voter"), had.Weight, had.Group), "leave out --first, and new voters get new numbers")
 		case had.Weight > 0:
-		case serial < int(next) && !uniform && list.Columns.Weight == 0:
+		case serial < int(next) && !isUniform(spec) && list.Columns.Weight == 0:
 			return withHint(usagef("voter number %d's weight is not known without %s, which was written with the poll's first passes", serial, filepath.Base(r.path)),
 				"name that file with --register; or give --first, and the voter's row of the roll with --roll")
 		default:
 			r.Voters[serial] = v
 		}
 	}
-	if weight := r.Voters.Weight(); weight > max(before, spec.GetMaxWeight()) && first+uint32(len(list.Roll)) > next {
+	if weight := r.current().Weight(); weight > max(before, spec.GetMaxWeight()) && first+uint32(len(list.Roll)) > next {
 		return usagef("the passes would weigh %d, and poll %d counts at most %d: whoever voted last would be turned away", weight, r.Poll, spec.GetMaxWeight())
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 )
 
 func resultsCommand() *cobra.Command {
-	var wait, asCSV bool
+	var wait, asCSV, asHTML bool
 	cmd := &cobra.Command{
 		Use:   "results POLL",
 		Short: "Check a poll's decryption, and print its result",
@@ -27,6 +27,7 @@ word of the members that it names. To check it too, ballot by ballot, use
 	}
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the poll to end")
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
+	cmd.Flags().BoolVar(&asHTML, "html", false, "print a report, as HTML for printing")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		c, err := s.connect()
 		if err != nil {
@@ -39,6 +40,9 @@ word of the members that it names. To check it too, ballot by ballot, use
 		result, err := fetchResult(ctx, s, c, id, wait)
 		if err != nil {
 			return err
+		}
+		if asHTML {
+			return writeReport(s.out, result)
 		}
 		if asCSV {
 			s.warn(`the ballots were taken on the word of members %s; "quorumglass audit %d" checks them`, memberNumbers(result.Signers), id)

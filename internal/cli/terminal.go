@@ -12,6 +12,8 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
+
+	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 )
 
 // plain makes a stranger's text safe to show. Control characters could command
@@ -26,13 +28,7 @@ func plain(text string) string {
 	}, text)
 }
 
-// cell keeps a spreadsheet from taking a stranger's text for a formula.
-func cell(text string) string {
-	if text != "" && strings.ContainsRune("=+-@", rune(text[0])) {
-		return "'" + text
-	}
-	return text
-}
+func cell(text string) string { return organiser.Cell(text) }
 
 func isTerminal(w io.Writer) bool {
 	file, ok := w.(*os.File)

@@ -21,6 +21,8 @@ var bundles = []esbuild.EntryPoint{
 	{OutputPath: "worker", InputPath: "module/worker.js"},
 	{OutputPath: "explorer", InputPath: "pages/explorer/main.js"},
 	{OutputPath: "explorer", InputPath: "pages/explorer/explorer.css"},
+	{OutputPath: "console", InputPath: "pages/console/main.js"},
+	{OutputPath: "console", InputPath: "pages/console/console.css"},
 }
 
 // oldestBrowsers have all that the voting page uses: modules in workers, and Object.hasOwn.

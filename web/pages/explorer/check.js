@@ -17,7 +17,7 @@ export async function check(id, shown) {
     const text = () => [
       `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds them. That is all that was checked. Taken on trust:`,
       h("ul", proven.trusted.map((claim) => h("li", claim))),
-      `Members ${proven.signers.map(({ member }) => member).join(", ")} of the committee below signed for the ballots. `,
+      `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee signed for the ballots. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     return { verdict: () => notice("good", "These figures are in the signed log", text()), proven };

@@ -4,9 +4,10 @@ import { networkPage } from "./network.js";
 import { operatorPage, operatorsPage } from "./operators.js";
 import { pollPage } from "./poll.js";
 import { pollsPage } from "./polls.js";
+import { sharePage } from "./share.js";
 
 const [section, name] = location.pathname.split("/").slice(1);
-const pages = { "": pollsPage, polls: pollPage, operators: name ? operatorPage : operatorsPage, network: networkPage };
+const pages = { "": pollsPage, polls: pollPage, results: sharePage, operators: name ? operatorPage : operatorsPage, network: networkPage };
 
-document.querySelector(`nav a[href="/${section === "polls" ? "" : section}"]`).ariaCurrent = "page";
+document.querySelector(`nav a[href="/${["polls", "results"].includes(section) ? "" : section}"]`).ariaCurrent = "page";
 pages[section](document.querySelector("main"), name);

@@ -33,7 +33,7 @@ export function pollPage(main, id) {
 }
 
 /** What the gateways that did not release a poll have logged of their lines. */
-async function notesOn(id) {
+export async function notesOn(id) {
   const { notes } = await ask("GetJob", { id, withProof: true });
   return notes?.leaves?.map(({ data }) => decode("Event", fromBase64(data)).leftInLine);
 }

@@ -38,7 +38,7 @@ export function resultCard(job, view, draw) {
   );
 }
 
-function groupChoice(result, view, draw) {
+export function groupChoice(result, view, draw) {
   const choice = (label, { ballots, withheld }, group) => {
     const onclick = () => {
       view.group = group;

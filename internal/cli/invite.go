@@ -1,0 +1,246 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quorumglass/quorumglass/internal/cli/organiser"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
+	"github.com/quorumglass/quorumglass/internal/cli/post"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+// An outreach lends a poll of the command line to an organiser's desk, which remembers
+// what was sent to whom. Its file lies beside the register, and holds no key, pass or password.
+type outreach struct {
+	issuer       issuer
+	registerPath string
+	mail         organiser.Mail
+	text         organiser.Text
+	bodyPath     string
+}
+
+func (o *outreach) command(cmd *cobra.Command, run func(ctx context.Context, s *session, desk *organiser.Desk, id string) error) *cobra.Command {
+	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(1), completePolls
+	cmd.Flags().SortFlags = false
+	cmd.Flags().StringVar(&o.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
+	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", "the key `file` that signs passes (default that of --key)")
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
+		c, err := s.connect()
+		if err != nil {
+			return err
+		}
+		number, err := s.findPoll(ctx, c, args[0])
+		if err != nil {
+			return err
+		}
+		register := newRegister(c.Genesis(), number, ".")
+		if err := register.load(o.registerPath); err != nil {
+			return err
+		}
+		if len(register.Voters) == 0 {
+			return withHint(usagef("%s is not here", register.path), `"poll create" wrote it beside the passes; name it with --register`)
+		}
+		if err := o.issuer.prepare(s); err != nil {
+			return err
+		}
+		o.mail.Tested = o.mail.Host != ""
+		desk, err := organiser.Open(organiser.Config{
+			Path: strings.TrimSuffix(register.path, ".json") + ".sqlite", Client: c, Registrar: o.issuer.registrar, Mail: &o.mail,
+		})
+		if err != nil {
+			return err
+		}
+		defer desk.Close()
+		id, err := desk.Adopt(ctx, number, register.current())
+		if err != nil {
+			return err
+		}
+		return run(ctx, s, desk, id)
+	})
+}
+
+func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
+	flags.StringVar(&o.mail.Host, "smtp-host", "", "the mail server's `name`")
+	flags.IntVar(&o.mail.Port, "smtp-port", post.DefaultPort, "its port")
+	flags.StringVar(&o.mail.User, "smtp-user", "", "your user name there")
+	flags.StringVar(&o.mail.Password, "smtp-password", "", "your password; set QUORUMGLASS_SMTP_PASSWORD, which other users cannot see")
+	flags.StringVar(&o.mail.From, "sender", "", `the `+"`address`"+` that messages come from, such as "Our Club <polls@example.org>"`)
+	flags.IntVar(&o.mail.PerMinute, "per-minute", organiser.DefaultRate, "how many messages to send in a minute")
+	flags.StringVar(&o.text.Subject, "subject", "", "a subject of your own")
+	flags.StringVar(&o.bodyPath, "body", "", "a text `file` of your own, with {link}, and if you like {name}, {title}, {closes} and {second_link}")
+	cmd.MarkFlagRequired("smtp-host")
+	cmd.MarkFlagRequired("sender")
+}
+
+// reword changes one of a poll's texts, as far as the flags say. The desk keeps the change.
+func (o *outreach) reword(desk *organiser.Desk, id string, which func(*organiser.Wording) *organiser.Text) error {
+	status, err := desk.Status(id)
+	if err != nil {
+		return err
+	}
+	text := which(&status.Wording)
+	if o.text.Subject != "" {
+		text.Subject = o.text.Subject
+	}
+	if o.bodyPath != "" {
+		body, err := os.ReadFile(o.bodyPath)
+		if err != nil {
+			return err
+		}
+		text.Body = strings.ReplaceAll(string(body), "\r\n", "\n")
+	}
+	return desk.SetWording(id, status.Wording)
+}
+
+func inviteCommand() *cobra.Command {
+	var o outreach
+	var testTo string
+	cmd := &cobra.Command{
+		Use:   "invite POLL",
+		Short: "Send each voter their link by email",
+		Long: `Send each voter their link by email. Try it first with --test.
+
+Run it again after a crash, or after adding voters or replacing a pass: it sends only
+what has not been sent. "poll voters" shows what became of each message.`,
+		Example: `  quorumglass poll invite 7 --smtp-host smtp.example.org --smtp-user polls --sender polls@example.org --test me@example.org`,
+	}
+	o.addMailFlags(cmd, cmd.Flags())
+	cmd.Flags().StringVar(&testTo, "test", "", "send only one message, with no real link, to this `address`")
+	return o.command(cmd, func(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
+		if err := o.reword(desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Invitation }); err != nil {
+			return err
+		}
+		if testTo != "" {
+			return desk.SendTest(ctx, id, testTo)
+		}
+		if err := desk.Invite(id); err != nil {
+			return err
+		}
+		return sendAll(ctx, s, desk, id)
+	})
+}
+
+func remindCommand() *cobra.Command {
+	var o outreach
+	var at string
+	cmd := &cobra.Command{
+		Use:   "remind POLL",
+		Short: "Send their link again to those who have not voted",
+	}
+	o.addMailFlags(cmd, cmd.Flags())
+	cmd.Flags().StringVar(&at, "at", "0s", "wait until this `time`, such as 2d or \"2030-05-01 09:00\"")
+	return o.command(cmd, func(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
+		due, err := plan.ParseTime(at, time.Now())
+		if err != nil {
+			return usageError{err}
+		}
+		if err := o.reword(desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder }); err != nil {
+			return err
+		}
+		if err := desk.Remind(id, due); err != nil {
+			return err
+		}
+		defer desk.DropReminder(id, due.UnixMilli()) // so that Ctrl-C calls it off
+		if err := desk.Pause(id, false); err != nil {
+			return err
+		}
+		return sendAll(ctx, s, desk, id)
+	})
+}
+
+// sendAll runs the desk until it has nothing more to send, or the mail server gives trouble.
+func sendAll(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running.Go(func() { desk.Run(ctx) })
+	report, clear := s.progress("Sending")
+	for ctx.Err() == nil {
+		status, err := desk.Status(id)
+		switch {
+		case err != nil:
+			return err
+		case status.MailTrouble != "":
+			clear()
+			return withHint(organiser.Problem(status.MailTrouble), `nobody is lost: "poll invite" goes on from here`)
+		case !status.HasMailToSend():
+			clear()
+			return s.print(turnoutView{status})
+		}
+		report(status.Voters-status.Messages["waiting"], status.Voters)
+		time.Sleep(time.Second / 2)
+	}
+	return ctx.Err()
+}
+
+func votersCommand() *cobra.Command {
+	var o outreach
+	var selection, linksPath, lettersPath string
+	var asCSV bool
+	cmd := &cobra.Command{
+		Use:   "voters POLL",
+		Short: "Show turnout by group and who has voted, or write letters or a mail merge",
+		Example: `  quorumglass poll voters 7 --only not-voted --csv
+  quorumglass poll voters 7 --only no-address --letters letters.html`,
+	}
+	cmd.Flags().StringVar(&selection, "only", "all", "which voters: all, voted, not-voted, no-address, or failed, whose message was refused")
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them, with what became of their messages")
+	cmd.Flags().StringVar(&linksPath, "links", "", "write their links to this new CSV `file`, for a mail merge")
+	cmd.Flags().StringVar(&lettersPath, "letters", "", "write letters with QR codes to this new HTML `file`, to print")
+	cmd.MarkFlagsMutuallyExclusive("csv", "links", "letters")
+	return o.command(cmd, func(_ context.Context, s *session, desk *organiser.Desk, id string) error {
+		voters, err := desk.Voters(id, selection, "")
+		write, path := desk.WriteLinks, linksPath
+		switch {
+		case err != nil:
+			return usageError{err}
+		case asCSV:
+			return organiser.WriteVoters(s.out, voters)
+		case lettersPath != "":
+			write, path = desk.WriteLetters, lettersPath
+		case linksPath == "":
+			status, err := desk.Status(id)
+			if err != nil {
+				return err
+			}
+			return s.print(turnoutView{status})
+		}
+		var text bytes.Buffer
+		if err := write(&text, id, voters); err != nil {
+			return err
+		}
+		return explainExisting(durable.CreateFile(path, text.Bytes(), 0o600), path)
+	})
+}
+
+type turnoutView struct{ status organiser.Status }
+
+func (v turnoutView) MarshalJSON() ([]byte, error) {
+	var text bytes.Buffer
+	s := v.status
+	err := writeJSON(&text, map[string]any{"poll": s.Number, "voters": s.Voters, "voted": s.Voted, "groups": s.Groups, "messages": s.Messages})
+	return text.Bytes(), err
+}
+
+func (v turnoutView) writeText(w io.Writer) {
+	s := v.status
+	fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
+	table(w, func(w io.Writer) {
+		for _, g := range s.Groups {
+			fmt.Fprintf(w, "  %s\t%d of %d\t%s\n", plain(g.Group), g.Voted, g.Voters, bar(float64(g.Voted), float64(g.Voters)))
+		}
+	})
+	m := s.Messages
+	fmt.Fprintf(w, "Messages: %d sent, %d waiting, %d failed. Voters without an address: %d.\n", m["sent"], m["waiting"], m["failed"], m["no-address"])
+}

@@ -1,0 +1,92 @@
+package organiser
+
+import (
+	"database/sql"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const errNotABackup = Problem("This file is not a backup of a Quorumglass console, or it is damaged. Nothing was changed.")
+
+// Backup writes all but the archives as one SQLite file. Whoever has it can spend the account and vote for anybody.
+func (d *Desk) Backup(w io.Writer) error {
+	path, err := d.copyTo("backup-*.tmp")
+	defer os.Remove(path)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(w, file)
+	return err
+}
+
+// copyTo copies the database to a new file beside it.
+func (d *Desk) copyTo(pattern string) (string, error) {
+	file, err := os.CreateTemp(filepath.Dir(d.config.Path), pattern)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	_, err = d.db.Exec("VACUUM INTO ?", file.Name())
+	return file.Name(), errors.Join(err, file.Sync())
+}
+
+// Restore replaces everything with a backup. What was here is first saved to a file, whose path it returns.
+func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
+	file, err := os.CreateTemp(filepath.Dir(d.config.Path), "restore-*.tmp")
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(file.Name())
+	_, err = io.Copy(file, backup)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return "", err
+	}
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	defer d.disconnect()
+	if _, err := d.db.Exec("ATTACH ? AS backup", file.Name()); err != nil {
+		return "", errNotABackup
+	}
+	defer d.db.Exec("DETACH backup")
+	var found int
+	var health string
+	err = errors.Join(d.db.QueryRow("PRAGMA backup.user_version").Scan(&found), d.db.QueryRow("PRAGMA backup.integrity_check").Scan(&health))
+	if err != nil || found != edition || health != "ok" {
+		return "", errNotABackup
+	}
+	saved, err = d.copyTo("before-restore-" + time.Now().Format(time.DateOnly) + "-*.sqlite")
+	if err != nil {
+		return "", err
+	}
+	return saved, d.transact(takeBackup)
+}
+
+func takeBackup(tx *sql.Tx) error {
+	for _, table := range tables {
+		_, err := tx.Exec(fmt.Sprintf("DELETE FROM main.%[1]s; INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s", table))
+		if err != nil {
+			return errNotABackup
+		}
+	}
+	polls, err := queryPolls(tx, "")
+	for _, p := range polls {
+		if _, err := os.Stat(p.Archive.Path); err != nil {
+			p.Archive = Archive{}
+		}
+		if p.Stage() == Voting {
+			p.Paused = true
+			p.MailTrouble = "This poll comes from a backup, which does not know what was sent, added or replaced after it was made. Going on may repeat some messages."
+		}
+		err = errors.Join(err, putPoll(tx, p))
+	}
+	return err
+}

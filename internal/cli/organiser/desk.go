@@ -1,0 +1,121 @@
+// Package organiser does an organiser's work, from a draft to the archive, for the
+// console and for the command line. Keys, rolls and who was sent what stay in one
+// SQLite file on the organiser's computer. No server ever has them.
+//
+// Every step that touches the network or a mail server is first written down, then
+// done in a way that may be repeated, and then ticked off. So after a crash
+// [Desk.Run] only has to carry on. An error is a [Problem] if a person can mend it.
+package organiser
+
+import (
+	"context"
+	"crypto/ed25519"
+	"database/sql"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/driver"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+const (
+	// patience is for one talk with the network, which a person may be waiting for.
+	patience = 15 * time.Second
+	// pace is how often open polls, and the work that is due, are looked at.
+	pace = 2 * time.Second
+)
+
+// Config is for [Open].
+type Config struct {
+	// Path is the SQLite file. Archives are saved beside it.
+	Path string
+	// Render lays out a checked result, by file extension. If it is nil, no result or archive is kept.
+	Render func(*client.Result) (map[string][]byte, error)
+
+	// The command line lends these for one run. They are used in place of
+	// the desk's own, and are not stored.
+	Client    *client.Client
+	Registrar ed25519.PrivateKey
+	Mail      *Mail
+}
+
+// A Desk is safe for concurrent use.
+type Desk struct {
+	config Config
+	db     *sql.DB
+	// acting is held from writing down a change to the ledger until it is ticked off.
+	acting sync.Mutex
+
+	mu     sync.Mutex
+	client *client.Client
+}
+
+// Open makes the file if need be, and keeps other processes out of it, since two would send everything twice.
+func Open(config Config) (*Desk, error) {
+	if err := durable.MkdirAll(filepath.Dir(config.Path)); err != nil {
+		return nil, err
+	}
+	if err := createPrivate(config.Path); err != nil {
+		return nil, err
+	}
+	db, err := driver.Open(config.Path, func(conn *sqlite3.Conn) error { return conn.Exec(pragmas) })
+	if err != nil {
+		return nil, err
+	}
+	db.SetMaxOpenConns(1)
+	d := &Desk{config: config, db: db}
+	err = d.prepare()
+	if err == nil {
+		return d, nil
+	}
+	db.Close()
+	if errors.Is(err, sqlite3.BUSY) {
+		return nil, problemf("%s is in use. Stop the other console or command first.", config.Path)
+	}
+	return nil, err
+}
+
+// createPrivate makes an empty file for SQLite, which would let others read it.
+func createPrivate(path string) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// Close must come after [Desk.Run] has returned.
+func (d *Desk) Close() error { return d.db.Close() }
+
+// Run does what is due until ctx ends, beginning with whatever fell due while the desk was shut.
+// What goes wrong is shown with the poll that it concerns, and is tried again.
+func (d *Desk) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	work.Go(func() { d.visit(ctx, d.tend) })
+	work.Go(func() { d.visit(ctx, d.keep) })
+	work.Go(func() { d.send(ctx) })
+	work.Wait()
+}
+
+func (d *Desk) visit(ctx context.Context, do func(context.Context, *Poll)) {
+	for ctx.Err() == nil {
+		polls, _ := d.polls() // if the disk fails, so does every page that shows them
+		for _, p := range polls {
+			do(ctx, p)
+		}
+		rest(ctx, pace)
+	}
+}
+
+func rest(ctx context.Context, wait time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(wait):
+	}
+}

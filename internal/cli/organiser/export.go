@@ -1,0 +1,80 @@
+package organiser
+
+import (
+	_ "embed"
+	"encoding/base64"
+	"encoding/csv"
+	"fmt"
+	"html/template"
+	"io"
+	"strings"
+
+	"github.com/skip2/go-qrcode"
+)
+
+// Cell keeps a spreadsheet from taking a stranger's text for a formula.
+func Cell(text string) string {
+	if text != "" && strings.ContainsRune("=+-@", rune(text[0])) {
+		return "'" + text
+	}
+	return text
+}
+
+// WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
+func WriteVoters(w io.Writer, voters []Voter) error {
+	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
+	for _, v := range voters {
+		rows = append(rows, append(v.cells(), map[bool]string{true: "yes", false: "no"}[v.Voted], v.Message.Kind, v.Message.State, v.Message.Detail))
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+func (v Voter) cells() []string {
+	return []string{fmt.Sprint(v.Serial), Cell(v.Name), Cell(v.Email), fmt.Sprint(v.Weight), Cell(v.Group)}
+}
+
+// WriteLinks writes CSV for a mail merge.
+func (d *Desk) WriteLinks(w io.Writer, id string, voters []Voter) error {
+	i, err := d.issuer(id)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"number", "name", "email", "weight", "group", "link", "second_link"}}
+	for _, v := range voters {
+		link, second := i.links(v)
+		rows = append(rows, append(v.cells(), link, second))
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+//go:embed letters.html
+var lettersHTML string
+
+// WriteLetters writes an HTML document to print, with a page for each voter.
+func (d *Desk) WriteLetters(w io.Writer, id string, voters []Voter) error {
+	i, err := d.issuer(id)
+	if err != nil {
+		return err
+	}
+	letters, err := template.New("").Funcs(template.FuncMap{"code": codeImage}).Parse(lettersHTML)
+	if err != nil {
+		return err
+	}
+	type letter struct {
+		Voter
+		Link, Second string
+	}
+	all := make([]letter, len(voters))
+	for n, v := range voters {
+		all[n].Voter = v
+		all[n].Link, all[n].Second = i.links(v)
+	}
+	return letters.Execute(w, map[string]any{"Poll": i.job.Spec(), "Closes": i.closes().Format(dateFormat), "Letters": all})
+}
+
+// codeImage returns a link's QR code as a data URL.
+func codeImage(link string) (template.URL, error) {
+	const onePixelPerSquare = -1
+	image, err := qrcode.Encode(link, qrcode.Medium, onePixelPerSquare)
+	return template.URL("data:image/png;base64," + base64.StdEncoding.EncodeToString(image)), err
+}

@@ -1,0 +1,184 @@
+package organiser
+
+import (
+	"bytes"
+	"context"
+	"database/sql"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// tend brings a poll up to date, and does what is due in it.
+func (d *Desk) tend(ctx context.Context, p *Poll) {
+	if p.Stage() == Draft || p.isOver() {
+		return
+	}
+	err := d.catchUp(ctx, p.ID)
+	if ctx.Err() == nil {
+		d.set(p.ID, func(p *Poll) { p.Trouble = Explain(err) })
+	}
+}
+
+// isOver reports whether the poll has ended, and all who voted are marked.
+func (p *Poll) isOver() bool {
+	return p.job.GetStage().Final() && p.Batches >= p.job.GetTurnout().GetBatches() && p.Replacing == nil && p.Trouble == ""
+}
+
+func (d *Desk) catchUp(ctx context.Context, id string) error {
+	if err := d.finishWrites(ctx, id); err != nil {
+		return err
+	}
+	if err := d.Refresh(ctx, id); err != nil {
+		return err
+	}
+	if err := d.change(id, queueWhatIsDue); err != nil {
+		return err
+	}
+	return d.enlarge(ctx, id)
+}
+
+// finishWrites completes a launch or a replacement that was cut short.
+func (d *Desk) finishWrites(ctx context.Context, id string) error {
+	d.acting.Lock()
+	defer d.acting.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := d.settleLaunch(ctx, id); err != nil {
+		return err
+	}
+	return d.settleReplacement(ctx, id)
+}
+
+// Refresh fetches a launched poll's record, and marks who has voted.
+func (d *Desk) Refresh(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p, err := getPoll(d.db, id)
+	if err != nil || p.Number == 0 {
+		return err
+	}
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	job, err := c.Job(ctx, p.Number)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(job.Spec().GetRegistrar(), keyfile.Public(d.registrar(p))) {
+		return problemf("The network's poll %d does not take links that are made with this key.", p.Number)
+	}
+	err = d.change(id, func(_ *sql.Tx, p *Poll) error {
+		if job.GetStage() < p.job.GetStage() { // from a gateway that is behind
+			return nil
+		}
+		return p.setJob(job)
+	})
+	for from := p.Batches; err == nil && from < job.GetTurnout().GetBatches(); {
+		serials, next, err := c.Voted(ctx, p.Number, from)
+		if err != nil || next == from {
+			return err
+		}
+		if err := d.markVoted(id, serials, from, next); err != nil {
+			return err
+		}
+		from = next
+	}
+	return err
+}
+
+func (d *Desk) markVoted(id string, serials []uint32, from, next uint32) error {
+	numbers, err := json.Marshal(serials)
+	if err != nil {
+		return err
+	}
+	return d.change(id, func(tx *sql.Tx, p *Poll) error {
+		if p.Batches == from {
+			p.Batches = next
+		}
+		_, err := tx.Exec("UPDATE voters SET voted = 1 WHERE poll = ? AND serial IN (SELECT value FROM json_each(?))", id, string(numbers))
+		return err
+	})
+}
+
+// enlarge tells the network of added voters. Their links work without that; it is for the public turnout.
+func (d *Desk) enlarge(ctx context.Context, id string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p, err := getPoll(d.db, id)
+	if err != nil || p.Stage() != Voting {
+		return err
+	}
+	var voters uint32
+	err = d.db.QueryRow("SELECT count(*) FROM voters WHERE poll = ?", id).Scan(&voters)
+	if err != nil || voters <= p.job.RollSize() {
+		return err
+	}
+	c, err := d.connect()
+	if err != nil {
+		return err
+	}
+	err = c.Enlarge(ctx, d.registrar(p), p.Number, voters)
+	if api.ReasonOf(err) == api.Reason_REASON_TOO_LATE {
+		return nil
+	}
+	return err
+}
+
+// A Reminder goes to all who have an address and have not voted when it falls due.
+type Reminder struct {
+	DueMs int64 `json:"due_ms"`
+	// Done is set once it has queued its messages, or was Missed because the poll closed first.
+	Done     bool  `json:"done"`
+	Missed   bool  `json:"missed"`
+	Messages int64 `json:"messages"`
+}
+
+// Remind sets a reminder. One whose time has passed goes at once.
+func (d *Desk) Remind(id string, due time.Time) error {
+	return d.changeIn(Voting, id, func(_ *sql.Tx, p *Poll) error {
+		if !due.Before(p.closes()) {
+			return Problem("The poll will have closed by then. Choose an earlier time.")
+		}
+		if !slices.ContainsFunc(p.Reminders, func(r Reminder) bool { return r.DueMs == due.UnixMilli() }) {
+			p.Reminders = append(p.Reminders, Reminder{DueMs: due.UnixMilli()})
+		}
+		return nil
+	})
+}
+
+// DropReminder withdraws a reminder that is not yet done.
+func (d *Desk) DropReminder(id string, dueMs int64) error {
+	return d.set(id, func(p *Poll) {
+		p.Reminders = slices.DeleteFunc(p.Reminders, func(r Reminder) bool { return r.DueMs == dueMs && !r.Done })
+	})
+}
+
+// queueWhatIsDue comes straight after a refresh, so that nobody is reminded who voted while the desk was shut.
+func queueWhatIsDue(tx *sql.Tx, p *Poll) error {
+	stage := p.Stage()
+	closed := stage == Counting || stage == Complete || stage == Failed
+	for i := range p.Reminders {
+		switch r := &p.Reminders[i]; {
+		case r.Done:
+		case closed:
+			r.Done, r.Missed = true, true
+		case r.DueMs <= time.Now().UnixMilli():
+			queued, err := queueReminders(tx, p.ID)
+			if err != nil {
+				return err
+			}
+			r.Done, r.Messages = true, queued
+		}
+	}
+	if !closed {
+		return nil
+	}
+	p.MailTrouble = ""
+	_, err := tx.Exec("UPDATE messages SET state = 'dropped', detail = 'The poll closed first.' WHERE poll = ? AND state = 'waiting'", p.ID)
+	return err
+}

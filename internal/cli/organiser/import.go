@@ -1,0 +1,223 @@
+package organiser
+
+import (
+	"cmp"
+	"database/sql"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+)
+
+// rollFile names the imported file, which is kept as it came.
+const rollFile = "roll"
+
+// A Reading is how the organiser wants an imported file to be read. Rows and columns count from 1.
+type Reading struct {
+	File   string      `json:"file"`
+	Layout roll.Layout `json:"layout"`
+	// Mended has new cells, by row and column.
+	Mended  map[int]map[int]string `json:"mended"`
+	LeftOut []int                  `json:"left_out"`
+	// JoinGroups takes groups that differ only in capitals for one.
+	JoinGroups bool `json:"join_groups"`
+	// RoundWeights is a number of significant digits, or 0.
+	RoundWeights uint8 `json:"round_weights"`
+}
+
+// Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
+func (d *Desk) Import(id, name string, content []byte) error {
+	sheet, err := roll.Parse(content)
+	if err != nil {
+		return err
+	}
+	if len(sheet.Rows) == 0 {
+		return Problem("This file is empty. It needs one voter in each row.")
+	}
+	return d.changeIn(Draft, id, func(tx *sql.Tx, p *Poll) error {
+		p.Reading = Reading{File: name, Layout: guessLayout(sheet), JoinGroups: true}
+		return putFile(tx, id, rollFile, content)
+	})
+}
+
+// guessLayout goes further than the command line would, since the organiser sees the
+// columns before anything is issued. It never guesses at weights or groups.
+func guessLayout(sheet *roll.Sheet) roll.Layout {
+	layout, _ := sheet.Layout(roll.Choice{}) // it returns what it found even so
+	for column := range sheet.Rows[0].Cells {
+		column++
+		addresses := 0
+		for _, row := range sheet.Rows {
+			if strings.Contains(row.Cell(column), "@") {
+				addresses++
+			}
+		}
+		switch {
+		case layout.Uses(column):
+		case layout.Email == 0 && 2*addresses >= len(sheet.Rows):
+			layout.Email = column
+		case layout.Name == 0 && layout.Header && strings.Contains(strings.ToLower(sheet.Rows[0].Cell(column)), "name"):
+			layout.Name = column
+		}
+	}
+	return layout
+}
+
+// SetReading changes how a draft's file is read.
+func (d *Desk) SetReading(id string, reading Reading) error {
+	return d.changeIn(Draft, id, func(_ *sql.Tx, p *Poll) error {
+		p.Reading = reading
+		return nil
+	})
+}
+
+// An Import is a file as its reading makes it.
+type Import struct {
+	// Top has the file's first rows, to choose columns by.
+	Top []roll.Row `json:"top"`
+	// Voters counts the rows that have no fault.
+	Voters    int          `json:"voters"`
+	NoAddress int          `json:"no_address"`
+	Weight    uint64       `json:"weight"`
+	Groups    []roll.Group `json:"groups"`
+	// Faults must all be mended or left out before the launch.
+	Faults   []Fault    `json:"faults"`
+	LeftOut  []roll.Row `json:"left_out"`
+	Warnings []string   `json:"warnings"`
+
+	roll roll.Roll
+}
+
+// A Fault is a row that cannot be taken as it stands. Its row is numbered 0 if the fault is the whole file's.
+type Fault struct {
+	Row    roll.Row `json:"row"`
+	What   string   `json:"what"`
+	Repeat bool     `json:"repeat"`
+}
+
+// ReadRoll returns nil if the poll has no file yet.
+func (d *Desk) ReadRoll(id string) (*Import, error) {
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	return readRoll(d.db, p)
+}
+
+func readRoll(s source, p *Poll) (*Import, error) {
+	const shown = 5
+	content, err := getFile(s, p.ID, rollFile)
+	if err != nil || content == nil {
+		return nil, err
+	}
+	sheet, err := roll.Parse(content)
+	if err != nil {
+		return nil, err
+	}
+	in := &Import{Top: slices.Clone(sheet.Rows[:min(shown, len(sheet.Rows))])}
+	layout := p.Reading.Layout
+	if what := faultOf(layout); what != "" {
+		in.Faults = []Fault{{What: what}}
+		return in, nil
+	}
+	p.Reading.mend(sheet)
+	in.LeftOut = takeRows(sheet, p.Reading.LeftOut)
+	in.roll, err = sheet.Read(layout)
+	if problems, ok := errors.AsType[roll.Problems](err); ok {
+		in.Faults = takeFaults(sheet, problems)
+		in.roll, _ = sheet.Read(layout) // with none left, the faults say why
+	}
+	if p.Reading.RoundWeights > 0 {
+		in.roll = in.roll.Rounded(int(p.Reading.RoundWeights))
+	}
+	in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
+	return in, nil
+}
+
+func faultOf(layout roll.Layout) string {
+	used := slices.DeleteFunc([]int{layout.Email, layout.Name, layout.Weight, layout.Group}, func(column int) bool { return column <= 0 })
+	switch {
+	case layout.Email <= 0 && layout.Name <= 0:
+		return "Choose the column that has the addresses, or the one that has the names."
+	case len(slices.Compact(slices.Sorted(slices.Values(used)))) < len(used):
+		return "One column is chosen twice. Choose each only once."
+	}
+	return ""
+}
+
+func (r Reading) mend(sheet *roll.Sheet) {
+	width := len(sheet.Rows[0].Cells)
+	spellings := map[string]string{}
+	for i := range sheet.Rows {
+		row := &sheet.Rows[i]
+		for column, text := range r.Mended[row.Number] {
+			if column >= 1 && column <= width {
+				row.Set(column, text)
+			}
+		}
+		group := row.Cell(r.Layout.Group)
+		if r.JoinGroups && group != "" && (i > 0 || !r.Layout.Header) {
+			folded := strings.ToLower(group)
+			spellings[folded] = cmp.Or(spellings[folded], group)
+			row.Set(r.Layout.Group, spellings[folded])
+		}
+	}
+}
+
+// takeRows removes rows from a sheet, and returns them.
+func takeRows(sheet *roll.Sheet, numbers []int) (taken []roll.Row) {
+	numbers = slices.Sorted(slices.Values(numbers))
+	sheet.Rows = slices.DeleteFunc(sheet.Rows, func(row roll.Row) bool {
+		_, found := slices.BinarySearch(numbers, row.Number)
+		if found {
+			taken = append(taken, row)
+		}
+		return found
+	})
+	return taken
+}
+
+// takeFaults removes the rows that have problems, and returns one fault for each.
+func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
+	problems = slices.CompactFunc(problems, func(a, b roll.Problem) bool { return a.Row == b.Row })
+	var numbers []int
+	for _, problem := range problems {
+		numbers = append(numbers, problem.Row)
+		faults = append(faults, Fault{What: sentence(problem.What), Repeat: problem.Repeat})
+		if problem.Repeat {
+			faults[len(faults)-1].What = problem.What + "." // it begins with an address
+		}
+	}
+	for i, row := range takeRows(sheet, numbers) {
+		faults[i].Row = row
+	}
+	return faults
+}
+
+// defaultGroupMinimum is client.WithDefaults's.
+const defaultGroupMinimum = 20
+
+func (in *Import) sumUp(groupMinimum int) {
+	in.Voters, in.Weight, in.Groups = len(in.roll), in.roll.Weight(), in.roll.Groups()
+	for _, v := range in.roll {
+		if v.Email == "" {
+			in.NoAddress++
+		}
+	}
+	if n := in.roll.Distinctive(); n > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("Voters with a weight that nobody else has: %d. "+
+			"Weights are public, so the totals may show how they voted. Rounding the weights makes that harder.", n))
+	}
+	var small []string
+	for _, group := range in.Groups {
+		if group.Voters < groupMinimum {
+			small = append(small, cmp.Or(group.Name, roll.NoGroup))
+		}
+	}
+	if len(small) > 0 {
+		in.Warnings = append(in.Warnings, fmt.Sprintf("These groups have fewer than %d voters: %.300s. A result for so few could expose a vote, so theirs will be withheld. "+
+			"So may the next smallest group's, or a subtraction would show theirs. Their votes still count in everyone's result.", groupMinimum, strings.Join(small, ", ")))
+	}
+}

@@ -1,0 +1,122 @@
+package organiser
+
+import (
+	"bufio"
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+)
+
+const (
+	// resultPatience allows for some megabytes of proofs.
+	resultPatience = 2 * time.Minute
+	// archiveRest is between attempts at an archive, which can be hundreds of megabytes.
+	archiveRest = 10 * time.Minute
+)
+
+// An Archive is the file with which anyone can audit a poll after the network has dropped its ballots.
+type Archive struct {
+	Path string `json:"path,omitempty"`
+	// Missing is how many parts the network could not supply. They are asked for again until UntilMs.
+	Missing int    `json:"missing,omitempty"`
+	UntilMs int64  `json:"until_ms,omitempty"`
+	TriedMs int64  `json:"tried_ms,omitempty"`
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// keep saves a complete poll's result, and then its archive.
+func (d *Desk) keep(ctx context.Context, p *Poll) {
+	c, err := d.connect()
+	if err != nil || d.config.Render == nil || p.Stage() != Complete {
+		return
+	}
+	archive, now := p.Archive, time.Now().UnixMilli()
+	archive.UntilMs = p.job.GetFinal().GetTimeMs() + c.Genesis().RetentionMs
+	whole := archive.Path != "" && archive.Missing == 0
+	switch {
+	case archive.TriedMs > archive.UntilMs:
+		return
+	case !p.HasResult:
+		err = d.saveResult(ctx, c, p)
+		if isFinal(err) {
+			archive.TriedMs = now
+		}
+	case whole, now < archive.TriedMs+archiveRest.Milliseconds():
+		return
+	default:
+		archive.TriedMs = now
+		err = d.saveArchive(ctx, c, p.Number, &archive)
+	}
+	archive.Trouble = Explain(err)
+	if ctx.Err() == nil {
+		d.set(p.ID, func(p *Poll) { p.Archive = archive })
+	}
+}
+
+func (d *Desk) saveResult(ctx context.Context, c *client.Client, p *Poll) error {
+	ctx, cancel := context.WithTimeout(ctx, resultPatience)
+	defer cancel()
+	result, err := c.Result(ctx, p.Number)
+	if err != nil {
+		return err
+	}
+	forms, err := d.config.Render(result)
+	if err != nil {
+		return err
+	}
+	return d.change(p.ID, func(tx *sql.Tx, p *Poll) error {
+		p.HasResult = true
+		for extension, content := range forms {
+			err = errors.Join(err, putFile(tx, p.ID, "result."+extension, content))
+		}
+		return err
+	})
+}
+
+// Result returns a checked result as it was rendered.
+func (d *Desk) Result(id, extension string) ([]byte, error) {
+	content, err := getFile(d.db, id, "result."+extension)
+	if err == nil && content == nil {
+		return nil, Problem("This poll has no result yet.")
+	}
+	return content, err
+}
+
+// saveArchive replaces an earlier archive only with a fuller one.
+func (d *Desk) saveArchive(ctx context.Context, c *client.Client, number uint64, archive *Archive) error {
+	dir := filepath.Join(filepath.Dir(d.config.Path), "archives")
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	path := filepath.Join(dir, fmt.Sprintf("poll-%d-%.4x.zip", number, c.Genesis().ID()))
+	file, err := os.Create(path + ".part")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	buffered := bufio.NewWriterSize(file, 1<<20)
+	missing, err := audit.Export(ctx, c, number, buffered, audit.Options{})
+	err = errors.Join(err, buffered.Flush(), file.Sync(), file.Close())
+	if err != nil || (archive.Path != "" && len(missing) >= archive.Missing) {
+		return err
+	}
+	_, statErr := os.Stat(path)
+	if statErr == nil && archive.Path == "" && len(missing) > 0 {
+		// It is from before a restore, and may hold ballots that the network has since dropped.
+		archive.Path, archive.Missing = path, len(missing)
+		return nil
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	archive.Path, archive.Missing = path, len(missing)
+	return durable.SyncDir(dir)
+}

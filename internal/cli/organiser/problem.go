@@ -1,0 +1,83 @@
+package organiser
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/post"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+)
+
+// A Problem says in whole sentences what is wrong, and what to do.
+type Problem string
+
+func (p Problem) Error() string { return string(p) }
+
+func problemf(format string, args ...any) error { return Problem(fmt.Sprintf(format, args...)) }
+
+const unreachable = "The network cannot be reached. Check your connection; nothing has been lost."
+
+var refusals = map[api.Reason]string{
+	api.Reason_REASON_UNAVAILABLE:        unreachable,
+	api.Reason_REASON_OVERLOADED:         "The network is busy. Try again in a moment; nothing has been lost.",
+	api.Reason_REASON_INSUFFICIENT_FUNDS: "Your account holds too little for this. Settings shows how to fund it.",
+	api.Reason_REASON_EXPIRED:            "The request did not reach the network in time. Check this computer's clock, and try again.",
+	api.Reason_REASON_ALREADY_VOTED:      "This link has been used to vote, so it cannot be replaced.",
+	api.Reason_REASON_TOO_LATE:           "It is too late for that.",
+	api.Reason_REASON_GONE:               "The network no longer keeps this poll's ballots and proofs.",
+}
+
+// Explain puts any error of this package into words for an organiser. It gives nothing for nil.
+func Explain(err error) string {
+	if err == nil {
+		return ""
+	}
+	problem, isProblem := errors.AsType[Problem](err)
+	mail, isMail := errors.AsType[*post.Error](err)
+	rows, isRoll := errors.AsType[roll.Problems](err)
+	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	switch {
+	case isProblem:
+		return string(problem)
+	case isMail:
+		return mail.Text
+	case isRoll:
+		return sentence(rows[0].String()) + " " + sentence(rows[0].Fix)
+	case errors.Is(err, client.ErrFork), errors.Is(err, client.ErrFalseAnswer):
+		return "The network gave an answer that it cannot prove, so it was not believed. If this lasts, tell whoever runs the network."
+	case refusals[api.ReasonOf(err)] != "":
+		return refusals[api.ReasonOf(err)]
+	case isRefusal:
+		return sentence(strings.NewReplacer("bfv: ", "", "question: ", "", "job", "poll").Replace(refusal.GetMessage()))
+	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
+		return unreachable
+	}
+	return "Something failed on this computer. Check that its disk has room. The error was: " + err.Error()
+}
+
+func sentence(text string) string {
+	first, size := utf8.DecodeRuneInString(text)
+	return string(unicode.ToUpper(first)) + text[size:] + "."
+}
+
+// isFinal reports whether the network has refused something for good. After any other error it may yet happen.
+func isFinal(err error) bool {
+	reason := api.ReasonOf(err)
+	return reason != api.Reason_REASON_UNSPECIFIED && !reason.Retryable() && !errors.Is(err, client.ErrFalseAnswer)
+}
+
+var failures = map[api.Failure]string{
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: "The network has too few computers to guard this poll's key. Copy the poll, and choose fewer under More settings.",
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:      "Too few people voted to keep each vote secret, so the votes were never opened.",
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   "The network did not count the votes in time. Treat the totals as known to some, and do not repeat the poll with nearly the same voters.",
+	api.Failure_FAILURE_CANCELLED:            "You cancelled it before anybody had voted.",
+	api.Failure_FAILURE_LEDGER_UNAVAILABLE:   "The network was down for too long.",
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:       "The network could not open it in time. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   "The network could not open it in time. Copy the poll, and launch the copy.",
+}

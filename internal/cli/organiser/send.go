@@ -1,0 +1,169 @@
+package organiser
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/post"
+)
+
+const (
+	// idlePace is how often an empty queue is looked at.
+	idlePace = pace / 4
+	// perConnection is within what mail servers take on one connection.
+	perConnection = 50
+	// longestRest bounds the doubling wait for a mail server that is down.
+	longestRest = 2 * time.Minute
+	// A deferred message waits one deferral longer each time, and fails after maxTries.
+	deferral = 5 * time.Minute
+	maxTries = 8
+	// maxRefusals in a row are more likely a daily limit than bad addresses.
+	maxRefusals = 20
+)
+
+// A sender works through the waiting messages. It marks one as sent only after the mail server
+// has taken it, so a crash can repeat that one message, with the same link, and can lose none.
+type sender struct {
+	*Desk
+	connection *post.Connection
+	server     post.Server
+	carried    int
+	refusals   int
+	outage     time.Duration
+}
+
+func (d *Desk) send(ctx context.Context) {
+	s := sender{Desk: d}
+	defer s.hangUp()
+	for ctx.Err() == nil {
+		began := time.Now()
+		wait := s.step(ctx) - time.Since(began)
+		if wait > patience || s.carried >= perConnection {
+			s.hangUp()
+		}
+		rest(ctx, wait)
+	}
+}
+
+func (s *sender) hangUp() {
+	if s.connection != nil {
+		s.connection.Close()
+	}
+	s.connection, s.carried = nil, 0
+}
+
+// step sends one message, if any is due, and returns how long after its start the next may go.
+func (s *sender) step(ctx context.Context) time.Duration {
+	settings, _ := s.mail(s.db) // if the disk fails, so does every page
+	polls, _ := queryPolls(s.db, "WHERE EXISTS (SELECT 1 FROM messages WHERE poll = polls.id AND state = 'waiting')")
+	for _, p := range polls {
+		if !settings.Tested || p.Paused || p.Stage() != Voting {
+			continue
+		}
+		next, err := s.nextMessage(p.ID)
+		if errors.Is(err, sql.ErrNoRows) {
+			continue
+		}
+		if err == nil {
+			err = s.handle(ctx, settings.Server, p, next)
+		}
+		if err == nil {
+			s.outage = 0
+			return time.Minute / time.Duration(max(settings.PerMinute, 1))
+		}
+		s.hangUp()
+		if ctx.Err() == nil {
+			s.set(p.ID, func(p *Poll) { p.MailTrouble = Explain(err) })
+		}
+		s.outage = min(max(2*s.outage, pace), longestRest)
+		return s.outage
+	}
+	s.hangUp()
+	return idlePace
+}
+
+type waiting struct {
+	id            int64
+	voter, serial uint32
+	kind          string
+	tries         int
+}
+
+func (s *sender) nextMessage(poll string) (m waiting, err error) {
+	err = s.db.QueryRow("SELECT id, voter, serial, kind, tries FROM messages WHERE poll = ? AND state = 'waiting' AND time_ms <= ? ORDER BY time_ms, id LIMIT 1",
+		poll, time.Now().UnixMilli()).Scan(&m.id, &m.voter, &m.serial, &m.kind, &m.tries)
+	return m, err
+}
+
+// handle returns an error only if the message is not to blame, and is still waiting as it was.
+func (s *sender) handle(ctx context.Context, server post.Server, p *Poll, m waiting) error {
+	v, err := getVoter(s.db, p.ID, m.voter)
+	switch {
+	case err != nil:
+		return err
+	case v.Voted:
+		return s.mark(p, m, "dropped", "They had voted already.", time.Now())
+	case v.Serial != m.serial:
+		return s.mark(p, m, "dropped", "The link was replaced.", time.Now())
+	}
+	i, err := s.issuer(p.ID)
+	if err != nil {
+		return err
+	}
+	err = s.deliver(ctx, server, i.message(m.id, m.kind, v))
+	failure, _ := errors.AsType[*post.Error](err)
+	switch {
+	case failure == nil:
+		s.refusals = 0
+		return s.mark(p, m, "sent", "", time.Now())
+	case failure.Blame == post.Outage:
+		return failure
+	case failure.Blame == post.Settings:
+		return errors.Join(failure, s.setTested(server, false))
+	}
+	s.hangUp()
+	return s.refused(p, m, failure)
+}
+
+func (s *sender) deliver(ctx context.Context, server post.Server, m post.Message) (err error) {
+	if s.server != server {
+		s.hangUp()
+	}
+	if s.connection == nil {
+		s.server = server
+		s.connection, err = server.Dial(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	s.carried++
+	return s.connection.Send(ctx, m)
+}
+
+func (s *sender) refused(p *Poll, m waiting, failure *post.Error) error {
+	state, when := "failed", time.Now()
+	if failure.Blame == post.Deferred && m.tries+1 < maxTries {
+		state, when = "waiting", when.Add(time.Duration(m.tries+1)*deferral)
+	}
+	err := s.mark(p, m, state, failure.Text, when)
+	s.refusals++
+	if err != nil || s.refusals < maxRefusals {
+		return err
+	}
+	s.refusals = 0
+	return s.set(p.ID, func(p *Poll) {
+		p.Paused = true
+		p.MailTrouble = "Many messages in a row were refused, so sending is paused. Your provider may have a daily limit. " + failure.Text
+	})
+}
+
+func (s *sender) mark(p *Poll, m waiting, state, detail string, when time.Time) error {
+	_, err := s.db.Exec("UPDATE messages SET state = ?, detail = ?, time_ms = ?, tries = tries + 1 WHERE id = ? AND poll = ? AND serial = ?",
+		state, detail, when.UnixMilli(), m.id, p.ID, m.serial)
+	if err != nil || p.MailTrouble == "" {
+		return err
+	}
+	return s.set(p.ID, func(p *Poll) { p.MailTrouble = "" })
+}

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	_ "embed"
+	"fmt"
+	"html/template"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/crypto/question"
+)
+
+//go:embed report.html
+var reportHTML string
+
+// A reportRow is an option in the printable report.
+type reportRow struct {
+	Option, Figures string
+	// Percent is its bar's length.
+	Percent float64
+}
+
+// writeReport writes a result as one HTML document, for printing.
+func writeReport(w io.Writer, result *client.Result) error {
+	report, err := template.New("").Funcs(template.FuncMap{
+		"answer": questionResult.answer,
+		"rows":   questionResult.reportRows,
+		"matrix": questionResult.matrixText,
+	}).Parse(reportHTML)
+	if err != nil {
+		return err
+	}
+	v, job := newResultView(result), result.Job
+	var shutOut strings.Builder
+	v.writeShutOut(&shutOut)
+	return report.Execute(w, map[string]any{
+		"Result": v, "Spec": job.Spec(), "ShutOut": shutOut.String(), "Revoked": job.GetRoll().GetRevoked(),
+		"Turnout": fmt.Sprintf("%.1f%%", 100*float64(v.Ballots)/float64(max(v.Voters, 1))),
+		"Closed":  localTime(ledgerTime(job.Spec().GetClosesMs())),
+	})
+}
+
+// answer is a question's result in a few words.
+func (q questionResult) answer() string {
+	if q.rule.Kind == question.Scale || q.rule.Kind == question.Number {
+		var means []string
+		for _, o := range q.Options {
+			mean := "no answers"
+			if o.Mean != nil {
+				mean = fmt.Sprintf("mean %.2f", *o.Mean)
+			}
+			means = append(means, strings.TrimPrefix(o.Option+": "+mean, ": "))
+		}
+		return strings.Join(means, "; ")
+	}
+	leaders := q.Winners
+	for _, o := range q.Options {
+		beaten := slices.ContainsFunc(q.Options, func(other optionResult) bool { return other.Total > o.Total })
+		if !q.rule.Ranks() && !beaten {
+			leaders = append(leaders, o.Option)
+		}
+	}
+	if len(leaders) > 1 {
+		return "A tie: " + strings.Join(leaders, ", ")
+	}
+	return strings.Join(leaders, "")
+}
+
+func (q questionResult) reportRows() (rows []reportRow) {
+	largest := int64(1)
+	for _, o := range q.rows() {
+		largest = max(largest, o.Total)
+	}
+	for _, o := range q.rows() {
+		row := reportRow{Option: o.Option, Percent: 100 * float64(max(o.Total, 0)) / float64(largest)}
+		if o.Mean != nil {
+			row.Percent = 100 * *o.Mean / float64(q.rule.Max)
+		}
+		if q.rule.Ranks() {
+			row.Figures = fmt.Sprintf("place %d · Borda score %d", o.Place, o.Total)
+		} else {
+			row.Figures = strings.ReplaceAll(strings.Trim(q.describe(o), "\t █▏▎▍▌▋▊▉"), "\t", " · ")
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// matrixText gives the counts of a scale's steps or a ranking's pairs, if there are any.
+func (q questionResult) matrixText() string {
+	var text strings.Builder
+	switch q.rule.Kind {
+	case question.Scale:
+		q.writeMatrix(&text, q.Steps, func(option, step int) any { return q.Options[option].Counts[step] })
+	case question.Ranking:
+		q.writePairs(&text)
+	}
+	return text.String()
+}

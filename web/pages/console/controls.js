@@ -1,0 +1,166 @@
+// Buttons, fields and dialogs, and how they report what came of them.
+
+import { fill, h, notice, patch } from "../common/dom.js";
+import { Problem } from "./api.js";
+
+export const zone = Intl.DateTimeFormat().resolvedOptions().timeZone.replaceAll("_", " ");
+
+const goodNewsMs = 6000;
+
+/** Shows a message in the open dialog, or else at the foot of the window. With no text, it clears that. */
+export function say(tone, text) {
+  const inDialog = document.querySelector("dialog[open] .outcome");
+  const message = text && h("div", notice(tone, text), !inDialog && h("button", { onclick: () => message.remove() }, "Dismiss"));
+  fill(inDialog ?? document.getElementById("outcome"), message);
+  if (tone === "good") setTimeout(() => message.remove(), goodNewsMs);
+}
+
+export function report(error) {
+  if (!(error instanceof Problem)) console.error(error);
+  say("bad", error.message);
+}
+
+const busy = new WeakSet();
+
+/** Runs work once at a time for a control. If it returns a string, that is shown as good news. */
+export async function attempt(control, work) {
+  if (busy.has(control)) return;
+  busy.add(control);
+  control.setAttribute("aria-busy", "true");
+  say();
+  try {
+    const news = await work();
+    if (typeof news === "string") say("good", news);
+    dispatchEvent(new Event("changed"));
+  } catch (error) {
+    report(error);
+  }
+  busy.delete(control);
+  control.removeAttribute("aria-busy");
+}
+
+/** Kind is "", ".primary" or ".slight". Label may be [label, what a screen reader adds to it]. */
+export function button(id, kind, label, work) {
+  const [text, more] = [label].flat();
+  return h(`button${kind}`, { id, type: "button", onclick: (event) => attempt(event.currentTarget, work) }, text, more && h("span.unseen", ` ${more}`));
+}
+
+/** A form whose one button does the work, as does the Enter key. */
+export function form(id, label, work, ...contents) {
+  const submit = h("button.primary", { id }, label);
+  const onsubmit = (event) => {
+    event.preventDefault();
+    attempt(submit, work);
+  };
+  return h("form.stack", { onsubmit }, contents, h("div.actions", submit));
+}
+
+export function filePicker(id, kind, label, accept, work) {
+  const onchange = async ({ target }) => {
+    if (target.files[0]) await attempt(target.parentElement, () => work(target.files[0]));
+    target.value = "";
+  };
+  return h(`label.button${kind}`, label, h("input.unseen", { id, type: "file", accept, onchange }));
+}
+
+export function field(label, control, hint) {
+  if (hint) control.setAttribute("aria-describedby", `${control.id}-hint`);
+  return h("div.field", h("label", { for: control.id }, label), control, hint && h("small", { id: `${control.id}-hint` }, hint));
+}
+
+/** Returns the makers of fields that edit an object's keys. Their ids are the prefix and the key. */
+export function editing(object, prefix, changed = () => {}) {
+  const bind = (key, read, more) => ({
+    id: `${prefix}-${key}`,
+    oninput: ({ target }) => {
+      object[key] = read(target);
+      changed(key);
+    },
+    ...more,
+  });
+  const typed = ({ value }) => value;
+  const whole = ({ value }) => (value === "" ? undefined : Math.max(0, Math.round(Number(value))));
+  const lineByLine = ({ value }) => value.split("\n").map((line) => line.trim()).filter(Boolean);
+  return {
+    text: (key, label, hint, more) => field(label, h("input", bind(key, typed, { value: object[key], ...more })), hint),
+    number: (key, label, hint, placeholder) => field(label, h("input", bind(key, whole, { type: "number", min: "0", value: object[key], placeholder })), hint),
+    prose: (key, label, hint, rows = 2) => field(label, h("textarea", bind(key, typed, { rows }), object[key]), hint),
+    lines: (key, label, hint) => field(label, h("textarea", bind(key, lineByLine, { rows: 4 }), object[key]?.join("\n")), hint),
+    tick: (key, label, hint) => h("label.tick",
+      h("input", bind(key, ({ checked }) => checked, { type: "checkbox", checked: Boolean(object[key]) })), h("span", label, hint && h("small", ` ${hint}`))),
+    /** Choices are [value, name]. */
+    choice: (key, label, choices, hint) => field(label,
+      h("select", bind(key, ({ selectedIndex }) => choices[selectedIndex][0]),
+        choices.map(([value, name]) => h("option", { value: String(value), selected: value === object[key] }, name))), hint),
+  };
+}
+
+export function closeDialog() {
+  document.querySelector("dialog[open]")?.close();
+}
+
+export function dialog(title, ...contents) {
+  closeDialog();
+  const box = h("dialog.card", { "aria-label": title, onclose: () => box.remove() }, h("div.stack",
+    h("div.card-head", h("h2", title), h("button.slight", { id: "close", onclick: closeDialog }, "Close")), contents, h("div.outcome", { role: "status" })));
+  document.body.append(box);
+  box.showModal();
+}
+
+/** Asks before work that cannot be undone. */
+export function confirm(title, text, label, work) {
+  dialog(title, form("confirm", label, async () => {
+    const news = await work();
+    closeDialog();
+    return news;
+  }, h("p", text)));
+}
+
+export async function copy(text, what) {
+  await navigator.clipboard.writeText(text).catch(() => {
+    throw new Problem(`The browser would not copy it. Here it is: ${text}`);
+  });
+  return `${what} is copied.`;
+}
+
+const refreshMs = 1500;
+
+/** An element that is redrawn every so often and after each change, for as long as it is on the page. It must hold no field. */
+export function live(draw) {
+  const element = h("div.stack");
+  let latest = 0;
+  element.refresh = async () => {
+    const mine = ++latest;
+    try {
+      const contents = await draw();
+      if (mine === latest) patch(element, contents);
+    } catch (error) {
+      if (!(error instanceof Problem)) throw error;
+      if (mine === latest) patch(element, notice("warn", error.message));
+    }
+  };
+  (async () => {
+    addEventListener("changed", element.refresh);
+    do {
+      if (!document.hidden || latest === 0) await element.refresh();
+      await new Promise((resolve) => setTimeout(resolve, refreshMs));
+    } while (element.isConnected);
+    removeEventListener("changed", element.refresh);
+  })();
+  return element;
+}
+
+/** A time as a datetime-local field holds it, which is in the organiser's zone. */
+export function localInput(time) {
+  const date = new Date(time);
+  return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+}
+
+export function go(path) {
+  location.hash = `#/${path}`;
+}
+
+/** Draws the present page afresh. */
+export function reload() {
+  dispatchEvent(new Event("hashchange"));
+}

@@ -1,0 +1,95 @@
+// Getting each voter their link, and reminding them.
+
+import { h, notice } from "../common/dom.js";
+import { count, date, duration, number } from "../explorer/format.js";
+import { bar, card } from "../explorer/parts.js";
+import { api, get, openTab, save } from "./api.js";
+import { button, closeDialog, confirm, dialog, editing, form, live, localInput, zone } from "./controls.js";
+import { mailFields } from "./settings.js";
+
+export async function invitationsTab({ home, poll, path, latest }) {
+  const mail = await get("mail");
+  const test = { to: home.demo && "you@example.org" };
+  const sendTest = async () => {
+    await api("PUT", "mail", mail);
+    await api("POST", `${path}/test`, test.to);
+    return `The test message was sent. Check that it arrived${home.demo ? " in the demo mailbox" : ""}, and then send the invitations.`;
+  };
+  const sending = async () => sendingState(await latest(), await get("mail"), path);
+  return h("div.columns",
+    h("div.stack",
+      card("1. Send yourself a test", button("wording", ".slight", "Edit the messages", () => wordingDialog(poll.wording, path)),
+        form("send-test", "Send a test message", sendTest,
+          h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
+          editing(test, "test").text("to", "Your own address", "The test has no real link in it.", { type: "email", required: true }))),
+      card("2. Send the invitations", null, live(sending)),
+      card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), path))),
+    ),
+    h("div.stack",
+      card("Letters", null,
+        h("p.small", "A page for each voter, with a QR code."),
+        h("div.actions",
+          poll.messages["no-address"] > 0 && button("letters", "", `For ${number(poll.messages["no-address"])} without an address`, () => openTab(`${poll.id}/voters/letters`, { selection: "no-address" })),
+          button("all-letters", "", "For everyone", () => openTab(`${poll.id}/voters/letters`, { selection: "all" })))),
+      card("Mail merge", null,
+        h("p.small", "To send with a tool of your own, save every voter's link. Whoever has the file can vote for them, so delete it afterwards. Turn off link tracking."),
+        h("div.actions", button("merge", "", "Save the links as CSV", () => save(`${poll.id}/voters/links`, { selection: "all" })))),
+    ),
+  );
+}
+
+function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
+  const { sent = 0, waiting = 0, failed = 0, dropped = 0, "no-address": unaddressed = 0 } = messages;
+  const addressed = voters - unaddressed;
+  const takes = (n) => `about ${duration(Math.max(1000, Math.round((60_000 * n) / mail.per_minute)))}`;
+  const invite = () => api("POST", `${path}/invite`);
+  const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
+  if (!inviting) {
+    return [
+      h("p", `${count(addressed, "voter has", "voters have")} an address. At ${number(mail.per_minute)} a minute, sending takes ${takes(addressed)}. If the console is stopped, it goes on at its next start.`),
+      h("div.actions", resume, button("invite", mail.tested ? ".primary" : "", `Send ${count(addressed, "invitation")}`, invite)),
+    ];
+  }
+  const held = paused || !mail.tested;
+  return [
+    h("div.stack.tight",
+      h("p", { id: "sent" }, h("span.figure", number(sent)), h("span.muted", ` of ${number(addressed)} sent`, waiting > 0 && `, ${number(waiting)} waiting`, waiting > 0 && !held && ` (${takes(waiting)})`,
+        dropped > 0 && `, ${number(dropped)} not needed`)),
+      bar(addressed - waiting, addressed, ".tall")),
+    waiting > 0 && !mail.tested && notice("warn", "Sending waits until a test message has gone through."),
+    failed > 0 && notice("warn", `${count(failed, "message was", "messages were")} refused.`, h("a", { href: `#/poll/${id}/voters` }, "The list of voters"), " says why, and lets you correct an address."),
+    h("p.muted.small", "“Sent” means that your mail server took the message. If it bounces later, the notice goes to the sender's inbox."),
+    h("div.actions",
+      resume,
+      !paused && waiting > 0 && button("pause", "", "Pause", () => api("PUT", `${path}/paused`, true)),
+      failed > 0 && button("retry", "", "Try the refused ones again", invite)),
+  ];
+}
+
+function reminders({ inviting, reminders, voters, voted, closes_ms }, path) {
+  if (!inviting) return h("p.muted", "Send the invitations first.");
+  const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
+  const now = () => confirm("Send a reminder now?", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link again.`, "Send the reminder", () => set(Date.now()));
+  const later = () => {
+    const when = { at: localInput((Date.now() + closes_ms) / 2) };
+    dialog("Remind them later", form("set-reminder", "Set the reminder", () => set(new Date(when.at).getTime()).then(closeDialog),
+      editing(when, "reminder").text("at", "Date and time", `In your time zone, ${zone}. If the console is not running then, the reminder goes at its next start.`, { type: "datetime-local", required: true })));
+  };
+  const row = ({ due_ms, done, missed, messages }) => h("div.actions.spread-out",
+    h("span", date(due_ms), h("span.muted", " · ", missed ? "the poll closed first" : done ? `to ${count(messages, "voter")}` : "to come")),
+    !done && button(null, ".slight", ["Call off", date(due_ms)], () => api("DELETE", `${path}/reminders`, { due_ms })));
+  return [
+    h("div.actions", button("remind", "", "Remind them now", now), button("remind-later", "", "At a set time…", later)),
+    reminders?.length > 0 && h("div.stack.tight", { id: "reminders" }, reminders.map(row)),
+  ];
+}
+
+function wordingDialog(wording, path) {
+  const fields = (kind, name) => {
+    const edit = editing(wording[kind], kind);
+    return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 8)];
+  };
+  dialog("The messages", form("save-wording", "Save", () => api("PUT", `${path}/wording`, wording).then(closeDialog),
+    h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact} and {closes}."),
+    fields("invitation", "Invitation"), fields("reminder", "Reminder")));
+}

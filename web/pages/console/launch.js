@@ -1,0 +1,41 @@
+// The last look at a draft, with its price.
+
+import { facts, h, notice, quoted } from "../common/dom.js";
+import { count, date, number } from "../explorer/format.js";
+import { card } from "../explorer/parts.js";
+import { api, get, Problem } from "./api.js";
+import { button, live } from "./controls.js";
+import { fundingCard } from "./settings.js";
+
+export async function launchTab({ home, poll, path }) {
+  let review;
+  try {
+    review = await get(`${path}/review`);
+  } catch (error) {
+    if (!(error instanceof Problem)) throw error;
+    return notice("warn", "It is not ready to launch", error.message);
+  }
+  const { voters, spare, groups, min_ballots, closes_ms, price, odds } = review;
+  const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
+  return h("div.columns",
+    h("div.stack",
+      card("Ready to launch", null,
+        facts(
+          ["Questions", number(poll.plan.questions.length)],
+          ["Voters", `${number(voters)}, and ${count(spare, "spare link")}`],
+          ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
+          ["Closes", date(closes_ms)],
+          ["A result needs", count(min_ballots, "vote")],
+        ),
+        h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
+        h("div.actions", button("launch", ".primary", `Launch for ${number(price.total)}`, () => api("POST", `${path}/launch`))),
+      ),
+      balance < price.total && fundingCard(home.network),
+    ),
+    h("div.stack",
+      card("Price", null, live(async () => h("p", { id: "price" },
+        "This poll costs ", h("strong", number(price.total)), `, of which ${number(price.refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
+      card("Secrecy", null, h("p", odds)),
+    ),
+  );
+}

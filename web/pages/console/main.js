@@ -1,0 +1,49 @@
+// Each address after the # is a page: an async function that returns what goes in the main element.
+
+import { fill, h, notice } from "../common/dom.js";
+import { get, logIn, Problem } from "./api.js";
+import { closeDialog, say } from "./controls.js";
+import { pollsPage } from "./polls.js";
+import { pollPage } from "./poll.js";
+import { saved } from "./saving.js";
+import { joinPage, settingsPage } from "./settings.js";
+
+const main = document.querySelector("main");
+let latest = 0;
+
+async function draw(section, id, tab) {
+  await saved();
+  const home = await get("home");
+  const link = (href, name, current) => h("a", { href, "aria-current": current && "page" }, name);
+  fill(document.querySelector("nav"), home.network && [
+    link("#/", "Polls", section !== "settings"),
+    link("#/settings", "Settings", section === "settings"),
+    home.demo && h("a", { href: home.demo.mailbox, target: "_blank" }, "Demo mailbox"),
+  ]);
+  fill(document.getElementById("connection"), home.network && (home.network.toy
+    ? h("span.pill.warn", "Test network: votes are not secret")
+    : h("span.pill.plain", home.network.name)));
+  if (!home.network) return joinPage();
+  if (section === "settings") return settingsPage(home);
+  return section === "poll" ? pollPage(home, id, tab) : pollsPage(home);
+}
+
+async function show() {
+  logIn();
+  closeDialog();
+  say();
+  const mine = ++latest;
+  const contents = await draw(...location.hash.split("/").slice(1)).catch((error) => {
+    if (!(error instanceof Problem)) throw error;
+    return h("div.lone.stack", h("h1", "The console"), notice("warn", error.message), h("p", h("a", { href: "#/" }, "Your polls")));
+  });
+  if (mine !== latest) return;
+  fill(main, contents);
+  const title = main.querySelector("h1");
+  document.title = `${title.textContent} · Quorumglass console`;
+  title.tabIndex = -1;
+  title.focus();
+}
+
+addEventListener("hashchange", show);
+show();

@@ -1,0 +1,98 @@
+// What all the pages of one poll have: its heading, its warnings and its tabs.
+
+import { h, notice } from "../common/dom.js";
+import { date, duration } from "../explorer/format.js";
+import { api, get, ticket } from "./api.js";
+import { button, confirm, dialog, go, live, reload } from "./controls.js";
+import { importTab } from "./import.js";
+import { invitationsTab } from "./invitations.js";
+import { launchTab } from "./launch.js";
+import { stagePill, titleOf } from "./polls.js";
+import { resultTab } from "./result.js";
+import { saved } from "./saving.js";
+import { turnoutTab } from "./turnout.js";
+import { votersTab } from "./voters.js";
+import { writeTab } from "./write.js";
+
+const turnout = ["turnout", "Turnout", turnoutTab];
+const voters = ["voters", "Voters", votersTab];
+
+// Each tab is [address, name, function], and the first is the default.
+const tabsByStage = {
+  draft: [["write", "1. Questions", writeTab], ["import", "2. Voters", importTab], ["launch", "3. Launch", launchTab]],
+  launching: [],
+  opening: [],
+  open: [["invitations", "Invitations and reminders", invitationsTab], turnout, voters],
+  counting: [turnout, voters],
+  complete: [["result", "Result", resultTab], turnout, voters],
+  failed: [turnout, voters],
+};
+
+const waits = {
+  launching: ["Launching", "Waiting for the network to answer. It is safe to close this page: the poll will be launched and paid for only once."],
+  opening: ["Opening the poll", "The network is making its key, which usually takes a few seconds."],
+  counting: ["Voting has closed", "The votes are being counted."],
+};
+
+export async function pollPage(home, id, wanted) {
+  const path = `polls/${id}`;
+  const poll = await get(path);
+  const tabs = tabsByStage[poll.stage];
+  const current = tabs.find(([address]) => address === wanted) ?? tabs[poll.stage === "open" && poll.inviting ? 1 : 0];
+
+  // The tabs share one request for the poll's latest state.
+  let asking;
+  const latest = () => (asking ??= get(path).finally(() => (asking = undefined)));
+  const state = live(async () => {
+    const now = await latest();
+    if (now.stage !== poll.stage && state.isConnected) {
+      if (now.stage === "complete") history.replaceState(null, "", `#/poll/${id}`);
+      reload();
+    }
+    return stateOf(now);
+  });
+  return [
+    h("div.top", h("div.heading", h("h1", titleOf(poll))), actions(poll, path)),
+    state,
+    current && h("nav.tabs", { "aria-label": "This poll" },
+      tabs.map(([address, name]) => h("a", { id: `tab-${address}`, href: `#/poll/${id}/${address}`, "aria-current": address === current[0] && "page" }, name))),
+    current && (await current[2]({ home, poll, path, latest })),
+  ];
+}
+
+function stateOf(poll) {
+  const left = poll.closes_ms - Date.now();
+  const when = poll.stage === "open" ? `Closes ${date(poll.closes_ms)}, in ${duration(Math.max(left, 1000))}` : left < 0 && `Closed ${date(poll.closes_ms)}`;
+  return [
+    h("p.state", { id: "state" }, stagePill(poll), when && h("span.muted", when)),
+    waits[poll.stage] && notice("busy", ...waits[poll.stage]),
+    poll.failure && notice("bad", "This poll has no result", poll.failure, " Its fee was refunded."),
+    poll.danger && notice("bad", poll.danger),
+    poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
+    poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
+    poll.notice && notice("warn", poll.notice),
+  ];
+}
+
+function actions({ id, stage, voted }, path) {
+  const preview = async () => {
+    await saved();
+    await get(`${path}/preview`); // which says what is wrong, if anything is
+    dialog("As a voter sees it", h("iframe", { title: "The voting page", src: await ticket(`${id}/preview`) }));
+  };
+  const duplicate = async () => {
+    await saved();
+    go(`poll/${await api("POST", `${path}/copy`)}`);
+  };
+  const remove = () => confirm("Delete this poll?", "Its voters and messages are removed from this computer. A saved archive, and what is public, stay.", "Delete", async () => {
+    await api("DELETE", path);
+    go("");
+  });
+  const cancel = () => confirm("Cancel this poll?", "Every link stops working, and the fee is refunded. That is possible only until somebody votes.", "Cancel the poll", () => api("POST", `${path}/cancel`));
+  return h("div.actions",
+    button("preview", "", "Preview", preview),
+    button("copy", "", "Copy", duplicate),
+    ["draft", "complete", "failed"].includes(stage) && button("delete", "", "Delete", remove),
+    stage === "open" && voted === 0 && button("cancel", "", "Cancel poll", cancel),
+  );
+}

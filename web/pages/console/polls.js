@@ -1,0 +1,52 @@
+// The list of the organiser's polls.
+
+import { h, quoted } from "../common/dom.js";
+import { date, number } from "../explorer/format.js";
+import { bar, card, heading, table } from "../explorer/parts.js";
+import { api, get } from "./api.js";
+import { button, go, live } from "./controls.js";
+import { fundingCard } from "./settings.js";
+
+const stages = {
+  draft: ["plain", "Draft"],
+  launching: ["warn", "Launching"],
+  opening: ["warn", "Opening"],
+  open: ["busy", "Open"],
+  counting: ["work", "Counting"],
+  complete: ["good", "Result ready"],
+  failed: ["bad", "No result"],
+};
+
+export function stagePill({ stage }) {
+  return h(`span.pill.${stages[stage][0]}`, stages[stage][1]);
+}
+
+export const titleOf = ({ title }) => quoted(title || "Untitled poll");
+
+function pollList({ polls }) {
+  if (polls.length === 0) {
+    return card("How it goes", null, h("ol.steps",
+      h("li", h("strong", "Write the poll"), ", and see it as a voter would."),
+      h("li", h("strong", "Import your voters"), " from a spreadsheet, and launch."),
+      h("li", h("strong", "Send each their link"), ", by email or letter. Remind those who have not voted."),
+      h("li", h("strong", "Share the result"), ". Only totals are ever opened, so not even you can see a vote."),
+    ));
+  }
+  const turnout = ({ voted, voters }) => voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
+  return h("section.card", table("Your polls", [
+    ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
+    ["State", stagePill, ".stage"],
+    ["Turnout", turnout, ".wide.turnout-column"],
+    ["Closes", ({ closes_ms }) => closes_ms && date(closes_ms), ".wide.end.when"],
+  ], polls));
+}
+
+export function pollsPage({ network, polls, demo }) {
+  const create = async () => go(`poll/${await api("POST", "polls")}`);
+  const unfunded = !demo && polls.every(({ stage }) => stage === "draft");
+  return [
+    h("div.top", heading("Your polls", "Drafts are saved as you type."), button("new-poll", ".primary", "New poll", create)),
+    live(async () => pollList(await get("home"))),
+    unfunded && fundingCard(network),
+  ];
+}

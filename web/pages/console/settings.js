@@ -1,0 +1,90 @@
+// Joining a network, the account, the mail server and backups.
+
+import { facts, fill, h, notice, quoted } from "../common/dom.js";
+import { duration, number } from "../explorer/format.js";
+import { card, heading } from "../explorer/parts.js";
+import { api, get, save } from "./api.js";
+import { button, confirm, copy, editing, filePicker, form, go, live, reload } from "./controls.js";
+
+export function joinPage() {
+  const asked = {};
+  const found = h("div.stack", { "aria-live": "polite" });
+  const lookUp = async () => {
+    const { address } = asked;
+    const network = await get("look-up", { address });
+    const join = async () => {
+      await api("POST", "join", { address, id: network.id });
+      reload();
+    };
+    fill(found, card(["Found: ", quoted(network.name)], null,
+      h("p", "Compare this fingerprint with the one that the network's keepers publish. Whoever chooses the network chooses who guards your votes."),
+      h("pre", network.id),
+      network.toy && notice("warn", "This network is for tests. Anyone can read its votes."),
+      h("div.actions", button("join", ".primary", "It matches: join this network", join)),
+    ));
+  };
+  return h("div.lone.stack",
+    heading("Welcome", "Run a secret ballot from this computer. There are no trustees to gather, and no key to the votes that anybody could lose."),
+    card("Join a network", null, form("look-up", "Look it up", lookUp,
+      editing(asked, "network").text("address", "The network's address", "Whoever runs the network gives you this.", { placeholder: "https://vote.example.org", required: true }))),
+    found,
+    card("Moving from another computer?", null, h("div.actions", restoreButton())),
+  );
+}
+
+/** Shows the balance as it changes. */
+export function fundingCard({ account }) {
+  return card("Fund your account", null,
+    h("p", "Polls are paid for from your account on the network. Send its number to whoever runs the network, or to anyone who has funds there. It is safe to share."),
+    h("pre", { id: "account" }, account),
+    h("div.actions", button("copy-account", "", "Copy the number", () => copy(account, "The number"))),
+    h("details", h("summary", "What they need to do"), h("div.stack", h("pre", `quorumglass transfer ${account} 10000`))),
+    live(async () => h("p", { id: "balance" }, h("span.figure", number(await get("balance"))), h("span.muted", " in your account"))),
+  );
+}
+
+/** Returns the fields of the mail settings, which edit the object. */
+export function mailFields(mail) {
+  const edit = editing(mail, "mail");
+  return [
+    edit.text("from", "Sender", null, { placeholder: "Our Club <polls@example.org>", required: true }),
+    h("div.fields",
+      edit.text("host", "Mail server (SMTP)", "Your mail provider's help pages name it.", { placeholder: "smtp.example.org", required: true }),
+      edit.number("port", "Port", "Usually 587, or 465."),
+      edit.number("per_minute", "Messages a minute", "Keep within your provider's limit."),
+    ),
+    h("div.fields",
+      edit.text("user", "User name", null, { autocomplete: "off" }),
+      edit.text("password", "Password", mail.user && "Leave it empty to keep the saved one.", { type: "password", autocomplete: "off" }),
+    ),
+  ];
+}
+
+function restoreButton() {
+  return filePicker("restore", "", "Restore a backup…", ".sqlite", (file) =>
+    confirm("Restore this backup?", "It replaces every poll and key in this console. What is here now is first saved to a file in the console's folder.", "Restore", async () => {
+      await api("POST", "restore", file);
+      go("");
+      reload();
+    }));
+}
+
+export async function settingsPage({ network }) {
+  const mail = await get("mail");
+  const saveMail = async () => {
+    await api("PUT", "mail", mail);
+    return "The mail settings are saved.";
+  };
+  return [
+    heading("Settings", "Your account, your mail server and your backups."),
+    h("div.columns",
+      h("div.stack", fundingCard(network), card("Mail", null, form("save-mail", "Save", saveMail, mailFields(mail)))),
+      h("div.stack",
+        card("Backup", null,
+          h("p.small", "Make one after each launch. It holds your keys, voters and mail password, so whoever has it can vote for anybody. Keep it safe."),
+          h("div.actions", button("backup", ".primary", "Save a backup", () => save("backup")), restoreButton())),
+        card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id)),
+      ),
+    ),
+  ];
+}

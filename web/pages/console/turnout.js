@@ -1,0 +1,27 @@
+// How many have voted, in all and by group.
+
+import { h, notice, quoted } from "../common/dom.js";
+import { count, number, percent } from "../explorer/format.js";
+import { bar, card, tiles } from "../explorer/parts.js";
+import { live } from "./controls.js";
+
+export const turnoutTab = ({ latest }) => live(async () => turnout(await latest()));
+
+function turnout({ id, stage, voters, voted, groups, messages, revoked, spare, min_ballots, group_minimum }) {
+  const line = ({ group, voters, voted }) =>
+    h("li", h("span", quoted(group)), h("span.muted", `${number(voted)} of ${number(voters)}`), h("strong", percent(voted, voters)), bar(voted, voters, ".tall"));
+  const open = stage === "open";
+  return [
+    tiles(
+      ["Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "voter")}`],
+      [open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters` }, "See who")],
+      ["Reached by email", number(messages?.sent), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`],
+      ["Links replaced", number(revoked), open && `${count(spare, "spare link")} left`],
+    ),
+    open && voted < min_ballots && notice("warn", `A result needs ${count(min_ballots, "vote")}.`, "With fewer, the votes are never opened, so that each stays secret."),
+    card(groups ? "Turnout by group" : "Turnout", open && h("span.muted.small", "The votes stay encrypted until the close"),
+      h("ul.chart", { id: "turnout" }, line({ group: "Everyone", voters, voted }), groups?.map(line)),
+      groups && h("p.muted.small", `A group gets a result of its own with ${count(group_minimum, "vote")} or more.`),
+    ),
+  ];
+}

@@ -1,0 +1,97 @@
+// A launched poll's voters: who has voted, what became of their mail, and mending a link.
+
+import { h, quoted } from "../common/dom.js";
+import { date, number } from "../explorer/format.js";
+import { card, pager, searchBox, table } from "../explorer/parts.js";
+import { api, get, openTab, save } from "./api.js";
+import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
+
+const selections = { all: "Everyone", "not-voted": "Not voted", voted: "Voted", failed: "Mail refused", "no-address": "No address" };
+const states = { waiting: ["busy", "waiting"], sent: ["good", "sent"], failed: ["bad", "refused"], dropped: ["plain", "not sent"] };
+
+function delivery({ email, message }) {
+  if (!message) return h("span.muted", email ? "Nothing sent" : "No address");
+  const [tone, word] = states[message.state];
+  const when = message.state === "sent" && date(message.time_ms);
+  return h("div", h(`span.mark.${tone}`, `${message.kind === "reminder" ? "Reminder" : "Invitation"} ${word}`), h("p.muted.small", quoted(message.detail ?? (when || ""))));
+}
+
+const labelOf = ({ name, email }) => name || email;
+
+export function votersTab({ poll, path, latest }) {
+  const view = { selection: "all", search: "", page: 0 };
+  const open = poll.stage === "open";
+  const change = (to) => () => {
+    Object.assign(view, to);
+    list.refresh();
+  };
+  const list = live(async () => {
+    const { total, page, first, voters } = await get(`${path}/voters`, view);
+    const last = first + voters.length;
+    const mend = (voter) => !voter.voted && button(`voter-${voter.id}`, ".slight", ["Resend or replace…", labelOf(voter)], () => voterDialog(voter, poll.id, path, latest));
+    return [
+      h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).map(([selection, name]) =>
+        h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
+      table("Voters", [
+        ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email)))],
+        poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide"],
+        poll.weighted && ["Weight", ({ weight }) => number(weight), ".wide"],
+        ["Vote", ({ voted }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", "Not voted"))],
+        ["Latest message", delivery],
+        open && [h("span.unseen", "Their link"), mend, ".end"],
+      ].filter(Boolean), voters, "Nobody."),
+      pager(`${number(first + 1)}–${number(last)} of ${number(total)}`, page > 0 && change({ page: page - 1 }), last < total && change({ page: page + 1 })),
+    ];
+  });
+  return card("Voters",
+    h("div.actions",
+      searchBox("Find a voter", view, list.refresh),
+      button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
+      open && button("add-voter", ".primary", "Add a voter", () => addDialog(poll, path))),
+    list,
+  );
+}
+
+const next = ({ inviting }, email) => (inviting && email ? "Their invitation is on its way." : "Find them in the list to hand over their link.");
+
+function addDialog(poll, path) {
+  const voter = { weight: 1, group: poll.groups?.[0].group };
+  const edit = editing(voter, "new");
+  const add = async () => {
+    await api("POST", `${path}/voters`, voter);
+    closeDialog();
+    return `${labelOf(voter)} is added. ${next(poll, voter.email)}`;
+  };
+  dialog("Add a voter", form("add", "Add", add,
+    edit.text("name", "Name"),
+    edit.text("email", "Email address", "Leave it empty to send a letter."),
+    poll.groups && edit.choice("group", "Group", poll.groups.map(({ group }) => [group, group])),
+    poll.weighted && edit.number("weight", "Weight"),
+  ));
+}
+
+function voterDialog(voter, id, path, latest) {
+  const asked = { voter: voter.id, email: voter.email ?? "" };
+  const resend = async () => {
+    await api("POST", `${path}/resend`, asked);
+    closeDialog();
+    return "The same link is being sent again.";
+  };
+  const replace = async () => {
+    await api("POST", `${path}/replace`, asked);
+    closeDialog();
+    return `The old link no longer works. ${next(await latest(), asked.email)}`;
+  };
+  dialog(`The link of ${labelOf(voter)}`,
+    h("h3", "Have they mislaid it?"),
+    h("div.actions",
+      voter.email && button("resend", "", "Send it again", resend),
+      button("copy-link", "", "Copy it", async () => copy(await get(`${path}/link`, { voter: voter.id }), "Their link")),
+      button("letter", "", "Print a letter", () => openTab(`${id}/voters/letters`, { selection: "all", voter: voter.id }))),
+    h("hr"),
+    h("h3", "Is the address wrong, or could someone else have it?"),
+    form("replace", "Replace the link", replace,
+      h("p.small", "The old link stops working, unless it has voted already. The public record shows that a link was replaced, but not whose."),
+      editing(asked, "replace").text("email", "Send the new link to")),
+  );
+}

@@ -1,0 +1,57 @@
+// A poll's page for its voters and the public: the answer, and nothing of the machinery.
+
+import { nameOf, rollSizeOf } from "../../module/records.js";
+import { resultOf } from "../../module/result.js";
+import { h, notice, patch, quoted } from "../common/dom.js";
+import { answersCard, breakdown } from "./answers.js";
+import { check } from "./check.js";
+import { count, date, number } from "./format.js";
+import { ask, keepFresh } from "./live.js";
+import { card } from "./parts.js";
+import { notesOn } from "./poll.js";
+import { explainFailure, titleOf } from "./words.js";
+
+export function sharePage(main, id) {
+  document.body.classList.add("shared");
+  keepFresh(main, 5000, async () => {
+    const { job } = await ask("GetJob", { id });
+    if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
+    const view = {};
+    const draw = () => patch(main, shareView(job, view, draw));
+    document.title = titleOf(job.id, job.requested.spec.title);
+    draw();
+    return !job.final;
+  });
+}
+
+function shareView(job, view, draw) {
+  const { title, organiser, closesMs } = job.requested.spec;
+  const revoked = job.roll?.revoked;
+  return [
+    h("div.heading",
+      h("h1", quoted(titleOf(job.id, title))),
+      h("p.muted", organiser && [quoted(organiser), " · "], `${closesMs < Date.now() ? "Closed" : "Closes"} ${date(closesMs)}`)),
+    outcome(job, view, draw),
+    h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's full record")),
+  ];
+}
+
+const checking = () => notice("busy", "Checking", "Fetching the proofs.");
+
+function outcome(job, view, draw) {
+  if (job.final?.failure) return notice("bad", "This poll has no result", explainFailure(nameOf(job.final.failure)));
+  if (!job.final) return notice("busy", "No result yet", `So far ${number(job.turnout?.ballots)} of ${number(rollSizeOf(job))} have voted. The votes stay encrypted until the close.`);
+  const result = view.proven ?? resultOf(job);
+  const onclick = async () => {
+    if (view.verdict === checking) return;
+    view.verdict = checking;
+    draw();
+    Object.assign(view, await check(Number(location.pathname.split("/").pop()), result));
+    draw();
+  };
+  return [
+    answersCard(result),
+    breakdown(result, view, draw),
+    card("Is this right?", h("button.primary", { id: "verify", onclick }, "Verify in this browser"), h("div", { id: "verdict", role: "status" }, view.verdict?.())),
+  ];
+}
