@@ -4,7 +4,7 @@ TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 
-.PHONY: pages build demo test test-timing lint generate clean
+.PHONY: pages build release demo test test-timing lint generate clean
 
 # The gateway embeds web/built. That is checked in, and a test holds it to its sources.
 pages:
@@ -12,6 +12,16 @@ pages:
 
 build: pages
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+
+# Nodes are run only on Linux. The console and the commands run on all three.
+PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
+release:
+	rm -rf dist
+	for p in $(PLATFORMS); do \
+		export GOOS=$${p%/*} GOARCH=$${p#*/}; \
+		CGO_ENABLED=0 go build -trimpath -ldflags=-s -o dist/quorumglass-$$GOOS-$$GOARCH$$(go env GOEXE) ./cmd/quorumglass || exit; \
+	done
+	cd dist && $$(command -v sha256sum || echo shasum -a 256) quorumglass-* > SHA256SUMS
 
 demo: build
 	bin/quorumglass demo
@@ -43,4 +53,4 @@ generate:
 	go generate ./...
 
 clean:
-	rm -rf bin
+	rm -rf bin dist

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
 // closes is how long the tests' polls stay open: enough for a few dozen commands
@@ -68,6 +70,7 @@ func TestScripts(t *testing.T) {
 					"replace":   replace,
 					"begins":    begins,
 					"same-leaf": sameLeaf,
+					"mailbox":   mailboxCommand(),
 					"certify-false-sum": func(ts *testscript.TestScript, _ bool, args []string) {
 						ts.Check(certifyFalseSum(t.Context(), network, args))
 					},
@@ -90,6 +93,23 @@ func certifyFalseSum(ctx context.Context, network *devnet.Network, args []string
 		numbers[i], _ = strconv.Atoi(arg)
 	}
 	return devnettest.CertifyFalseSum(ctx, network, uint64(numbers[0]), uint32(numbers[1]), numbers[2:])
+}
+
+// mailbox starts a mail server the first time, and after that lists what it has taken.
+func mailboxCommand() func(*testscript.TestScript, bool, []string) {
+	var box *mailbox.Mailbox
+	return func(ts *testscript.TestScript, _ bool, _ []string) {
+		if box == nil {
+			var err error
+			box, err = mailbox.Start(func(mailbox.Message) error { return nil })
+			ts.Check(err)
+			ts.Defer(func() { box.Close() })
+			ts.Setenv("QUORUMGLASS_SMTP_PORT", strconv.Itoa(box.Port))
+		}
+		for _, m := range box.Messages() {
+			fmt.Fprintln(ts.Stdout(), m.To, m.Subject, m.Link())
+		}
+	}
 }
 
 // same-leaf FILE FILE checks that two receipts differ at most in their checkpoints and paths.

@@ -25,8 +25,8 @@ const (
 	members       = rows - 50 - 24
 	addressed     = members - 25
 	undeliverable = 1
-	// briefly is how long the copy of the poll is open, in which a few dozen ballots must be cast.
-	briefly = 50 * time.Second
+	// briefCopy is how long the copy of the poll is open, in which a few dozen ballots must be cast.
+	briefCopy = 50 * time.Second
 )
 
 func member(row int) string { return fmt.Sprintf("m%04d@example.org", row) }
@@ -223,7 +223,7 @@ func (o *office) launchBriefCopy() {
 	berlin, err := time.LoadLocation("Europe/Berlin")
 	must(o.t, err)
 	o.click("#copy")
-	closes := time.Now().Add(briefly).Truncate(time.Second)
+	closes := time.Now().Add(briefCopy).Truncate(time.Second)
 	o.fill("poll-title", "Harbour district: the boathouse", "closes-after", "date", "closes-date", closes.In(berlin).Format("2006-01-02T15:04:05"))
 	o.click("#tab-launch", "#launch", "#tab-invitations")
 	file, err := os.Open(o.download("#merge", "poll-2-links.csv"))

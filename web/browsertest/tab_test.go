@@ -189,7 +189,7 @@ func (page *tab) await(selector, text string) {
 		found, _ := run(page, chromedp.Evaluate[bool](script))
 		return found
 	}) {
-		page.t.Fatalf("no %s with %q appeared; the page says: %s", selector, text, page.text("main"))
+		page.t.Fatalf("no %s with %q appeared; the page says: %s", selector, text, page.text("body"))
 	}
 }
 

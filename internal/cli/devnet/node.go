@@ -109,7 +109,7 @@ func (n *Node) Install(binary string) {
 func (n *Node) Start() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.reap(syscall.WNOHANG); n.pid != 0 {
+	if n.reap(noHang); n.pid != 0 {
 		return nil
 	}
 	log, err := os.OpenFile(n.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -139,7 +139,7 @@ func (n *Node) Start() error {
 func (n *Node) Pid() int {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.reap(syscall.WNOHANG)
+	n.reap(noHang)
 	return n.pid
 }
 
@@ -147,7 +147,7 @@ func (n *Node) Pid() int {
 func (n *Node) Crashed() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.reap(syscall.WNOHANG)
+	n.reap(noHang)
 	return n.crash
 }
 
@@ -155,7 +155,7 @@ func (n *Node) Crashed() error {
 func (n *Node) TakeCrash() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.reap(syscall.WNOHANG)
+	n.reap(noHang)
 	crash := n.crash
 	n.crash = nil
 	return crash
@@ -173,7 +173,7 @@ func (n *Node) Signal(signal syscall.Signal) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.pid != 0 {
-		syscall.Kill(n.pid, signal) // unreaped, so the id is still ours
+		kill(n.pid, signal) // unreaped, so the id is still ours
 	}
 }
 
@@ -181,9 +181,9 @@ func (n *Node) Signal(signal syscall.Signal) {
 func (n *Node) Kill() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.reap(syscall.WNOHANG); n.pid != 0 {
+	if n.reap(noHang); n.pid != 0 {
 		n.stopping = true
-		syscall.Kill(n.pid, syscall.SIGKILL)
+		kill(n.pid, syscall.SIGKILL)
 		n.reap(0)
 	}
 }
@@ -196,11 +196,11 @@ func (n *Node) Stop() {
 
 func (n *Node) terminate() {
 	n.mu.Lock()
-	n.reap(syscall.WNOHANG)
+	n.reap(noHang)
 	n.stopping = true
 	n.mu.Unlock()
 	n.Signal(syscall.SIGTERM)
-	n.Signal(syscall.SIGCONT) // a paused node could not act on it
+	n.Signal(resume) // a paused node could not act on it
 }
 
 func (n *Node) await(deadline time.Time) {
@@ -208,26 +208,6 @@ func (n *Node) await(deadline time.Time) {
 		time.Sleep(5 * time.Millisecond)
 	}
 	n.Kill()
-}
-
-// reap needs n.mu held.
-func (n *Node) reap(options int) {
-	for n.pid != 0 {
-		var status syscall.WaitStatus
-		var usage syscall.Rusage
-		pid, err := syscall.Wait4(n.pid, &status, options, &usage)
-		if err == syscall.EINTR {
-			continue
-		}
-		if pid == 0 {
-			return
-		}
-		n.pid = 0
-		n.pastCPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		if !n.stopping {
-			n.crash = fmt.Errorf("%s ended by itself (wait status %#x); its log ends:\n%s", n.Name, int(status), n.logTail())
-		}
-	}
 }
 
 func (n *Node) logTail() []byte {

@@ -4,10 +4,10 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
 
 // minFree is about what a member keeps of one full poll.
@@ -16,11 +16,10 @@ const minFree = 1 << 30
 // disk checks that a folder has room, and takes a write that is synced.
 func disk(dir string) Finding {
 	check := "disk " + dir
-	var stat syscall.Statfs_t
-	if err := syscall.Statfs(dir, &stat); err != nil {
+	free, err := host.FreeBytes(dir)
+	if err != nil {
 		return ill(check, "check the folder's name", "%v", err)
 	}
-	free := uint64(stat.Bavail) * uint64(stat.Bsize)
 	if free < minFree {
 		return ill(check, "make room, or move the folder to a larger disk", "full disk: %d MB free", free>>20)
 	}

@@ -154,7 +154,7 @@ func cutDeclaration(text string) (separator byte, rest string) {
 
 // findSeparator goes by the first row alone, since the others may hold the likes
 // of "Smith, Ann" or "1,5" without quotes. If several separators split that row,
-// it takes the one that gives headings or addresses.
+// it takes the one that gives headings or addresses, there or else in the next row.
 func findSeparator(text string) (byte, error) {
 	var splitting, telling []byte
 	var first int
@@ -183,8 +183,23 @@ func findSeparator(text string) (byte, error) {
 	case len(telling) == 1:
 		return telling[0], nil
 	}
+	if len(telling) == 0 {
+		splitsOffAddress := slices.DeleteFunc(slices.Clone(splitting), func(separator byte) bool { return !addressFollows(text, separator, first) })
+		if len(splitsOffAddress) == 1 {
+			return splitsOffAddress[0], nil
+		}
+	}
 	return 0, refuse(first, "use one separator, or name it in a new first line such as sep=;",
 		"both %q and %q could be what separates the cells", splitting[0], splitting[1])
+}
+
+// addressFollows reports whether the row after this one has a cell that is just an address.
+func addressFollows(text string, separator byte, row int) (found bool) {
+	split(text, separator, func(number int, cells []string) bool {
+		found = number > row && slices.ContainsFunc(cells, func(cell string) bool { return isAddress(tidy(cell)) })
+		return number <= row
+	})
+	return found
 }
 
 // split calls found for each row until it returns false. A cell in quotes can

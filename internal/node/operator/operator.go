@@ -22,7 +22,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,6 +32,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/node/operator/piecestore"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
@@ -210,7 +210,7 @@ func lockFolder(dir string) (*os.File, error) {
 		return nil, err
 	}
 	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		err := host.TryLock(f)
 		if err == nil {
 			return f, nil
 		}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // WriteFile replaces the file at path. A crash leaves the old contents or the
@@ -57,6 +58,9 @@ func MkdirAll(path string) error {
 
 // SyncDir makes the creation, renaming and removal of a folder's files durable.
 func SyncDir(path string) error {
+	if runtime.GOOS == "windows" { // which cannot sync a folder, and journals its changes
+		return nil
+	}
 	dir, err := os.Open(path)
 	if err != nil {
 		return err

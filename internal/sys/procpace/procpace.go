@@ -11,8 +11,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/metrics"
-	"syscall"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/host"
 )
 
 const (
@@ -38,7 +39,7 @@ func Run(ctx context.Context) {
 	var lateWakings uint64
 	read := func() reading {
 		metrics.Read(waits)
-		return reading{time.Now(), cpuTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
+		return reading{time.Now(), host.CPUTime(), lateWakings + countFrom(waits[0].Value.Float64Histogram(), longWait)}
 	}
 	p, single := newPacer(read()), false
 	for {
@@ -73,12 +74,6 @@ type reading struct {
 	at        time.Time
 	cpu       time.Duration
 	longWaits uint64
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func countFrom(h *metrics.Float64Histogram, least time.Duration) (total uint64) {

@@ -1,0 +1,39 @@
+package post
+
+import (
+	"bytes"
+	"net"
+	"net/mail"
+	"strings"
+	"testing"
+
+	"github.com/emersion/go-smtp"
+)
+
+func TestARollCannotAddHeaders(t *testing.T) {
+	const hostile = "Zoë\r\nBcc: spy@example.org"
+	m := Message{ID: "1", To: mail.Address{Name: hostile, Address: "zoe@example.org"}, Subject: "Vote\r\nBcc: spy@example.org", Body: hostile}
+	parsed, err := mail.ReadMessage(bytes.NewReader(m.encode(&mail.Address{Address: "polls@example.org"})))
+	if err != nil || parsed.Header.Get("Bcc") != "" {
+		t.Errorf("got %v, %v", parsed, err)
+	}
+}
+
+func TestNothingGoesToAnotherComputerInTheClear(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plain := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return nil, nil }))
+	defer plain.Close()
+	go plain.Serve(listener)
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	err = (&Connection{conn: conn}).greet(Server{Host: "mail.example.org", Port: 25})
+	if err == nil || !strings.Contains(err.Error(), "No encrypted connection") {
+		t.Errorf("got %v", err)
+	}
+}
