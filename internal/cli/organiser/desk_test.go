@@ -22,6 +22,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
+const funds = 100_000
+
 func TestDesk(t *testing.T) {
 	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
 	for name, test := range map[string]func(*office){
@@ -106,7 +108,7 @@ func newOffice(t *testing.T, network *devnet.Network) *office {
 	o.must(o.Join(t.Context(), network.GatewayURLs()[0], describe(network.Genesis).ID))
 	_, key, err := o.account()
 	o.must(err)
-	o.must(c.Transfer(t.Context(), network.Treasury, keyfile.Public(key), 100_000))
+	o.must(c.Transfer(t.Context(), network.Treasury, keyfile.Public(key), funds))
 	o.id, err = o.NewDraft(draft("1h"))
 	o.must(err)
 	var file strings.Builder
@@ -124,7 +126,7 @@ func draft(closes string) plan.Poll {
 func (o *office) run() {
 	ctx, cancel := context.WithCancel(o.Context())
 	var running sync.WaitGroup
-	running.Go(func() { o.Run(ctx) })
+	running.Go(func() { o.Desk.Run(ctx) })
 	o.stop = func() {
 		cancel()
 		running.Wait()
@@ -158,7 +160,7 @@ func isOpen(s Status) bool { return s.Stage == Voting }
 
 // open leaves the desk running.
 func (o *office) open() {
-	o.must(o.Launch(o.Context(), o.id))
+	o.must(o.Launch(o.Context(), o.id, funds))
 	o.run()
 	o.await(isOpen)
 }

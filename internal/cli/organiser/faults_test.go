@@ -18,9 +18,10 @@ import (
 )
 
 func lostLaunch(o *office) {
-	o.losingReply(func(ctx context.Context) error { return o.Launch(ctx, o.id) })
+	o.refused(o.Launch(o.Context(), o.id, 0), "price has risen")
+	o.losingReply(func(ctx context.Context) error { return o.Launch(ctx, o.id, funds) })
 	o.refused(o.SaveDraft(o.id, draft("2h")), "cannot be changed")
-	o.must(o.Launch(o.Context(), o.id))
+	o.must(o.Launch(o.Context(), o.id, funds))
 	o.restart()
 	o.await(isOpen)
 	o.wantOnePoll()
@@ -45,7 +46,7 @@ func expiredLaunch(o *office) {
 	o.await(func(s Status) bool { return s.Stage == Draft && strings.Contains(s.Notice, "was not launched") })
 	o.stop()
 
-	o.losingReply(func(ctx context.Context) error { return o.Launch(ctx, o.id) })
+	o.losingReply(func(ctx context.Context) error { return o.Launch(ctx, o.id, funds) })
 	o.expire(o.id)
 	o.restart()
 	o.await(isOpen)
@@ -69,7 +70,7 @@ func restoredDraft(o *office) {
 	o.open()
 	link := o.link(3)
 	restore()
-	o.must(o.Launch(o.Context(), o.id))
+	o.must(o.Launch(o.Context(), o.id, funds))
 	o.await(isOpen)
 	o.wantOnePoll()
 	if o.link(3) != link {

@@ -29,6 +29,8 @@ var refusals = map[api.Reason]string{
 	api.Reason_REASON_INSUFFICIENT_FUNDS: "Your account holds too little for this. Settings shows how to fund it.",
 	api.Reason_REASON_EXPIRED:            "The request did not reach the network in time. Check this computer's clock, and try again.",
 	api.Reason_REASON_ALREADY_VOTED:      "This link has been used to vote, so it cannot be replaced.",
+	api.Reason_REASON_UNDERPAID:          "The price rose at the last moment, and nothing was paid. Reload this page to see the new one.",
+	api.Reason_REASON_NETWORK_FULL:       "The network has too many polls at that time. Choose another closing time.",
 	api.Reason_REASON_TOO_LATE:           "It is too late for that.",
 	api.Reason_REASON_GONE:               "The network no longer keeps this poll's ballots and proofs.",
 }
@@ -73,11 +75,12 @@ func isFinal(err error) bool {
 }
 
 var failures = map[api.Failure]string{
-	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS: "The network has too few computers to guard this poll's key. Copy the poll, and choose fewer under More settings.",
-	api.Failure_FAILURE_TOO_FEW_BALLOTS:      "Too few people voted to keep each vote secret, so the votes were never opened.",
-	api.Failure_FAILURE_DECRYPTION_TIMEOUT:   "The network did not count the votes in time. Treat the totals as known to some, and do not repeat the poll with nearly the same voters.",
-	api.Failure_FAILURE_CANCELLED:            "You cancelled it before anybody had voted.",
-	api.Failure_FAILURE_LEDGER_UNAVAILABLE:   "The network was down for too long.",
-	api.Failure_FAILURE_KEYGEN_TIMEOUT:       "The network could not open it in time. Copy the poll, and launch the copy.",
-	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:   "The network could not open it in time. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS:  "The network has too few computers to guard this poll's key. Copy the poll, and choose fewer under More settings.",
+	api.Failure_FAILURE_TOO_FEW_BALLOTS:       "Too few people voted to keep each vote secret, so the votes were never opened.",
+	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "The network did not count the votes in time. Treat the totals as known to some, and do not repeat the poll with nearly the same voters.",
+	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: "Too many of the network's computers were out of reach for it to take votes. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_CANCELLED:             "You cancelled it before anybody had voted.",
+	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "The network was down for too long.",
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:        "The network could not open it in time. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    "The network could not open it in time. Copy the poll, and launch the copy.",
 }

@@ -15,7 +15,7 @@ export async function launchTab({ home, poll, path }) {
     if (!(error instanceof Problem)) throw error;
     return notice("warn", "It is not ready to launch", error.message);
   }
-  const { voters, spare, groups, min_ballots, closes_ms, price, odds } = review;
+  const { voters, spare, groups, min_ballots, closes_ms, price, refundable, odds } = review;
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
     h("div.stack",
@@ -28,13 +28,13 @@ export async function launchTab({ home, poll, path }) {
           ["A result needs", count(min_ballots, "vote")],
         ),
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch for ${number(price.total)}`, () => api("POST", `${path}/launch`))),
+        h("div.actions", button("launch", ".primary", `Launch for ${number(price)}`, () => api("POST", `${path}/launch`, price))),
       ),
-      balance < price.total && fundingCard(home.network),
+      balance < price && fundingCard(home.network),
     ),
     h("div.stack",
       card("Price", null, live(async () => h("p", { id: "price" },
-        "This poll costs ", h("strong", number(price.total)), `, of which ${number(price.refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
+        "This poll costs ", h("strong", number(price)), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
       card("Secrecy", null, h("p", odds)),
     ),
   );

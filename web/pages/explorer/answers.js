@@ -11,7 +11,7 @@ import { shutOutNotice } from "./seal.js";
 function answerOf({ kind, options, steps, winners }, weight) {
   if (kind === "scale" || kind === "number") {
     const mean = ({ option, mean }) => [option, mean === undefined ? "no answers" : `${decimal(mean)} on average`].filter(Boolean).join(": ");
-    return [options.map(mean).join(" · "), steps && `On a scale from ${steps[0]} to ${steps.at(-1)}`];
+    return [options.map(mean).join("\n"), steps && `On a scale from ${steps[0]} to ${steps.at(-1)}`];
   }
   const [best, second] = options.map(({ total }) => total).sort((a, b) => b - a);
   const leaders = winners ?? options.filter(({ total }) => total === best).map(({ option }) => option);

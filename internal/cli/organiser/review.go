@@ -1,0 +1,165 @@
+package organiser
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// A proposal is a draft that the network would take.
+type proposal struct {
+	spec      *api.JobSpec
+	voters    roll.Roll
+	registrar ed25519.PrivateKey
+}
+
+// request returns the request for a draft's questions and these voters.
+func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.PublicKey) (*api.JobSpec, error) {
+	written := p.Plan
+	written.Committee = cmp.Or(written.Committee, plan.DefaultCommittee)
+	if len(voters.GroupNames()) == 0 {
+		written.GroupMinimum = 0
+	}
+	if len(written.Questions) == 0 {
+		return nil, Problem("The poll has no question yet.")
+	}
+	for i, q := range written.Questions {
+		if strings.TrimSpace(q.Text) == "" || slices.Contains(q.Options, "") {
+			return nil, problemf("Question %d needs its text, and a text for each option.", i+1)
+		}
+	}
+	questions, err := plan.Questions(written.Questions)
+	if err != nil {
+		return nil, Problem(sentence(err.Error()))
+	}
+	spec, err := written.Spec(questions, voters, registrar)
+	if err != nil {
+		return nil, Problem("Choose when voting closes.")
+	}
+	spec = client.WithDefaults(g, spec)
+	profile, err := bfv.ParseProfile(g.Profile)
+	if err == nil {
+		_, err = records.Params(profile, spec)
+	}
+	spec.KeygenWindowMs, spec.DecryptWindowMs = 0, 0 // the quote fills them in, from the network's present settings
+	return spec, err
+}
+
+// Preview returns a draft as the voting page takes it. It needs no roll.
+func (d *Desk) Preview(id string) (*api.JobSpec, error) {
+	c, key, err := d.account()
+	if err != nil {
+		return nil, err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	if spec := p.job.Spec(); spec != nil {
+		return spec, nil
+	}
+	return p.request(c.Genesis(), roll.Roll{{Weight: 1}}, keyfile.Public(key))
+}
+
+func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (*proposal, error) {
+	in, err := readRoll(s, p)
+	switch {
+	case err != nil:
+		return nil, err
+	case in == nil:
+		return nil, Problem("The poll has no voters yet. Import a file of them.")
+	case len(in.Faults) > 0:
+		return nil, Problem("Some rows of the voters' file need your attention. Mend them, or leave them out.")
+	}
+	registrar := deriveRegistrar(account, p.ID, in.roll)
+	spec, err := p.request(g, in.roll, keyfile.Public(registrar))
+	if err != nil {
+		return nil, err
+	}
+	switch open := time.Until(time.UnixMilli(spec.ClosesMs)); {
+	case open <= 0:
+		return nil, Problem("The closing time has passed. Choose a later one.")
+	case open > records.MaxDuration:
+		return nil, problemf("A poll can stay open for %.0f days at most. Choose an earlier closing time.", records.MaxDuration.Hours()/24)
+	case spec.RollSize < spec.MinBallots:
+		return nil, problemf("The result is opened only if %d people vote, and the poll has %d voters. Add voters, or lower that number under More settings.", spec.MinBallots, spec.RollSize)
+	}
+	return &proposal{spec, in.roll, registrar}, nil
+}
+
+// deriveRegistrar gives a draft the same key at every attempt, even from an old backup,
+// so that its poll can be known on the network by that key. Another roll gets
+// another key, since the same voter number would mean somebody else.
+func deriveRegistrar(account ed25519.PrivateKey, id string, voters roll.Roll) ed25519.PrivateKey {
+	mac := hmac.New(sha256.New, account.Seed())
+	fmt.Fprintf(mac, "quorumglass/v2/registrar\n%s\n", id)
+	json.NewEncoder(mac).Encode(voters) // neither can fail
+	return ed25519.NewKeyFromSeed(mac.Sum(nil))
+}
+
+// A Review is what to know before launching.
+type Review struct {
+	Voters     uint32   `json:"voters"`
+	Spare      uint32   `json:"spare"`
+	Groups     []string `json:"groups"`
+	MinBallots uint32   `json:"min_ballots"`
+	ClosesMs   int64    `json:"closes_ms"`
+	Price      uint64   `json:"price"`
+	// Refundable is the part of the price that comes back if the poll fails.
+	Refundable uint64 `json:"refundable"`
+	Odds       string `json:"odds"`
+}
+
+// Review returns the first thing that stands in the way of a launch, if anything does.
+func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, key, err := d.account()
+	if err != nil {
+		return nil, err
+	}
+	p, err := getPoll(d.db, id)
+	if err != nil {
+		return nil, err
+	}
+	proposed, err := propose(d.db, p, c.Genesis(), key)
+	if err != nil {
+		return nil, err
+	}
+	quote, err := c.Quote(ctx, proposed.spec)
+	if err != nil {
+		return nil, err
+	}
+	spec := quote.Spec
+	return &Review{
+		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
+		ClosesMs: spec.ClosesMs, Price: quote.Total(), Refundable: quote.Fee, Odds: odds(spec),
+	}, nil
+}
+
+// odds says how safe a poll's committee is against a faction with a tenth of the stake.
+func odds(spec *api.JobSpec) string {
+	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
+	chances, err := sortition.OddsOf(n, t, 0.1)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
+		"Someone who ran a tenth of the network would have about 1 chance in %.0f of being able to read the votes.", n, t, 1/chances.Captured)
+}
