@@ -53,6 +53,11 @@ func (c *Client) IssueInGroup(registrar ed25519.PrivateKey, id uint64, serial ui
 	return ballot.IssuePass(registrar, c.network.ID, ballot.Terms{Job: id, Serial: serial, Group: group, Weight: weight})
 }
 
+// DerivePass is [Client.IssueInGroup], but gives the same pass each time, so that a reminder can repeat a link that was never stored.
+func (c *Client) DerivePass(registrar ed25519.PrivateKey, id uint64, serial uint32, weight uint64, group uint32) Pass {
+	return ballot.DerivePass(registrar, c.network.ID, ballot.Terms{Job: id, Serial: serial, Group: group, Weight: weight})
+}
+
 // A Poll can make ballots. It is safe for concurrent use.
 type Poll struct {
 	// Job is the poll's record when it was opened. Its Spec holds the questions.

@@ -51,6 +51,7 @@ before this repository and is not in it.
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
+| [console](console.md) | the organiser's app: dependencies that cost nodes nothing, one poll for one launch, and a token that is no cookie |
 | [what-a-check-establishes](what-a-check-establishes.md) | a false sum, and what the quick check and the audit may claim |
 | [web-pages](web-pages.md) | the voting page and the explorer, in version 1 |
 | [plain-javascript](plain-javascript.md) | the page without WebAssembly: three requests in a row, and a prover in doubles |

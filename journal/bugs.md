@@ -146,3 +146,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - checkpoint: a replica could sign so that the page accepted and the audit did not, and so leave no usable proof of a fork. Test: `TestTheAuditTakesEveryCheckpointThatThePageDoes`.
 - genesis: a replica's or keeper's key could be of small order. Test: `genesis.TestRefused`.
 - web: the module took a hole in an answer's array for a number's least value. Test: `moduletest.TestVectors`.
+- cli: a replaced pass reused its voter number, so a misdirected link could still vote first. It is now [revoked](console.md). Tests: `rolls.txtar`, `TestDesk`, `TestConsole`.

@@ -341,3 +341,8 @@ What a reviewer should weigh:
 `piecestore.TestARecordOfALaterVersionIsLeftAlone` wanted a file refused if its last record began `QGP2`. Two flipped bits give just that, and such a member never mended the file.
 The two demands cannot both be met inside one file, so a later format must take another name. `TestAFileOfALaterVersionIsLeftAlone` checks that, and the test of damage now also hits the last record.
 `holds.TestAStarvedReplicaWaitsLonger` pins a constant, and followed it: a starved replica now waits 4.5 s, not 6, because the promises allow 6 s in all.
+
+## Replacing a pass
+
+`rolls.txtar` wanted a replaced pass to have the old voter number. Replacing now revokes that number, so the script wants a new one with the same weight and group,
+and adds that the old pass is refused, and that one which has voted is not replaced. Later numbers in the script moved up by one.

@@ -90,7 +90,7 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *
 	rows.Write(header)
 	for n, v := range voters {
 		group, _ := v.GroupIn(spec.GetGroups())
-		pass := c.IssueInGroup(i.registrar, id, first+uint32(n), v.Weight, group)
+		pass := c.DerivePass(i.registrar, id, first+uint32(n), v.Weight, group)
 		link, second := plan.Links(i.sites, pass)
 		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,10 @@ func restoredDraft(o *office) {
 	o.wantOnePoll()
 	if o.link(3) != link {
 		o.Error("the restored desk makes other links")
+	}
+	voters, err := o.Voters(o.id, "all", "")
+	if err != nil || slices.IsSortedFunc(voters, func(a, b Voter) int { return int(a.Serial) - int(b.Serial) }) {
+		o.Errorf("voter numbers are in the roll's order, or %v", err)
 	}
 }
 

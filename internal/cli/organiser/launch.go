@@ -45,7 +45,7 @@ func (d *Desk) Launch(ctx context.Context, id string, most uint64) error {
 	err = d.changeIn(Draft, id, func(tx *sql.Tx, now *Poll) error {
 		now.Plan, now.Reading = p.Plan, p.Reading
 		now.Number, now.Request, now.Registrar, now.Notice = number, request, proposed.registrar.Seed(), ""
-		return insertVoters(tx, id, 0, proposed.voters)
+		return insertVoters(tx, id, 0, proposed.voters, proposed.serials())
 	})
 	if err != nil {
 		return err

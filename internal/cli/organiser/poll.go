@@ -188,6 +188,9 @@ func (d *Desk) SaveDraft(id string, written plan.Poll) error {
 	})
 }
 
+// Dismiss clears a poll's notice.
+func (d *Desk) Dismiss(id string) error { return d.set(id, func(p *Poll) { p.Notice = "" }) }
+
 // Copy makes a draft with a poll's questions, wording and imported file.
 func (d *Desk) Copy(id string) (string, error) {
 	copied := newPoll(plan.Poll{})

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"fmt"
@@ -49,7 +50,7 @@ func (d *Desk) Replace(ctx context.Context, id string, voter uint32, email strin
 	if err != nil && !isFinal(err) {
 		return Problem("The network has not answered yet. The link will be replaced as soon as it does.")
 	}
-	return err
+	return cmp.Or(err, d.Dismiss(id)) // the caller is told, so no notice is needed
 }
 
 // checkNotRevoked keeps a desk that was restored from a backup from giving one voter two live links.
@@ -90,8 +91,9 @@ func (d *Desk) settleReplacement(ctx context.Context, id string) error {
 	err = d.change(id, func(tx *sql.Tx, p *Poll) error {
 		p.Replacing = nil
 		if refusal != nil {
-			p.Notice = fmt.Sprintf("The link of voter number %d was not replaced. %s", r.From, Explain(refusal))
-			return nil
+			v, err := getVoter(tx, id, r.Voter)
+			p.Notice = fmt.Sprintf("The link of %s was not replaced. %s", v.Label(), Explain(refusal))
+			return err
 		}
 		_, err := tx.Exec("UPDATE voters SET serial = ?, email = ? WHERE poll = ? AND id = ?", r.To, r.Email, id, r.Voter)
 		if err != nil {

@@ -13,7 +13,7 @@ import (
 
 // A Voter belongs to a launched poll.
 type Voter struct {
-	// ID is the first voter number that they had, and Serial is that of their present link.
+	// ID never changes, and is in the order of the roll. Serial is the voter number of their present link.
 	ID     uint32 `json:"id"`
 	Serial uint32 `json:"number"`
 	roll.Voter
@@ -53,14 +53,20 @@ func getVoter(s source, poll string, id uint32) (Voter, error) {
 	return voters[0], nil
 }
 
-func insertVoters(tx *sql.Tx, poll string, first uint32, voters roll.Roll) error {
-	insert, err := tx.Prepare("INSERT OR IGNORE INTO voters (poll, id, serial, name, email, weight, grouping) VALUES (?1, ?2, ?2, ?3, ?4, ?5, ?6)")
+// insertVoters gives ids from first on. Serials has each one's voter number, or is nil if that is the id.
+func insertVoters(tx *sql.Tx, poll string, first uint32, voters roll.Roll, serials []uint32) error {
+	insert, err := tx.Prepare("INSERT OR IGNORE INTO voters (poll, id, serial, name, email, weight, grouping) VALUES (?, ?, ?, ?, ?, ?, ?)")
 	if err != nil {
 		return err
 	}
 	defer insert.Close()
 	for i, v := range voters {
-		if _, err := insert.Exec(poll, first+uint32(i), v.Name, v.Email, int64(v.Weight), v.Group); err != nil {
+		id := first + uint32(i)
+		serial := id
+		if serials != nil {
+			serial = serials[i]
+		}
+		if _, err := insert.Exec(poll, id, serial, v.Name, v.Email, int64(v.Weight), v.Group); err != nil {
 			return err
 		}
 	}
@@ -148,7 +154,7 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 		case v.Weight > room:
 			return problemf("The poll has room for only %d more in weight.", room)
 		}
-		if err := insertVoters(tx, id, serial, roll.Roll{v}); err != nil {
+		if err := insertVoters(tx, id, serial, roll.Roll{v}, nil); err != nil {
 			return err
 		}
 		return queueInvitations(tx, p)
@@ -165,7 +171,7 @@ func (d *Desk) Adopt(ctx context.Context, number uint64, voters roll.Roll) (stri
 		if err := putJSON(tx, "INSERT OR IGNORE INTO polls VALUES (?, ?)", id, fresh); err != nil {
 			return err
 		}
-		if err := insertVoters(tx, id, 0, voters); err != nil {
+		if err := insertVoters(tx, id, 0, voters, nil); err != nil {
 			return err
 		}
 		for serial, v := range voters {

@@ -100,7 +100,7 @@ func (p *Poll) sites() (urls []string) {
 
 func (i *issuer) links(v Voter) (link, second string) {
 	group, _ := v.GroupIn(i.job.Spec().GetGroups()) // that was checked when they were added
-	return plan.Links(i.sites, i.client.IssueInGroup(i.registrar, i.Number, v.Serial, v.Weight, group))
+	return plan.Links(i.sites, i.client.DerivePass(i.registrar, i.Number, v.Serial, v.Weight, group))
 }
 
 // Link returns one voter's link, to hand over in some other way.

@@ -2,7 +2,9 @@ package ballot
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
@@ -95,6 +97,15 @@ type Pass struct {
 func IssuePass(registrar ed25519.PrivateKey, network [32]byte, terms Terms) Pass {
 	var p Pass
 	rand.Read(p.Seed[:])
+	p.Credential = Issue(registrar, network, terms, p.publicKey())
+	return p
+}
+
+// DerivePass is [IssuePass] with a voter's key that only the registrar can work out, and can work out again.
+func DerivePass(registrar ed25519.PrivateKey, network [32]byte, terms Terms) Pass {
+	mac := hmac.New(sha256.New, registrar.Seed())
+	mac.Write(terms.appendTo(append([]byte("quorumglass/v2/pass-seed\n"), network[:]...)))
+	p := Pass{Seed: [ed25519.SeedSize]byte(mac.Sum(nil))}
 	p.Credential = Issue(registrar, network, terms, p.publicKey())
 	return p
 }

@@ -23,7 +23,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
           h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
           editing(test, "test").text("to", "Your own address", "The test has no real link in it.", { type: "email", required: true }))),
       card("2. Send the invitations", null, live(sending)),
-      card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), path))),
+      card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
     ),
     h("div.stack",
       card("Letters", null,
@@ -57,7 +57,7 @@ function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
         dropped > 0 && `, ${number(dropped)} not needed`)),
       bar(addressed - waiting, addressed, ".tall")),
     waiting > 0 && !mail.tested && notice("warn", "Sending waits until a test message has gone through."),
-    failed > 0 && notice("warn", `${count(failed, "message was", "messages were")} refused.`, h("a", { href: `#/poll/${id}/voters` }, "The list of voters"), " says why, and lets you correct an address."),
+    failed > 0 && notice("warn", `${count(failed, "message was", "messages were")} refused.`, h("a", { href: `#/poll/${id}/voters/failed` }, "The list of voters"), " says why, and lets you correct an address."),
     h("p.muted.small", "“Sent” means that your mail server took the message. If it bounces later, the notice goes to the sender's inbox."),
     h("div.actions",
       resume,
@@ -66,8 +66,8 @@ function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
   ];
 }
 
-function reminders({ inviting, reminders, voters, voted, closes_ms }, path) {
-  if (!inviting) return h("p.muted", "Send the invitations first.");
+function reminders({ inviting, reminders, voters, voted, closes_ms }, mail, path) {
+  if (!inviting && !mail.tested) return h("p.muted", "Send a test message first.");
   const set = (due_ms) => api("POST", `${path}/reminders`, { due_ms });
   const now = () => confirm("Send a reminder now?", `${count(voters - voted, "voter has", "voters have")} not voted. Each who has an address gets their link again.`, "Send the reminder", () => set(Date.now()));
   const later = () => {

@@ -11,7 +11,7 @@ import { joinPage, settingsPage } from "./settings.js";
 const main = document.querySelector("main");
 let latest = 0;
 
-async function draw(section, id, tab) {
+async function draw(section, ...rest) {
   await saved();
   const home = await get("home");
   const link = (href, name, current) => h("a", { href, "aria-current": current && "page" }, name);
@@ -25,7 +25,7 @@ async function draw(section, id, tab) {
     : h("span.pill.plain", home.network.name)));
   if (!home.network) return joinPage();
   if (section === "settings") return settingsPage(home);
-  return section === "poll" ? pollPage(home, id, tab) : pollsPage(home);
+  return section === "poll" ? pollPage(home, ...rest) : pollsPage(home);
 }
 
 async function show() {

@@ -34,7 +34,7 @@ const waits = {
   counting: ["Voting has closed", "The votes are being counted."],
 };
 
-export async function pollPage(home, id, wanted) {
+export async function pollPage(home, id, wanted, detail) {
   const path = `polls/${id}`;
   const poll = await get(path);
   const tabs = tabsByStage[poll.stage];
@@ -56,7 +56,7 @@ export async function pollPage(home, id, wanted) {
     state,
     current && h("nav.tabs", { "aria-label": "This poll" },
       tabs.map(([address, name]) => h("a", { id: `tab-${address}`, href: `#/poll/${id}/${address}`, "aria-current": address === current[0] && "page" }, name))),
-    current && (await current[2]({ home, poll, path, latest })),
+    current && (await current[2]({ home, poll, path, latest, detail })),
   ];
 }
 
@@ -70,7 +70,7 @@ function stateOf(poll) {
     poll.danger && notice("bad", poll.danger),
     poll.trouble && notice("warn", poll.trouble, "The console keeps trying."),
     poll.mail_trouble && notice("warn", "Mail is held up", poll.mail_trouble, " Nobody is lost: their messages are waiting."),
-    poll.notice && notice("warn", poll.notice),
+    poll.notice && notice("warn", poll.notice, button("dismiss", "", "Dismiss", () => api("DELETE", `polls/${poll.id}/notice`))),
   ];
 }
 

@@ -14,7 +14,7 @@ function turnout({ id, stage, voters, voted, groups, messages, revoked, spare, m
   return [
     tiles(
       ["Turnout", percent(voted, voters), `${number(voted)} of ${count(voters, "voter")}`],
-      [open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters` }, "See who")],
+      [open ? "Yet to vote" : "Did not vote", number(voters - voted), h("a", { href: `#/poll/${id}/voters/not-voted` }, "See who")],
       ["Reached by email", number(messages?.sent), `${number(messages?.waiting)} waiting, ${number(messages?.failed)} refused`],
       ["Links replaced", number(revoked), open && `${count(spare, "spare link")} left`],
     ),

@@ -18,8 +18,8 @@ function delivery({ email, message }) {
 
 const labelOf = ({ name, email }) => name || email;
 
-export function votersTab({ poll, path, latest }) {
-  const view = { selection: "all", search: "", page: 0 };
+export function votersTab({ poll, path, latest, detail }) {
+  const view = { selection: detail ?? "all", search: "", page: 0 };
   const open = poll.stage === "open";
   const change = (to) => () => {
     Object.assign(view, to);
@@ -33,8 +33,8 @@ export function votersTab({ poll, path, latest }) {
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
       table("Voters", [
-        ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email)))],
-        poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide"],
+        ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
+        poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => number(weight), ".wide"],
         ["Vote", ({ voted }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", "Not voted"))],
         ["Latest message", delivery],
