@@ -1,0 +1,58 @@
+# The console
+
+**The problem.** Staff who are not programmers could do two of their six tasks: import, send, chase, replace, watch, publish by group. A hosted service
+would do the rest, but it would hold the roll and the key that makes passes. So the app runs on the organiser's computer. All figures were measured here, on a crowded machine.
+
+## Dependencies, when 2,000 nodes are the same binary
+
+An empty program that only imports each candidate:
+
+| | Start-up work | Allocated at start | Private memory |
+|---|--:|--:|--:|
+| nothing | 0.2 ms | 2 KB | 1,088 KB |
+| ncruces/go-sqlite3 (taken) | 0.4 ms | 6 KB | 1,160 KB |
+| modernc.org/sqlite | 1.0 ms | 34 KB | 1,380 KB |
+| wneessen/go-mail | 0.8 ms | 48 KB | 1,336 KB |
+| excelize | 3.7 ms | 1,400 KB | 2,784 KB |
+
+excelize would have cost 2,000 operators 3.4 GB, so `roll/workbook.go` reads the little of XLSX that a roll needs. Its fixture was written by excelize; no file from Excel itself was at hand.
+For mail we took go-smtp, which allocates 5 KB and is also the demo's server. Templates are parsed when they are used.
+
+With everything in, the mean of 20 idle operators went from 4,934 to 5,000 KB of private memory, and from 157 to 183 KB of page tables. The CPU time of
+100 starts was 1.2 to 1.6 s before and 1.2 to 1.4 s after. The binary grew from 42 to 62 MB, which processes share.
+
+## One launch, one poll
+
+| Option | Why not |
+|---|---|
+| Ask again, after looking in the account's list of polls | the first request may still be on its way |
+| Store the signed request, and offer those bytes again | the ledger forgets a write after some minutes, and then says `Expired` even of one that it applied |
+
+So we do both: the stored bytes until they are refused, and then the list. A poll is known in the list by its registrar's key, which is derived from the account's key, the draft's id and the roll.
+That key cannot be lost between paying and saving, and a draft from an old backup finds the poll that was launched from it. The list is one gateway's word, so
+a liar can make a launch look failed. Then the organiser may press the button again, and pay twice.
+
+## Mail is sent at least once
+
+A message is marked only after the server has taken it. Marking it before would lose a voter in a crash, and a repeat is harmless if it has the same link.
+We assumed that it had, and two tests showed otherwise: each pass got a random key, so a reminder's link differed from the invitation's. `DerivePass` takes that key from the registrar's, and no link is stored.
+
+A provider's daily limit arrives as a permanent refusal of each message, which would mark a whole roll as bad addresses. Twenty in a row pause the poll instead.
+
+## Replacing
+
+The intent is stored, the old number is revoked, and only then is there a new link. Revoking twice succeeds, which makes resuming easy but hid a hole: a desk restored from
+a backup would revoke the old number again and issue a second live link. So we first ask the log whether it is revoked, and the next free number is at least the
+network's roll plus its revocations. A person who is *added* twice across a restore cannot be detected.
+
+Voter numbers are shuffled at the launch. In the roll's order, the public list of numbers that voted names people to anyone who has the members' list. `poll create` still numbers in order.
+
+## The token is not a cookie
+
+Cookies ignore ports, so the demo's gateway, or any other program on 127.0.0.1, would have been sent one. The page keeps the token in its own storage and sends it in a header, which also leaves nothing for
+another site to ride on. Downloads and the preview cannot send headers, so they get addresses that are signed for one file and five minutes.
+
+## The test
+
+A poll cannot close early, so one poll for all the steps would race its closing time on a slow machine. `TestConsole` mails a poll that is open for a week, and reads the result of a brief copy of it.
+It took 100 s at a load of 60, of which Mailpit's 9,800 messages took 45. Its messy roll found that a heading such as `Surname, first name` in a file of semicolons was refused; the second row now settles that.
