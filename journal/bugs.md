@@ -147,3 +147,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - genesis: a replica's or keeper's key could be of small order. Test: `genesis.TestRefused`.
 - web: the module took a hole in an answer's array for a number's least value. Test: `moduletest.TestVectors`.
 - cli: a replaced pass reused its voter number, so a misdirected link could still vote first. It is now [revoked](console.md). Tests: `rolls.txtar`, `TestDesk`, `TestConsole`.
+- operator: a seat's tries could go up by three, and so always land on the same liar of three replicas; it never learnt that its poll had ended. Found by the simulation. Test: `seat.TestEveryReplicaGetsItsTurn`.
+- replica: campaigns that failed during an outage spaced out those after it, so a quorum restored by a paused leader could lack a leader for over 2 s. Found by the simulation. Test: `sim.TestLimitsWhenAPausedLeaderRestoresTheQuorum`.

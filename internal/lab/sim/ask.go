@@ -59,7 +59,8 @@ func askBy[T any](pl *pool, by route, serve request[T], done func(T, error)) (ca
 	a := &asking[T]{pool: pl, route: by, serve: serve, done: done, pending: make([]bool, len(pl.peers)), suspect: make([]bool, len(pl.peers))}
 	a.race = hedge.Race{Want: 1, LeastPause: leastPause, LongestPause: longestPause}
 	order := pl.order(by.first)
-	if by.insist {
+	if by.insist && order[0] != by.first {
+		pl.check(by.first)
 		order = slices.Insert(slices.DeleteFunc(order, func(peer int) bool { return peer == by.first }), 0, by.first)
 	}
 	a.race.Enter(order...)
@@ -82,6 +83,7 @@ func (a *asking[T]) step() (goesOn bool) {
 		switch {
 		case a.suspect[peer] && !s.suspect:
 			a.race.Revive(peer)
+			a.race.CountOn(peer, now.Add(hedgeAfter))
 		case !a.pending[peer]:
 		case s.suspect && !a.suspect[peer]:
 			a.race.Late(peer)

@@ -147,10 +147,13 @@ func (s *seating) share(a seat.Action) {
 }
 
 func (s *seating) routeOf(a seat.Action) route {
-	if a.ToLeader && a.Try == 0 {
+	switch {
+	case a.Try > 0:
+		return route{first: (s.pool.home + a.Try) % len(s.pool.peers), insist: true}
+	case a.ToLeader:
 		return route{first: s.pool.leader}
 	}
-	return route{first: s.pool.elsewhere(a.Try), insist: a.Try > 0}
+	return route{first: s.pool.home}
 }
 
 // perform ends a task with a call to the ledger, unless it has been cancelled.

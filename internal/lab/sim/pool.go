@@ -60,8 +60,6 @@ func (pl *pool) order(first int) []int {
 	return append(fit, unfit...)
 }
 
-func (pl *pool) elsewhere(try int) int { return pl.order(pl.home)[try%len(pl.peers)] }
-
 func (pl *pool) judge(peer int, fit bool) {
 	if pl.peers[peer].suspect != fit {
 		return
@@ -83,7 +81,7 @@ func (pl *pool) check(peer int) {
 
 // checkNext probes the replica that the next call would go to, and the one that is watched.
 func (pl *pool) checkNext() {
-	pl.check(pl.elsewhere(0))
+	pl.check(pl.order(pl.home)[0])
 	pl.check(pl.watched)
 }
 

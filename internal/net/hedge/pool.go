@@ -74,15 +74,13 @@ func Prefer(ctx context.Context, n uint64) context.Context {
 	return context.WithValue(ctx, routeKey{}, route{server: n})
 }
 
-// Insist makes calls begin at the server that ctx prefers even if it is suspect. It
-// is for a caller that doubts an answer: the one fit server may be the liar.
-func Insist(ctx context.Context) context.Context {
-	r, preferred := ctx.Value(routeKey{}).(route)
-	if !preferred {
-		return ctx
-	}
-	r.insist = true
-	return context.WithValue(ctx, routeKey{}, r)
+// Insist makes calls begin so many servers on from home, even if that one is suspect.
+// It is for a caller that doubts an answer: the one fit server may be the liar, and
+// only an order that health does not change is sure to reach all the others.
+func (p *Pool) Insist(ctx context.Context, steps int) context.Context {
+	p.routing.Lock()
+	defer p.routing.Unlock()
+	return context.WithValue(ctx, routeKey{}, route{server: uint64(p.home + steps), insist: true})
 }
 
 // Pin makes calls with the returned context go once to server i and nowhere

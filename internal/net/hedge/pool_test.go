@@ -353,7 +353,7 @@ func TestACallerWhoInsistsReachesASuspect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, fakes := newPool()
 		fakes[1].queue = 10 * time.Millisecond // so that no probe clears it meanwhile
-		for ctx, want := range map[context.Context]string{Prefer(t.Context(), 1): "2", Insist(Prefer(t.Context(), 1)): "1"} {
+		for ctx, want := range map[context.Context]string{Prefer(t.Context(), 1): "2", pool.Insist(t.Context(), 1): "1"} {
 			pool.Suspect(1)
 			if got, err := get(ctx, pool, "/work"); got != want {
 				t.Errorf("server %q answered (%v), want %q", got, err, want)

@@ -64,7 +64,8 @@ func Run[T any](ctx context.Context, call Call[T]) error {
 		answers: make(chan answer[T], len(call.Peers)),
 	}
 	order := r.Health.Sort(r.Peers)
-	if r.Insist {
+	if r.Insist && order[0] != r.Peers[0] {
+		r.Health.Check(r.Peers[0]) // a suspect that passes is waited for as any other
 		order = slices.Insert(slices.DeleteFunc(order, func(peer int) bool { return peer == r.Peers[0] }), 0, r.Peers[0])
 	}
 	r.race.Enter(order...)

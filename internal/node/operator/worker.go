@@ -9,7 +9,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
@@ -37,10 +36,11 @@ func (w *worker) offerTotal(total []byte) {
 }
 
 func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
-	if task.ToLeader && task.Try == 0 {
+	switch {
+	case task.Try > 0:
+		ctx = w.ledger.Pool.Insist(ctx, task.Try)
+	case task.ToLeader:
 		ctx = w.ledger.AtLeader(ctx)
-	} else {
-		ctx = hedge.Insist(w.ledger.Elsewhere(ctx, task.Try))
 	}
 	done := seat.Done{ID: task.ID}
 	switch task.Kind {

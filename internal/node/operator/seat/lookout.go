@@ -59,9 +59,13 @@ func (s *Seat) keepLookout() {
 	s.reached(l.at)
 }
 
+// askElsewhere does not move a search on that is under way. Tries must go up by one,
+// or they could skip every honest replica.
 func (s *Seat) askElsewhere() {
+	if !s.doubt {
+		s.work.tries++
+	}
 	s.doubt = true
-	s.work.tries++
 }
 
 // planToConfirm follows a write that was accepted. As a rule the stage ends first.
