@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/lab/check"
@@ -145,4 +146,15 @@ func TestLimitsInARollingRestart(t *testing.T) {
 		limit{"a receipt", 0.5, 9, receiptWait(0)},
 		limit{"the tally", 0.4, 20, tallyWait},
 	)
+}
+
+// The first leader wakes to the second's old heartbeats, and so turns down the third's first
+// campaign. The next once came as late as if elections had been failing all through the outage.
+func TestLimitsWhenAPausedLeaderRestoresTheQuorum(t *testing.T) {
+	const back = 13
+	paused := with(Fault{At: 3, For: back - 3, Do: Pause, Whom: Leader, Count: 1}, Fault{At: 4.5, For: 20, Do: Pause, Whom: Leader, Count: 1})
+	holdTo(t, slices.Repeat(sizes[1:2], 8), 10, func(s *Schedule) {
+		paused(s)
+		s.Workload.Polls[0].Windows.Decrypt = 60
+	}, limit{"a receipt, from the return", 1.4, 10, receiptWait(back)})
 }

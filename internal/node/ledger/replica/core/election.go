@@ -151,10 +151,12 @@ func (n *Node) hearsMajority() bool {
 }
 
 // postponeCampaign gives an election under way the time to finish. That time
-// grows while elections fail, in case the disks or the network are slow.
+// grows while elections fail, in case the disks or the network are slow. Those that
+// failed in a partition say nothing of that, so it starts afresh when one ends.
 func (n *Node) postponeCampaign() {
 	e := &n.election
-	wait := min(turn+e.silence/8, patience)
+	failing := min(e.silence, n.now.Mono-(n.recoversBy-recoveryTime))
+	wait := min(turn+failing/8, patience)
 	e.campaignAt = max(e.campaignAt, e.silence+n.distance+wait+n.upTo(wait))
 }
 
