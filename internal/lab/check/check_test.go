@@ -140,6 +140,10 @@ var wrongHistories = []planted{
 		fiveDead(w)
 		w.fail(decryptionTimeout, deadline, operators(1, 5))
 	}, history: func(h *history.History) { h.Balances[1].Accounts["requester"] -= fee }},
+	{name: "a charge taken twice, and logged twice", rule: FeeOnce, words: "was charged 2", history: func(h *history.History) {
+		h.Balances[1].Accounts["requester"] -= drawCharge
+		h.Balances[1].Charged["requester"] += drawCharge
+	}},
 	{name: "a stranger paid", rule: FeeOnce, words: "operator-11", world: func(w *world) { w.record.Payouts[0].Account = operator(11) }},
 
 	{name: "ballots turned away", rule: Receipts, words: "never acknowledged", world: func(w *world) { w.turnAway(sentEarly) }},

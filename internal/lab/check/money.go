@@ -44,6 +44,7 @@ func (j *judge) balances() {
 		j.violate(FeeOnce, "the history lacks the balances from before or after the polls")
 		return
 	}
+	j.charges(charged)
 	want := maps.Clone(before)
 	for account, amount := range charged {
 		want[account] -= amount - chargedBefore[account]
@@ -51,9 +52,6 @@ func (j *judge) balances() {
 	for _, p := range j.Polls {
 		if p.Record == nil || p.Request == nil {
 			continue
-		}
-		if least := j.history.Run.DrawCharge; charged[p.Request.Account] < least {
-			j.violateIn(p, FeeOnce, "was charged %d, and a draw alone costs %d", charged[p.Request.Account], least)
 		}
 		if p.Record.Stage != history.Failed {
 			want[p.Request.Account] -= p.Request.Fee
@@ -67,6 +65,23 @@ func (j *judge) balances() {
 			j.violate(FeeOnce, "the last balance of %s is not in the history", account)
 		} else if got != want[account] {
 			j.violate(FeeOnce, "%s has %d, and should have %d", account, got, want[account])
+		}
+	}
+}
+
+// charges checks that each requester was charged for its draws, and no more than it
+// was quoted. The balances alone would pass any charge that the log owns up to.
+func (j *judge) charges(charged map[string]uint64) {
+	least, most := map[string]uint64{}, map[string]uint64{}
+	for _, p := range j.Polls {
+		if p.Record != nil && p.Request != nil {
+			least[p.Request.Account] += j.history.Run.DrawCharge
+			most[p.Request.Account] += max(p.Record.MaxCharge, j.history.Run.DrawCharge)
+		}
+	}
+	for _, account := range slices.Sorted(maps.Keys(least)) {
+		if got := charged[account]; got < least[account] || got > most[account] {
+			j.violate(FeeOnce, "%s was charged %d, and owed from %d to %d", account, got, least[account], most[account])
 		}
 	}
 }

@@ -204,6 +204,18 @@ func TestAllowancesTakeTurnsAndSoDoTheirCallers(t *testing.T) {
 	})
 }
 
+func TestARequestThatIsGivenUpLeavesTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := &Queue{room: func() int { return 0 }}
+		ctx, cancel := context.WithTimeout(t.Context(), lookEvery/2)
+		defer cancel()
+		if err := q.wait(ctx, new(Allowance), at(1)); err == nil || q.Waiting() != 0 {
+			t.Errorf("it got %v, and %d are still waiting", err, q.Waiting())
+		}
+		time.Sleep(lookEvery)
+	})
+}
+
 func TestAQueueSeesTheProcessesOwnCrowd(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
