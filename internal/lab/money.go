@@ -60,7 +60,7 @@ func (p *player) fund(ctx context.Context) (err error) {
 func (p *player) balances(ctx context.Context) (*history.Balances, error) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	balances := &history.Balances{Accounts: map[string]uint64{}, Charged: map[string]uint64{}}
+	balances := &history.Balances{Accounts: map[string]uint64{}, Charged: map[string]uint64{}, TimesCharged: map[string]uint64{}}
 	unread := slices.Collect(maps.Keys(p.names))
 	_, err := p.readCharges(ctx)
 	for err == nil && len(unread) > 0 {
@@ -82,7 +82,7 @@ func (p *player) readAccounts(ctx context.Context, keys []string, into *history.
 		defer mu.Unlock()
 		into.Accounts[p.names[key]], failure = balance, cmp.Or(failure, err)
 		if charged := p.charges.byKey[key]; charged > 0 {
-			into.Charged[p.names[key]] = charged
+			into.Charged[p.names[key]], into.TimesCharged[p.names[key]] = charged, p.charges.times[key]
 		}
 	})
 	return failure
@@ -90,8 +90,8 @@ func (p *player) readAccounts(ctx context.Context, keys []string, into *history.
 
 // A chargeReader has added up the charges in the log's first leaves.
 type chargeReader struct {
-	leaves uint64
-	byKey  map[string]uint64
+	leaves       uint64
+	byKey, times map[string]uint64
 }
 
 // readCharges goes on to the end of the log, and returns the named accounts that it finds charged.
@@ -99,7 +99,7 @@ func (p *player) readCharges(ctx context.Context) (charged []string, err error) 
 	const page = 1000
 	r := &p.charges
 	if r.byKey == nil {
-		r.byKey = map[string]uint64{}
+		r.byKey, r.times = map[string]uint64{}, map[string]uint64{}
 	}
 	for {
 		response, err := p.direct.GetLeaves(ctx, &api.GetLeavesRequest{From: r.leaves, Limit: page})
@@ -120,6 +120,7 @@ func (p *player) readCharges(ctx context.Context) (charged []string, err error) 
 			r.leaves++
 			if key := string(event.Charge.GetAccount()); p.names[key] != "" {
 				r.byKey[key] += event.Charge.Amount
+				r.times[key]++
 				charged = append(charged, key)
 			}
 		}

@@ -143,6 +143,7 @@ var wrongHistories = []planted{
 	{name: "a charge taken twice, and logged twice", rule: FeeOnce, words: "was charged 2", history: func(h *history.History) {
 		h.Balances[1].Accounts["requester"] -= drawCharge
 		h.Balances[1].Charged["requester"] += drawCharge
+		h.Balances[1].TimesCharged["requester"]++
 	}},
 	{name: "a stranger paid", rule: FeeOnce, words: "operator-11", world: func(w *world) { w.record.Payouts[0].Account = operator(11) }},
 

@@ -36,6 +36,7 @@ func (j *judge) balances() {
 	for _, balances := range j.history.Balances {
 		if balances.Final {
 			after, charged = balances.Accounts, balances.Charged
+			j.charges(balances)
 		} else {
 			before, chargedBefore = balances.Accounts, balances.Charged
 		}
@@ -44,7 +45,6 @@ func (j *judge) balances() {
 		j.violate(FeeOnce, "the history lacks the balances from before or after the polls")
 		return
 	}
-	j.charges(charged)
 	want := maps.Clone(before)
 	for account, amount := range charged {
 		want[account] -= amount - chargedBefore[account]
@@ -69,19 +69,19 @@ func (j *judge) balances() {
 	}
 }
 
-// charges checks that each requester was charged for its draws, and no more than it
-// was quoted. The balances alone would pass any charge that the log owns up to.
-func (j *judge) charges(charged map[string]uint64) {
-	least, most := map[string]uint64{}, map[string]uint64{}
+// charges checks that a requester was charged once for each poll, and at least for the
+// draw. The balances alone would pass any charges that the log owns up to.
+func (j *judge) charges(final history.Balances) {
+	polls := map[string]uint64{}
 	for _, p := range j.Polls {
 		if p.Record != nil && p.Request != nil {
-			least[p.Request.Account] += j.history.Run.DrawCharge
-			most[p.Request.Account] += max(p.Record.MaxCharge, j.history.Run.DrawCharge)
+			polls[p.Request.Account]++
 		}
 	}
-	for _, account := range slices.Sorted(maps.Keys(least)) {
-		if got := charged[account]; got < least[account] || got > most[account] {
-			j.violate(FeeOnce, "%s was charged %d, and owed from %d to %d", account, got, least[account], most[account])
+	for _, account := range slices.Sorted(maps.Keys(polls)) {
+		amount, times := final.Charged[account], final.TimesCharged[account]
+		if times != polls[account] || amount < times*j.history.Run.DrawCharge {
+			j.violate(FeeOnce, "%s was charged %d times, %d in all, for %d polls", account, times, amount, polls[account])
 		}
 	}
 }

@@ -188,7 +188,9 @@ func (w *world) history() *history.History {
 	for _, payout := range record.Payouts {
 		after[payout.Account] += payout.Amount
 	}
-	h.Balances = []history.Balances{{Accounts: before}, {Final: true, Accounts: after, Charged: map[string]uint64{"requester": drawCharge}}}
+	h.Balances = []history.Balances{{Accounts: before}, {
+		Final: true, Accounts: after, Charged: map[string]uint64{"requester": drawCharge}, TimesCharged: map[string]uint64{"requester": 1},
+	}}
 	return h
 }
 

@@ -193,6 +193,8 @@ type Balances struct {
 	Accounts map[string]uint64 `json:"accounts"`
 	// Charged is all that the log had charged each of them by then.
 	Charged map[string]uint64 `json:"charged,omitempty"`
+	// TimesCharged is in how many leaves.
+	TimesCharged map[string]uint64 `json:"times_charged,omitempty"`
 }
 
 // Verdict is what a full audit found.

@@ -16,9 +16,6 @@ type Record struct {
 	Stage   string `json:"stage"`
 	Failure string `json:"failure,omitempty"`
 
-	// MaxCharge is the most that the requester signed for: the charge that it was quoted.
-	MaxCharge uint64 `json:"max_charge,omitempty"`
-
 	Requested float64  `json:"requested"`
 	Drawn     *float64 `json:"drawn,omitempty"`
 	Keyed     *float64 `json:"keyed,omitempty"`
@@ -90,7 +87,6 @@ func NewRecord(job *api.Job, clock Clock, names Names) Record {
 	r := Record{
 		Job:       job.GetId(),
 		Stage:     job.GetStage().Name(),
-		MaxCharge: job.GetRequested().GetSpec().GetMaxCharge(),
 		Requested: clock.FromMs(job.GetRequested().GetTimeMs()),
 		Drawn:     clock.reached(job.GetDrawn().GetTimeMs()),
 		Keyed:     clock.reached(job.GetKeyed().GetTimeMs()),

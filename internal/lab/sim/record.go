@@ -52,13 +52,14 @@ func (w *world) noteBalances(final bool) {
 	for key, name := range w.names {
 		accounts[name] = w.replicas[0].ledger.rules.Balance([]byte(key))
 	}
-	charged := map[string]uint64{}
+	charged, times := map[string]uint64{}, map[string]uint64{}
 	for _, event := range w.log {
 		if charge := event.GetCharge(); charge != nil {
 			charged[w.names[string(charge.Account)]] += charge.Amount
+			times[w.names[string(charge.Account)]]++
 		}
 	}
-	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged})
+	w.history.Balances = append(w.history.Balances, history.Balances{Final: final, Accounts: accounts, Charged: charged, TimesCharged: times})
 }
 
 // noteLeaf hears of each leaf from each replica, and again after each restart.
