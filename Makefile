@@ -50,6 +50,7 @@ lint:
 
 generate:
 	$(TOOL) buf generate
+	$(TOOL) buf generate --template api/openapi/buf.gen.yaml
 	go generate ./...
 
 clean:

@@ -418,12 +418,12 @@ const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\x0eRebuildRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\x12\x12\n" +
-	"\x04seat\x18\x03 \x01(\rR\x04seat2\xba\x01\n" +
-	"\x0eGatewayService\x12S\n" +
+	"\x04seat\x18\x03 \x01(\rR\x04seat2\xc4\x01\n" +
+	"\x0eGatewayService\x12X\n" +
 	"\n" +
-	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\x12S\n" +
+	"GetBallots\x12!.quorumglass.v1.GetBallotsRequest\x1a\".quorumglass.v1.GetBallotsResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
-	"GetGenesis\x12!.quorumglass.v1.GetGenesisRequest\x1a\".quorumglass.v1.GetGenesisResponseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"GetGenesis\x12!.quorumglass.v1.GetGenesisRequest\x1a\".quorumglass.v1.GetGenesisResponse\"\x03\x90\x02\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_ballots_proto_rawDescOnce sync.Once

@@ -2797,30 +2797,30 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
 	"\x11GetLeavesResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\x91\r\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof2\xdc\r\n" +
 	"\rLedgerService\x12G\n" +
 	"\x06Submit\x12\x1d.quorumglass.v1.SubmitRequest\x1a\x1e.quorumglass.v1.SubmitResponse\x12V\n" +
 	"\vSubmitBatch\x12\".quorumglass.v1.SubmitBatchRequest\x1a#.quorumglass.v1.SubmitBatchResponse\x12P\n" +
-	"\tKeepHolds\x12 .quorumglass.v1.KeepHoldsRequest\x1a!.quorumglass.v1.KeepHoldsResponse\x12P\n" +
-	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\x12V\n" +
-	"\vGetSettings\x12\".quorumglass.v1.GetSettingsRequest\x1a#.quorumglass.v1.GetSettingsResponse\x12M\n" +
-	"\bGetQuote\x12\x1f.quorumglass.v1.GetQuoteRequest\x1a .quorumglass.v1.GetQuoteResponse\x12S\n" +
+	"\tKeepHolds\x12 .quorumglass.v1.KeepHoldsRequest\x1a!.quorumglass.v1.KeepHoldsResponse\x12U\n" +
+	"\tGetStatus\x12 .quorumglass.v1.GetStatusRequest\x1a!.quorumglass.v1.GetStatusResponse\"\x03\x90\x02\x01\x12[\n" +
+	"\vGetSettings\x12\".quorumglass.v1.GetSettingsRequest\x1a#.quorumglass.v1.GetSettingsResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bGetQuote\x12\x1f.quorumglass.v1.GetQuoteRequest\x1a .quorumglass.v1.GetQuoteResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
-	"GetAccount\x12!.quorumglass.v1.GetAccountRequest\x1a\".quorumglass.v1.GetAccountResponse\x12V\n" +
-	"\vGetOperator\x12\".quorumglass.v1.GetOperatorRequest\x1a#.quorumglass.v1.GetOperatorResponse\x12\\\n" +
-	"\rListOperators\x12$.quorumglass.v1.ListOperatorsRequest\x1a%.quorumglass.v1.ListOperatorsResponse\x12G\n" +
-	"\x06GetJob\x12\x1d.quorumglass.v1.GetJobRequest\x1a\x1e.quorumglass.v1.GetJobResponse\x12M\n" +
-	"\bListJobs\x12\x1f.quorumglass.v1.ListJobsRequest\x1a .quorumglass.v1.ListJobsResponse\x12R\n" +
+	"GetAccount\x12!.quorumglass.v1.GetAccountRequest\x1a\".quorumglass.v1.GetAccountResponse\"\x03\x90\x02\x01\x12[\n" +
+	"\vGetOperator\x12\".quorumglass.v1.GetOperatorRequest\x1a#.quorumglass.v1.GetOperatorResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\rListOperators\x12$.quorumglass.v1.ListOperatorsRequest\x1a%.quorumglass.v1.ListOperatorsResponse\"\x03\x90\x02\x01\x12L\n" +
+	"\x06GetJob\x12\x1d.quorumglass.v1.GetJobRequest\x1a\x1e.quorumglass.v1.GetJobResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bListJobs\x12\x1f.quorumglass.v1.ListJobsRequest\x1a .quorumglass.v1.ListJobsResponse\"\x03\x90\x02\x01\x12R\n" +
 	"\tWatchJobs\x12 .quorumglass.v1.WatchJobsRequest\x1a!.quorumglass.v1.WatchJobsResponse0\x01\x12P\n" +
-	"\tAwaitNeed\x12 .quorumglass.v1.AwaitNeedRequest\x1a!.quorumglass.v1.AwaitNeedResponse\x12V\n" +
-	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\x12S\n" +
+	"\tAwaitNeed\x12 .quorumglass.v1.AwaitNeedRequest\x1a!.quorumglass.v1.AwaitNeedResponse\x12[\n" +
+	"\vListBatches\x12\".quorumglass.v1.ListBatchesRequest\x1a#.quorumglass.v1.ListBatchesResponse\"\x03\x90\x02\x01\x12X\n" +
 	"\n" +
-	"GetReceipt\x12!.quorumglass.v1.GetReceiptRequest\x1a\".quorumglass.v1.GetReceiptResponse\x12M\n" +
-	"\bGetFates\x12\x1f.quorumglass.v1.GetFatesRequest\x1a .quorumglass.v1.GetFatesResponse\x12M\n" +
-	"\bGetBlobs\x12\x1f.quorumglass.v1.GetBlobsRequest\x1a .quorumglass.v1.GetBlobsResponse\x12P\n" +
-	"\tGetSlices\x12 .quorumglass.v1.GetSlicesRequest\x1a!.quorumglass.v1.GetSlicesResponse\x12\\\n" +
-	"\rGetCheckpoint\x12$.quorumglass.v1.GetCheckpointRequest\x1a%.quorumglass.v1.GetCheckpointResponse\x12P\n" +
-	"\tGetLeaves\x12 .quorumglass.v1.GetLeavesRequest\x1a!.quorumglass.v1.GetLeavesResponseB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"GetReceipt\x12!.quorumglass.v1.GetReceiptRequest\x1a\".quorumglass.v1.GetReceiptResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bGetFates\x12\x1f.quorumglass.v1.GetFatesRequest\x1a .quorumglass.v1.GetFatesResponse\"\x03\x90\x02\x01\x12R\n" +
+	"\bGetBlobs\x12\x1f.quorumglass.v1.GetBlobsRequest\x1a .quorumglass.v1.GetBlobsResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\tGetSlices\x12 .quorumglass.v1.GetSlicesRequest\x1a!.quorumglass.v1.GetSlicesResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\rGetCheckpoint\x12$.quorumglass.v1.GetCheckpointRequest\x1a%.quorumglass.v1.GetCheckpointResponse\"\x03\x90\x02\x01\x12U\n" +
+	"\tGetLeaves\x12 .quorumglass.v1.GetLeavesRequest\x1a!.quorumglass.v1.GetLeavesResponse\"\x03\x90\x02\x01B(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_ledger_proto_rawDescOnce sync.Once

@@ -65,12 +65,14 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceGetBallotsProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("GetBallots")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getGenesis: connect.NewClient[api.GetGenesisRequest, api.GetGenesisResponse](
 			httpClient,
 			baseURL+GatewayServiceGetGenesisProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("GetGenesis")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -120,12 +122,14 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceGetBallotsProcedure,
 		svc.GetBallots,
 		connect.WithSchema(gatewayServiceMethods.ByName("GetBallots")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetGenesisHandler := connect.NewUnaryHandlerSimple(
 		GatewayServiceGetGenesisProcedure,
 		svc.GetGenesis,
 		connect.WithSchema(gatewayServiceMethods.ByName("GetGenesis")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/quorumglass.v1.GatewayService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -157,48 +157,56 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceGetStatusProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getSettings: connect.NewClient[api.GetSettingsRequest, api.GetSettingsResponse](
 			httpClient,
 			baseURL+LedgerServiceGetSettingsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getQuote: connect.NewClient[api.GetQuoteRequest, api.GetQuoteResponse](
 			httpClient,
 			baseURL+LedgerServiceGetQuoteProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetQuote")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getAccount: connect.NewClient[api.GetAccountRequest, api.GetAccountResponse](
 			httpClient,
 			baseURL+LedgerServiceGetAccountProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetAccount")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getOperator: connect.NewClient[api.GetOperatorRequest, api.GetOperatorResponse](
 			httpClient,
 			baseURL+LedgerServiceGetOperatorProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetOperator")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listOperators: connect.NewClient[api.ListOperatorsRequest, api.ListOperatorsResponse](
 			httpClient,
 			baseURL+LedgerServiceListOperatorsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListOperators")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getJob: connect.NewClient[api.GetJobRequest, api.GetJobResponse](
 			httpClient,
 			baseURL+LedgerServiceGetJobProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetJob")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		listJobs: connect.NewClient[api.ListJobsRequest, api.ListJobsResponse](
 			httpClient,
 			baseURL+LedgerServiceListJobsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListJobs")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		watchJobs: connect.NewClient[api.WatchJobsRequest, api.WatchJobsResponse](
@@ -217,42 +225,49 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceListBatchesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("ListBatches")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getReceipt: connect.NewClient[api.GetReceiptRequest, api.GetReceiptResponse](
 			httpClient,
 			baseURL+LedgerServiceGetReceiptProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetReceipt")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getFates: connect.NewClient[api.GetFatesRequest, api.GetFatesResponse](
 			httpClient,
 			baseURL+LedgerServiceGetFatesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetFates")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getBlobs: connect.NewClient[api.GetBlobsRequest, api.GetBlobsResponse](
 			httpClient,
 			baseURL+LedgerServiceGetBlobsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetBlobs")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getSlices: connect.NewClient[api.GetSlicesRequest, api.GetSlicesResponse](
 			httpClient,
 			baseURL+LedgerServiceGetSlicesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetSlices")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getCheckpoint: connect.NewClient[api.GetCheckpointRequest, api.GetCheckpointResponse](
 			httpClient,
 			baseURL+LedgerServiceGetCheckpointProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetCheckpoint")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 		getLeaves: connect.NewClient[api.GetLeavesRequest, api.GetLeavesResponse](
 			httpClient,
 			baseURL+LedgerServiceGetLeavesProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("GetLeaves")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -528,48 +543,56 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetSettingsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetSettingsProcedure,
 		svc.GetSettings,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSettings")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetQuoteHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetQuoteProcedure,
 		svc.GetQuote,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetQuote")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetAccountHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetAccountProcedure,
 		svc.GetAccount,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetAccount")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetOperatorHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetOperatorProcedure,
 		svc.GetOperator,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetOperator")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListOperatorsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListOperatorsProcedure,
 		svc.ListOperators,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListOperators")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetJobHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetJobProcedure,
 		svc.GetJob,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetJob")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceListJobsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceListJobsProcedure,
 		svc.ListJobs,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListJobs")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceWatchJobsHandler := connect.NewServerStreamHandlerSimple(
@@ -588,42 +611,49 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceListBatchesProcedure,
 		svc.ListBatches,
 		connect.WithSchema(ledgerServiceMethods.ByName("ListBatches")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetReceiptProcedure,
 		svc.GetReceipt,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetReceipt")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetFatesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetFatesProcedure,
 		svc.GetFates,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetFates")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetBlobsHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetBlobsProcedure,
 		svc.GetBlobs,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetBlobs")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetSlicesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetSlicesProcedure,
 		svc.GetSlices,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetSlices")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetCheckpointHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetCheckpointProcedure,
 		svc.GetCheckpoint,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetCheckpoint")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceGetLeavesHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetLeavesProcedure,
 		svc.GetLeaves,
 		connect.WithSchema(ledgerServiceMethods.ByName("GetLeaves")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/quorumglass.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

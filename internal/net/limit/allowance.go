@@ -122,9 +122,10 @@ func Decoded(next http.Handler) func(http.ResponseWriter, *http.Request, []byte)
 			next.ServeHTTP(w, rpc.Give(r, body, t.grow))
 			return
 		}
+		size := len(body) + len(r.URL.RawQuery) // a GET has its message in the query
 		err := tooLarge(maxUnmeasured)
-		if len(body) <= maxUnmeasured {
-			err = t.grow(unmeasuredGrowth * len(body))
+		if size <= maxUnmeasured {
+			err = t.grow(unmeasuredGrowth * size)
 		}
 		if err != nil {
 			rpc.Refuse(w, r, err)

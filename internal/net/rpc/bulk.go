@@ -24,9 +24,9 @@ type given struct {
 	charge func(bytes int) error
 }
 
-// IsPlain reports whether a unary request is binary and uncompressed.
+// IsPlain reports whether a unary request is in its body, binary and uncompressed.
 func IsPlain(r *http.Request) bool {
-	return r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
+	return r.Method == http.MethodPost && r.Header.Get("Content-Type") == "application/proto" && r.Header.Get("Content-Encoding") == ""
 }
 
 // Give returns a plain request whose body has been read into data, such that its

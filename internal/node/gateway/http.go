@@ -40,7 +40,8 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 		call(procedure, limit.Route{Deposit: limit.Bulky, Serve: g.relay})
 	}
 	getJob, submit, watch := apiconnect.LedgerServiceGetJobProcedure, apiconnect.LedgerServiceSubmitProcedure, apiconnect.LedgerServiceWatchJobsProcedure
-	call(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions()))})
+	byGet := connect.WithIdempotency(connect.IdempotencyNoSideEffects)
+	call(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions(), byGet))})
 	call(submit, limit.Route{MaxBody: maxWrite, Serve: limit.Decoded(connect.NewUnaryHandlerSimple(submit, g.relayWrite, rpc.HandlerOptions()))})
 	watcher := connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())
 	mux.Handle(watch, crossOrigin(l.charge(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)})))
@@ -65,6 +66,9 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 func crossOrigin(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if r.Method == http.MethodGet {
+			w.Header().Set("Cache-Control", "no-store") // a read is as fresh by GET as by POST
+		}
 		if r.Method != http.MethodOptions || r.ContentLength != 0 {
 			next.ServeHTTP(w, r)
 			return
