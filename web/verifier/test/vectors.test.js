@@ -1,0 +1,64 @@
+// The verifier against the vectors that docs/cryptography.md lists.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import test from "node:test";
+import { fromHex, hex, Invalid } from "../bytes.js";
+import { readBallot, readJobKey, verifyBallot } from "../crypto/ballot.js";
+import { bigQ, mul, pack, q, unpack } from "../crypto/field.js";
+import { admit, newJob, withheldGroups } from "../crypto/job.js";
+
+const file = (name) => new Uint8Array(readFileSync(new URL(`../../../internal/crypto/ballot/testdata/${name}`, import.meta.url)));
+
+function jobOf({ profile, network, id, members, threshold, max_ballots, max_weight, groups, questions }) {
+  const request = { profile, n: members.length, t: threshold, maxBallots: max_ballots, maxWeight: BigInt(max_weight), groups, questions };
+  const seats = members.map((member) => ({ identity: fromHex(member.identity), keyDigest: fromHex(member.key_digest) }));
+  return newJob(admit(request), { network: fromHex(network), id: fromHex(id), members: seats });
+}
+
+test("products are exact", () => {
+  const edges = [0, 1, 2, 2 ** 17, 2 ** 26 - 1, 2 ** 26 + 1, 2 ** 34, 2 ** 50, (q - 1) / 2, (q + 1) / 2, q - 2, q - 1];
+  const values = [...edges];
+  for (let x = 3n; values.length < 400; x = (x * x + 12345n) % bigQ) values.push(Number(x));
+  for (const a of values) {
+    for (const b of values) assert.equal(mul(a, b), Number((BigInt(a) * BigInt(b)) % bigQ));
+  }
+});
+
+test("a vector has one encoding", () => {
+  const vector = Float64Array.of(q - 1, 0, 2 ** 50);
+  const packed = pack(vector);
+  assert.deepEqual(unpack(packed, 3), vector);
+  assert.throws(() => unpack(pack([q]), 1), Invalid);
+  packed[packed.length - 1] |= 0x80;
+  assert.throws(() => unpack(packed, 3), Invalid);
+});
+
+test("small groups are withheld until they hide each other", () => {
+  assert.deepEqual(withheldGroups([5, 0, 3], 3), [1]);
+  assert.deepEqual(withheldGroups([5, 1, 3], 3), [1, 2]);
+  assert.deepEqual(withheldGroups([2, 2, 3], 3), [0, 1]);
+  assert.deepEqual(withheldGroups([3, 3, 1], 3), [0, 2]);
+});
+
+for (const vector of JSON.parse(new TextDecoder().decode(file("ballots.json")))) {
+  test(`the ballot ${vector.name}`, () => {
+    const job = jobOf(vector.job);
+    assert.deepEqual([hex(job.digest), job.k, String(job.beta)], [vector.job.digest, vector.job.slots, vector.job.beta]);
+    assert.equal(job.rule.bits, vector.bits.length);
+    const ballot = readBallot(file(vector.ballot_file));
+    assert.equal(hex(ballot.digest), vector.ballot_digest);
+    const poll = { number: ballot.poll, registrar: fromHex(vector.job.registrar), job, key: readJobKey(job, file(vector.key_file)) };
+    verifyBallot(poll, ballot);
+
+    // The digests that were signed stay as they are, so only the proof can refuse these.
+    for (let at = 0; at < ballot.proof.length; at += Math.floor(ballot.proof.length / 11)) {
+      const proof = ballot.proof.slice();
+      proof[at] ^= 1;
+      assert.throws(() => verifyBallot(poll, { ...ballot, proof }), Invalid, `byte ${at} of the proof`);
+    }
+    assert.throws(() => verifyBallot(poll, { ...ballot, proof: Uint8Array.of(...ballot.proof, 0) }), /left over/);
+    const shifted = unpack(ballot.ciphertext, job.N + job.k);
+    shifted[job.N] = (shifted[job.N] + 2 ** 40) % q;
+    assert.throws(() => verifyBallot(poll, { ...ballot, ciphertext: pack(shifted) }), /does not hold/);
+  });
+}
