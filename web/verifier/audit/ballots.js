@@ -1,0 +1,157 @@
+// The check of the ballots. It counts the batches again in order, as "Ballots" in
+// docs/jobs.md has the ledger do, and compares that count with the record.
+import { equal, need } from "../bytes.js";
+import { ciphertextDigest } from "../crypto/ballot.js";
+import { addTo, pack } from "../crypto/field.js";
+import { empty, parse, same } from "../log/protobuf.js";
+import { sha256 } from "../vendor/noble.js";
+import { keptAction, verifyWrite } from "./authors.js";
+import { checkBallotsOf, checkCertificate } from "./batch.js";
+import { eventsOfKind } from "./record.js";
+import { blame, Finding, requiring } from "./report.js";
+
+const rule = requiring("broken rule");
+const notAdded = requiring("ballot added");
+const notDropped = requiring("ballot dropped");
+
+// Gives the batches that the log has, by their numbers, each as {folder, index, batch}.
+async function provedBatches(poll, report) {
+  const batches = new Map();
+  for (const folder of poll.source.batchFolders()) {
+    await report.attempt(async () => {
+      const proof = folder.names.has("proof.json") ? await folder.read("proof.json") : undefined;
+      const { index, batch } = blame("ballot added", `batch ${JSON.stringify(folder.name)} was never acknowledged`, () => {
+        need(proof, "there is no proof.json");
+        const events = eventsOfKind(poll, "batch", parse("LogProof", proof));
+        need(events.length === 1 && events[0].batch.certificate, "its proof is not of one batch");
+        return events[0];
+      });
+      notAdded(!batches.has(batch.number), `batch ${batch.number} appears twice`);
+      notAdded(batch.number < poll.turnout.batches, `batch ${batch.number} is not among those that the record counts`);
+      batches.set(batch.number, { folder, index, batch });
+    });
+  }
+  return [...batches.values()].sort((a, b) => a.batch.number - b.batch.number);
+}
+
+// Gives the serials that the registrar revoked before a batch, as far as its folder proves.
+async function revokedBefore(poll, { folder, index, batch }) {
+  if (!folder.names.has("revoked.json") && !folder.names.has("revoked.json.unavailable")) return [];
+  const proof = await folder.read("revoked.json");
+  const events = blame("not in the log", `batch ${batch.number}'s revocations`, () => eventsOfKind(poll, "revoked", parse("LogProof", proof)));
+  return events.filter((event) => event.index < index).flatMap(({ revoked, signed: [write] }) => {
+    const serials = keptAction(write, poll.spec.registrar).revoke?.serials ?? [];
+    verifyWrite(poll.network, write, poll.spec.registrar, { revoke: { job: poll.record.id, serials } }, "a revocation");
+    rule(revoked.timeMs < poll.spec.closesMs, "a pass was revoked after the close");
+    return revoked.serials.filter((serial) => serials.includes(serial));
+  });
+}
+
+class Count {
+  /** Each counted serial's ballot digest. */
+  counted = new Map();
+  /** The serials whose ballots could not be had. */
+  unavailable = [];
+  #lastIndex = -1n;
+
+  constructor(poll) {
+    this.poll = poll;
+    const { groups, committee } = poll.spec;
+    this.turnout = { ...empty("Turnout"), groups: groups.map(() => 0), groupWeights: groups.map(() => 0n) };
+    this.batchesSigned = new Array(committee).fill(0);
+  }
+
+  // Counts a batch, and gives the serials that it counted a second time.
+  add({ timeMs, certificate, skipped }) {
+    const { turnout } = this;
+    const fresh = certificate.entries.filter((entry) => !skipped.includes(entry.serial));
+    const twice = fresh.map((entry) => entry.serial).filter((serial) => this.counted.has(serial));
+    for (const { serial, group, weight, ballotDigest } of fresh) {
+      this.counted.set(serial, ballotDigest);
+      turnout.weight += weight;
+      if (group >= turnout.groups.length) continue;
+      turnout.groups[group]++;
+      turnout.groupWeights[group] += weight;
+    }
+    turnout.batches++;
+    turnout.ballots += fresh.length;
+    if (timeMs >= this.poll.spec.closesMs) turnout.afterClose += fresh.length;
+    for (const { member } of certificate.signatures) this.batchesSigned[member - 1]++;
+    return twice;
+  }
+
+  async checkPlace({ index, batch }) {
+    const { spec, record, sealsBy } = this.poll;
+    const { events } = await this.poll.proved();
+    const afterLast = index > this.#lastIndex;
+    this.#lastIndex = index;
+    const end = (events.sealed ?? events.final).index;
+    notAdded(index < end && batch.timeMs < sealsBy && batch.timeMs <= (record.sealed ?? record.final).timeMs, `batch ${batch.number} came after the seal`);
+    rule(afterLast && index > (events.keyed?.index ?? end) && batch.timeMs >= spec.opensMs, `batch ${batch.number} came too early`);
+  }
+
+  // Comes before `add`, and needs all the earlier batches.
+  async checkSkipped(proved) {
+    const { number, skipped, certificate } = proved.batch;
+    const serials = certificate.entries.map((entry) => entry.serial);
+    const named = serials.filter((serial) => skipped.includes(serial));
+    rule(named.length === skipped.length && 2 * skipped.length <= serials.length, `batch ${number} skips too many serials, or ones that it lacks`);
+    const revoked = await revokedBefore(this.poll, proved);
+    const wrong = skipped.find((serial) => !this.counted.has(serial) && !revoked.includes(serial));
+    notDropped(wrong === undefined, `batch ${number} skips serial ${wrong}, which had neither voted nor been revoked`);
+    notAdded(serials.every((serial) => skipped.includes(serial) || !revoked.includes(serial)), `batch ${number} counts a revoked serial`);
+  }
+
+  async compare(report) {
+    const { record, spec, turnout } = this.poll;
+    const counted = this.turnout;
+    const both = `the record counts ${turnout.ballots} ballots of weight ${turnout.weight}, and its batches ${counted.ballots} of weight ${counted.weight}`;
+    notDropped(turnout.ballots >= counted.ballots, both);
+    notAdded(turnout.ballots === counted.ballots, both);
+    await report.attempt(() => requiring("wrong seal")(turnout.afterClose === counted.afterClose, "the record misstates the ballots after the close"));
+    const unsigned = (t) => ({ ...t, afterClose: 0, ...(t.ballots === 0 && { groups: [], groupWeights: [] }) });
+    rule(same("Turnout", unsigned(turnout), unsigned(counted)), "the record's turnout is not that of its batches");
+    await report.attempt(() => rule(equal(record.final.batchesSigned, this.batchesSigned), "the record misstates who signed the batches"));
+    if (!record.sealed) return;
+    const serials = new Uint8Array(Math.ceil(spec.maxVoters / 8));
+    for (const serial of this.counted.keys()) serials[serial >> 3] |= 1 << (serial & 7);
+    requiring("wrong seal")(equal(sha256(serials), record.sealed.serialsHash), "the seal misstates which serials were counted");
+  }
+}
+
+export async function checkBallots(poll, report) {
+  const { record, turnout } = poll;
+  const job = await poll.job();
+  const batches = await provedBatches(poll, report);
+  const whole = batches.length === turnout.batches;
+  await report.attempt(() => notDropped(whole, `the record counts ${turnout.batches} batches, and only ${batches.length} are here`));
+
+  const count = new Count(poll);
+  const total = new Float64Array(job.N + job.k);
+  let summed = 0;
+  for (const proved of batches) {
+    const { batch, folder } = proved;
+    await report.attempt(() => checkCertificate(poll, job, batch));
+    await report.attempt(() => count.checkPlace(proved));
+    if (whole) await report.attempt(() => count.checkSkipped(proved));
+    const twice = count.add(batch);
+    await report.attempt(() => {
+      notAdded(twice.length === 0, `serial ${twice[0]} counts twice`);
+      rule(!whole || batch.totalWeight === count.turnout.weight, `batch ${batch.number} misstates the weight so far`);
+    });
+    const { sum, unavailable } = await checkBallotsOf(poll, report, job, folder, batch);
+    count.unavailable.push(...unavailable);
+    if (!sum) continue;
+    addTo(total, sum);
+    summed++;
+  }
+  if (!whole) return "";
+  poll.count = count;
+  await report.attempt(() => count.compare(report));
+
+  if (!record.closed) return `${count.counted.size} valid ballots, which were never decrypted`;
+  if (summed === batches.length && !equal(ciphertextDigest(pack(total)), record.closed.totalDigest)) {
+    throw new Finding("wrong total", "the committed total is not the sum of the ballots");
+  }
+  return `${count.counted.size} valid ballots, each with its own credential, add up to the committed total`;
+}

@@ -1,0 +1,60 @@
+// The checks of the committee's work: its key, its shares and the result.
+import { equal, list, need } from "../bytes.js";
+import { chain } from "../crypto/chain.js";
+import { verifyAnchor, verifyAnchoredShare, verifyDealing, verifyPlainShare } from "../crypto/committee.js";
+import { unpack } from "../crypto/field.js";
+import { tally } from "../crypto/job.js";
+import { memberFile } from "./poll.js";
+import { blame, requiring } from "./report.js";
+
+export async function checkKey(poll) {
+  const { keyed } = poll.record;
+  const job = await poll.job();
+  const keys = await Promise.all(list(job.n, (i) => poll.operatorKey(i + 1)));
+  const { dealings, key } = await poll.dealings();
+  keyed.dealings.forEach(({ member, slicesHash }, i) => {
+    blame("wrong dealing", memberFile(member, "dealing"), () => {
+      need(equal(dealings[i].slicesHash, slicesHash), "the record misstates the hash of its slices");
+      verifyDealing(job, keys, member, dealings[i]);
+    });
+  });
+  requiring("wrong key")(equal(chain("job-key", key).digest, keyed.keyDigest), "the poll's key is not the sum of its dealings");
+  return `the key is the sum of ${dealings.length} proved dealings`;
+}
+
+async function checkShare(poll, { member, value, proofHash, anchorHash }, slice, total) {
+  const { keyed, closed } = poll.record;
+  const file = (kind, hash) => poll.blob(memberFile(member, kind), hash, "wrong share");
+  const [job, key, proof, anchorBytes] = await Promise.all([
+    poll.job(),
+    poll.operatorKey(member),
+    file("share-proof", proofHash),
+    anchorHash.length > 0 ? file("anchor", anchorHash) : undefined,
+  ]);
+  const seat = { keyDigest: keyed.keyDigest, member, key, slice };
+  const decryption = { total, withheld: closed.withheld, value };
+  const anchor = anchorBytes && blame("wrong share", `member ${member}'s anchor`, () => verifyAnchor(job, seat, anchorBytes));
+  blame("wrong share", `member ${member}'s share`, () => {
+    if (anchor) verifyAnchoredShare(job, anchor, decryption, proof);
+    else verifyPlainShare(job, seat, decryption, proof);
+  });
+}
+
+/** Checks the shares. `slicesOf` gives the summed slices of some members. */
+export async function checkShares(poll, report, slicesOf) {
+  const { shares } = poll.record.final;
+  const [total, slices] = await Promise.all([poll.total(), slicesOf(shares.map((share) => share.member))]);
+  await Promise.all(shares.map((share, i) => report.attempt(() => checkShare(poll, share, slices[i], total))));
+  return `${shares.length} shares are proved to be of the committed total`;
+}
+
+export async function checkResult(poll) {
+  const { closed, final } = poll.record;
+  const job = await poll.job();
+  const counts = blame("wrong result", "the shares", () => {
+    const shares = final.shares.map(({ member, value }) => ({ member, value: unpack(value, job.k) }));
+    return tally(job, unpack(closed.totalC0, job.k), shares, closed.withheld);
+  });
+  requiring("wrong result")(equal(counts, final.counts), `the shares give [${counts.join(" ")}], not [${final.counts.join(" ")}]`);
+  return "the shares give the published counts";
+}

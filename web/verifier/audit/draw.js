@@ -1,0 +1,46 @@
+// "The draw" in docs/jobs.md, and "The beacon" in docs/formats.md.
+import { equal, hex, list } from "../bytes.js";
+import { Chain } from "../crypto/chain.js";
+import { beaconSigned } from "../crypto/signature.js";
+import { decode } from "../log/protobuf.js";
+import { blame, requiring } from "./report.js";
+
+const drawing = requiring("wrong committee");
+const stakeOf = (entries) => entries.reduce((sum, entry) => sum + entry.stake, 0n);
+
+async function candidates(poll) {
+  const bytes = await poll.blob("registry", poll.record.requested.registryHash, "wrong committee");
+  const { entries } = blame("wrong committee", "the registry", () => decode("Registry", bytes));
+  const inOrder = (entry, i) => entry.stake > 0n && (i === 0 || hex(entry.operator) > hex(entries[i - 1].operator));
+  drawing(entries.every(inOrder), "the registry is not in order of key, or has an operator with no stake");
+  const away = entries.filter((entry) => entry.away);
+  return 2n * stakeOf(away) > stakeOf(entries) ? entries : entries.filter((entry) => !entry.away);
+}
+
+function draw(entries, seats, digest, beacon) {
+  const stream = new Chain("quorumglass/v1/draw").absorb(digest, beacon).draw();
+  const left = [...entries];
+  return list(seats, () => {
+    let number = stream.below(stakeOf(left));
+    let i = 0;
+    for (; number >= left[i].stake; i++) number -= left[i].stake;
+    return left.splice(i, 1)[0].operator;
+  });
+}
+
+export async function checkDraw(poll) {
+  const { network, record, spec } = poll;
+  if (!record.drawn) {
+    if (poll.failure === "NotEnoughOperators") drawing((await candidates(poll)).length < spec.committee, "there were enough operators");
+    return "no committee was drawn";
+  }
+  const { digest } = record.requested;
+  const beacon = record.drawn.beacon?.signature ?? [];
+  drawing(beaconSigned(network.beaconKey, beacon, "quorumglass/v2/beacon\n", digest), "the beacon is not the one for this request");
+  const { n } = await poll.job();
+  const entries = await candidates(poll);
+  drawing(entries.length >= n && stakeOf(entries) < 2n ** 64n, "the registry cannot give such a committee");
+  const seats = draw(entries, n, digest, beacon);
+  drawing(seats.every((operator, i) => equal(operator, poll.operator(i + 1))), "the draw gives other members");
+  return `the beacon and the stakes give this committee of ${n}`;
+}

@@ -1,0 +1,143 @@
+// A Poll holds what the checks share. Each part is fetched and compared with the record
+// when it is first needed, and then kept, whether it held or not.
+import { equal, list, need } from "../bytes.js";
+import { ciphertextDigest, readJobKey } from "../crypto/ballot.js";
+import { chain } from "../crypto/chain.js";
+import { readDealing, readOperatorKey, sliceLength } from "../crypto/committee.js";
+import { addTo, pack, unpack } from "../crypto/field.js";
+import { admit, newJob } from "../crypto/job.js";
+import { empty } from "../log/protobuf.js";
+import { sha256 } from "../vendor/noble.js";
+import { eventsOfKind, failureOf, provedRecord } from "./record.js";
+import { blame, Finding, requiring } from "./report.js";
+
+export const memberFile = (member, kind) => `member-${String(member).padStart(2, "0")}.${kind}`;
+
+export class Poll {
+  #kept = new Map();
+  /** What the check of the ballots has counted, if it saw every batch: see ballots.js. */
+  count;
+
+  constructor(network, log, record, source) {
+    Object.assign(this, { network, log, record, source });
+    this.spec = record.requested.spec;
+    this.failure = failureOf(record);
+    this.turnout = record.final.turnout ?? empty("Turnout");
+  }
+
+  #once(name, make) {
+    if (!this.#kept.has(name)) this.#kept.set(name, Promise.resolve().then(make));
+    return this.#kept.get(name);
+  }
+
+  /** The latest time of a seal, which docs/sealing.md calls close + G. */
+  get sealsBy() {
+    const half = this.spec.decryptWindowMs / 2n;
+    return this.spec.closesMs + (half < 300_000n ? half : 300_000n);
+  }
+
+  /** Gives a member's identity key, or undefined if there is no such member. */
+  operator(member) {
+    return this.record.drawn?.committee[member - 1]?.operator;
+  }
+
+  /** Gives the milestones' events, the record that they make, and their checkpoint. */
+  proved() {
+    return this.#once("proved", async () => {
+      const proof = await this.source.proof();
+      const proved = blame("not in the log", "the record's proof", () => provedRecord(this.log, this.record.id, proof));
+      return { ...proved, checkpoint: proof.checkpoint };
+    });
+  }
+
+  /** Gives the events in which gateways said how many they left in line. */
+  notes() {
+    return this.#once("notes", async () => {
+      const proof = await this.source.notes();
+      return proof?.leaves.length > 0 ? blame("not in the log", "the notes", () => eventsOfKind(this, "leftInLine", proof)) : [];
+    });
+  }
+
+  parameters() {
+    const { committee, threshold, maxVoters, maxWeight, groups, questions } = this.spec;
+    const shape = (q) => ({ ...q, options: q.options.length === 0 && [1, 2].includes(q.kind) ? 1 : q.options.length });
+    const request = { n: committee, t: threshold, maxBallots: maxVoters, maxWeight, groups: groups.length, questions: questions.map(shape) };
+    return this.#once("parameters", () => blame("broken rule", "the request", () => admit({ ...request, profile: this.network.profile })));
+  }
+
+  job() {
+    return this.#once("job", async () => {
+      const parameters = await this.parameters();
+      const { committee = [], jobDigest } = this.record.drawn ?? {};
+      const drawn = requiring("wrong committee");
+      drawn(committee.length === parameters.n && committee.every((member) => member.key), "the committee is not of the size that was asked for");
+      const members = committee.map(({ operator, key }) => ({ identity: operator, keyDigest: key.digest }));
+      const job = newJob(parameters, { network: this.network.id, id: this.record.requested.digest, members });
+      drawn(equal(job.digest, jobDigest), "the job's digest is not that of this request and committee");
+      return job;
+    });
+  }
+
+  /** Gives the file that the record names by this hash. Any other is the given fault. */
+  async blob(name, hash, fault) {
+    const named = (bytes) => equal(sha256(bytes), hash);
+    const bytes = await this.source.blob(name, hash, named);
+    if (!named(bytes)) throw new Finding(fault, `${name} is not the one that the record names`);
+    return bytes;
+  }
+
+  operatorKey(member) {
+    const name = memberFile(member, "key");
+    return this.#once(name, async () => {
+      const job = await this.job();
+      const { hash, digest } = this.record.drawn.committee[member - 1].key;
+      const bytes = await this.blob(name, hash, "wrong key");
+      requiring("wrong key")(equal(chain("operator-key", bytes).digest, digest), `${name} does not match its digest`);
+      return blame("wrong key", name, () => readOperatorKey(job, bytes));
+    });
+  }
+
+  /** Gives the key's dealings, read but not verified, and their sums: the job's key and each member's slice, packed. */
+  dealings() {
+    return this.#once("dealings", async () => {
+      const job = await this.job();
+      const key = new Float64Array(job.N);
+      const slices = list(job.n, () => new Float64Array(sliceLength(job)));
+      const dealings = [];
+      for (const { member, hash } of this.record.keyed.dealings) {
+        const name = memberFile(member, "dealing");
+        const bytes = await this.blob(name, hash, "wrong dealing");
+        const dealing = blame("wrong dealing", name, () => readDealing(job, bytes));
+        addTo(key, dealing.b);
+        slices.forEach((slice, i) => addTo(slice, dealing.slices[i]));
+        dealings.push(dealing);
+      }
+      return { dealings, key: pack(key), slices: slices.map(pack) };
+    });
+  }
+
+  key() {
+    return this.#once("key", async () => {
+      const [job, bytes] = [await this.job(), await this.source.key()];
+      return blame("wrong key", "the poll's key", () => {
+        const key = readJobKey(job, bytes);
+        need(equal(key.digest, this.record.keyed.keyDigest), "it is not the one that the record names");
+        return key;
+      });
+    });
+  }
+
+  total() {
+    return this.#once("total", async () => {
+      const { N, k } = await this.job();
+      const { totalDigest, totalC0 } = this.record.closed;
+      const committed = (bytes) => equal(ciphertextDigest(bytes), totalDigest);
+      const bytes = await this.source.total(committed);
+      blame("wrong total", "the total", () => {
+        need(committed(bytes), "it is not the one that was committed at the close");
+        need(equal(pack(unpack(bytes, N + k).subarray(N)), totalC0), "the record's half of it differs");
+      });
+      return bytes;
+    });
+  }
+}

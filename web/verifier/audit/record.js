@@ -1,0 +1,75 @@
+// A poll's record, and the check that it is the one in the log.
+import { equal, need } from "../bytes.js";
+import { chain } from "../crypto/chain.js";
+import { empty, same } from "../log/protobuf.js";
+import { enums } from "../log/schema.js";
+import { blame, requiring } from "./report.js";
+
+export const milestones = ["requested", "drawn", "keyed", "sealed", "closed", "final", "payment"];
+
+/** Gives the name of a poll's failure, such as TooFewBallots, or "" if it is complete. */
+export function failureOf({ final }) {
+  const words = final.failure === 0 ? [] : (enums.Failure[final.failure] ?? "UNKNOWN").split("_");
+  return words.map((word) => word[0] + word.slice(1).toLowerCase()).join("").replace("Keygen", "KeyGen");
+}
+
+/** Says which one kind an event is of. A leaf that claims two kinds is of none. */
+export function kindOf(event) {
+  const kinds = [...milestones, "batch", "revoked", "leftInLine"].filter((kind) => event[kind]);
+  return kinds.length === 1 ? kinds[0] : undefined;
+}
+
+/** Verifies the proof of a poll's milestones. Gives their events by kind, and the record that they make. */
+export function provedRecord(log, id, proof) {
+  const record = { ...empty("Job"), id };
+  const events = {};
+  let reached = -1;
+  for (const event of log.events(proof)) {
+    const kind = kindOf(event);
+    need(event.job === id, `leaf ${event.index} is of another poll`);
+    need(milestones.indexOf(kind) > reached && event.index > (record.leaves.at(-1) ?? -1n), `leaf ${event.index} is out of place`);
+    reached = milestones.indexOf(kind);
+    events[kind] = event;
+    record[kind] = event[kind];
+    record.leaves.push(event.index);
+  }
+  need(record.requested && record.final && record.payment, "the poll's request, end or payment is missing");
+  record.stage = enums.Stage.indexOf(record.final.failure === 0 ? "COMPLETE" : "FAILED");
+  record.dealings = record.keyed?.dealings ?? [];
+  record.shares = record.final.shares;
+  record.turnout = record.final.turnout;
+  return { events, record };
+}
+
+/** Gives the request's digest, as docs/formats.md defines it. */
+export function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
+  const counted = (items, fields = (item) => [item]) => [items.length, ...items.flatMap(fields)];
+  const gateway = ({ key, url, address }) => [key, url, address];
+  const question = (q) => [q.text, q.description, ...counted(q.options), q.min, q.max, q.kind, q.optional, q.variance, q.ties, ...counted(q.labels)];
+  return chain("request", network.id, id, timeMs, requester, registryHash, ...counted(gateways, gateway))
+    .absorb(spec.title, ...counted(spec.questions, question))
+    .absorb(spec.committee, spec.threshold, spec.registrar, spec.maxVoters, spec.maxWeight, spec.minBallots)
+    .absorb(spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee)
+    .absorb(spec.rollSize, spec.minWeight, spec.opensMs, ...counted(spec.groups), spec.groupMinimum, ...counted(spec.gateways, gateway))
+    .absorb(spec.description, spec.organiser, spec.contact, spec.shuffle, spec.unlisted).digest;
+}
+
+/** Verifies a LogProof whose leaves must all be this poll's, and of one kind. */
+export function eventsOfKind({ log, record }, kind, proof) {
+  const events = log.events(proof);
+  need(events.length > 0 && events.every((event) => event.job === record.id && kindOf(event) === kind), "it is the proof of something else");
+  return events;
+}
+
+export async function checkLog(poll, report) {
+  const { network, log, record, source } = poll;
+  const logged = requiring("not in the log");
+  const proved = await poll.proved();
+  await report.attempt(() => logged(same("Job", record, proved.record), "the record differs from the events in the signed log"));
+  const later = await source.laterCheckpoint(proved.checkpoint);
+  blame("not in the log", "the later checkpoint", () => log.extend(proved.checkpoint, later));
+  const digest = requestDigest(network, record.id, record.requested);
+  logged(equal(digest, record.requested.digest), "the request does not match its digest");
+  const replicas = `at least ${network.signers} of the ${network.replicas.length} replicas`;
+  return `the poll's ${record.leaves.length} milestones are in the log, which ${replicas} have signed`;
+}

@@ -1,0 +1,113 @@
+// The rules of docs/jobs.md, as far as a poll's record shows them.
+import { equal, hex } from "../bytes.js";
+import { withheldGroups } from "../crypto/job.js";
+import { same } from "../log/protobuf.js";
+import { milestones } from "./record.js";
+import { requiring } from "./report.js";
+
+const rule = requiring("broken rule");
+const earlier = (a, b) => (a < b ? a : b);
+
+// The milestones that come after the request and before the end, in order.
+const stages = ["drawn", "keyed", "sealed", "closed"];
+
+// Gives the deadline of the stage that follows so many of those.
+function deadline({ network, record, spec }, reached) {
+  if (reached === 0) return earlier(record.requested.timeMs + network.drawWindowMs, spec.closesMs);
+  if (reached === 1) return earlier(record.drawn.timeMs + spec.keygenWindowMs, spec.closesMs);
+  return spec.closesMs + spec.decryptWindowMs;
+}
+
+// Says whether these are different members of the committee.
+const areMembers = ({ spec }, members) => new Set(members).size === members.length && members.every((m) => m >= 1 && m <= spec.committee);
+
+const enoughBallots = ({ spec, turnout }) => turnout.ballots >= Math.max(1, spec.minBallots) && turnout.weight >= spec.minWeight;
+
+/** Throws unless the record has the parts that the other checks take for granted. Gives how many stages it passed. */
+export function checkShape(poll) {
+  const { record, spec } = poll;
+  const reached = stages.filter((kind) => record[kind]).length;
+  rule(stages.slice(0, reached).every((kind) => record[kind]), "the record skips a milestone");
+  rule(poll.failure || reached === stages.length, "the poll is complete, and never closed");
+  const byThreshold = (works) => works.length === spec.threshold && areMembers(poll, works.map((work) => work.member));
+  rule(!record.keyed || byThreshold(record.keyed.dealings), "the key is not of a threshold of members' dealings");
+  rule(poll.failure || byThreshold(record.final.shares), "the result is not of a threshold of members' shares");
+  return reached;
+}
+
+function checkTimes(poll) {
+  const { record, spec } = poll;
+  const { requested, drawn, keyed, closed, final } = record;
+  const times = milestones.map((kind) => record[kind]?.timeMs).filter((time) => time !== undefined);
+  rule(times.every((time, i) => i === 0 || time >= times[i - 1]), "the milestones' times run backwards");
+  rule(requested.timeMs < spec.closesMs, "the poll was requested after its close");
+  rule(!drawn || drawn.timeMs < deadline(poll, 0), "the committee was drawn too late");
+  rule(!keyed || keyed.timeMs < deadline(poll, 1), "the key was made too late");
+  rule(!closed || closed.timeMs >= spec.closesMs, "the poll closed early");
+  rule(!closed || final.shares.every((share) => share.timeMs >= closed.timeMs && share.timeMs < deadline(poll, 4)), "a share came out of time");
+}
+
+function checkTurnout(poll) {
+  const { record, spec, turnout } = poll;
+  rule(turnout.ballots <= spec.maxVoters && turnout.weight <= spec.maxWeight, "the poll counted more than its cap");
+  rule(record.keyed || turnout.ballots === 0, "ballots were counted without a key");
+  if (!record.closed) return;
+  rule(same("Turnout", record.closed.turnout, turnout), "the turnout changed after the close");
+  rule(enoughBallots(poll), "a poll with too few ballots was given a total");
+  rule(turnout.groups.length === spec.groups.length, "the turnout is not of the poll's groups");
+  rule(equal(record.closed.withheld, withheldGroups(turnout.groups, spec.groupMinimum)), "the wrong groups were withheld");
+}
+
+// Gives the members that every release names as unreached, and that signed no batch.
+function outOfReach({ record, spec }) {
+  const releases = record.sealed.holds.flatMap((hold) => hold.release ?? []);
+  const unreached = (i) => releases.length > 0 && releases.every((release) => (release.unreached >>> i) & 1);
+  return Array.from({ length: spec.committee }, (_, i) => i + 1).filter((m) => unreached(m - 1) && !record.final.batchesSigned[m - 1]);
+}
+
+// Says whether the record allows the failure that it gives.
+function failureAllowed(poll, reached) {
+  const { final } = poll.record;
+  const { absent } = final;
+  const late = final.timeMs >= deadline(poll, reached);
+  const stalling = (members) => members.length > poll.spec.committee - poll.spec.threshold;
+  const stalled = areMembers(poll, absent) && stalling(absent);
+  const nobody = absent.length === 0;
+  switch (poll.failure) {
+    case "RandomnessTimeout":
+      return reached === 0 && late && nobody;
+    case "NotEnoughOperators":
+      return reached === 0 && nobody;
+    case "KeyGenTimeout":
+      return reached === 1 && late && stalled;
+    case "TooFewBallots":
+      return reached === 3 && !enoughBallots(poll) && nobody && !stalling(outOfReach(poll));
+    case "CommitteeUnreachable":
+      return reached === 3 && !enoughBallots(poll) && stalled && equal(absent, outOfReach(poll));
+    case "DecryptionTimeout":
+      return reached === 4 && late && stalled;
+    case "Cancelled":
+      return reached <= 2 && poll.turnout.ballots === 0 && nobody;
+    case "LedgerUnavailable":
+      return late && nobody;
+    default:
+      return false;
+  }
+}
+
+export async function checkRules(poll) {
+  const { record, spec, failure } = poll;
+  const reached = checkShape(poll);
+  await poll.parameters();
+  const gateways = new Set(record.requested.gateways.map((gateway) => hex(gateway.key)));
+  rule(spec.gateways.every((gateway) => gateways.has(hex(gateway.key))), "the poll's gateways leave out one of its own");
+  checkTimes(poll);
+  checkTurnout(poll);
+  if (!failure) {
+    rule(record.final.absent.length === 0, "a complete poll names absent members");
+    return "the poll closed on time, with enough ballots and within its cap";
+  }
+  rule(record.final.counts.length === 0, "a failed poll has a result");
+  rule(failureAllowed(poll, reached), `the poll failed as ${failure}, which its record does not allow`);
+  return `the poll failed as ${failure}, which its record allows`;
+}

@@ -1,0 +1,43 @@
+// "Releases, lapses and the seal" in docs/formats.md. What the seal says of the ballots is checked with them.
+import { bigEndian } from "../bytes.js";
+import { signed } from "../crypto/signature.js";
+import { requiring } from "./report.js";
+
+const sealing = requiring("wrong seal");
+
+function checkRelease({ network, record }, gateway, { turnedAway, servingSinceMs, unreached, signature }) {
+  const numbers = [turnedAway, servingSinceMs, ...(unreached ? [unreached] : [])].map((number) => bigEndian(number));
+  const holds = signed(gateway.key, signature, "quorumglass/v2/release\n", network.id, record.requested.digest, ...numbers);
+  sealing(holds, `${gateway.url} did not sign its release`);
+}
+
+function checkLapses({ network, spec }, gateway, lapses) {
+  const rising = lapses.every((lapse, i) => lapse.replica > (lapses[i - 1]?.replica ?? 0) && lapse.replica <= network.replicas.length);
+  sealing(lapses.length === network.signers && rising, `the lapse of ${gateway.url} is not on the word of ${network.signers} replicas`);
+  for (const { replica, fromMs, untilMs, signature } of lapses) {
+    sealing(untilMs >= spec.closesMs && untilMs - fromMs >= 1500n, `a lapse of ${gateway.url} is too early or too short`);
+    const message = ["quorumglass/v2/lapse\n", network.id, gateway.key, bigEndian(fromMs), bigEndian(untilMs)];
+    sealing(signed(network.replicas[replica - 1], signature, ...message), `replica ${replica} did not sign its lapse of ${gateway.url}`);
+  }
+}
+
+export function checkSeal(poll) {
+  const { record, spec } = poll;
+  const { timeMs, holds, cutShort } = record.sealed;
+  const { gateways } = record.requested;
+  sealing(timeMs >= spec.closesMs, "the poll was sealed before its close");
+  sealing(holds.length === gateways.length, "the seal does not have a hold for each gateway");
+  holds.forEach(({ release, lapses }, i) => {
+    sealing(!release || lapses.length === 0, `${gateways[i].url} has both released the poll and lapsed`);
+    if (release) checkRelease(poll, gateways[i], release);
+    else if (lapses.length > 0) checkLapses(poll, gateways[i], lapses);
+    else sealing(timeMs >= poll.sealsBy, `the poll was sealed while ${gateways[i].url} still held it`);
+  });
+
+  const released = holds.filter((hold) => hold.release).length;
+  const lapsed = holds.filter((hold) => hold.lapses.length > 0);
+  const lately = lapsed.filter((hold) => hold.lapses.some((lapse) => lapse.fromMs > spec.closesMs - 60_000n));
+  const due = released + lapsed.length < holds.length || released === 0 || lately.length >= 2;
+  sealing(cutShort === due, `the poll is ${due ? "not" : "wrongly"} marked as cut short`);
+  return `${released} of ${holds.length} gateways released the poll; ballots counted after its close: ${poll.turnout.afterClose}`;
+}

@@ -1,0 +1,101 @@
+// The signed log: "Checkpoints" in docs/formats.md, and RFC 6962's proofs.
+import { base64, equal, fromBase64, fromLittleEndian, hex, Invalid, join, need, utf8 } from "../bytes.js";
+import { signed } from "../crypto/signature.js";
+import { sha256 } from "../vendor/noble.js";
+import { decode } from "./protobuf.js";
+
+/** Forked says that two checkpoints, each with Q signatures, cannot be of one log. */
+export class Forked extends Invalid {}
+
+const parent = (left, right) => sha256(join([[1], left, right]));
+
+export class Log {
+  #network;
+  #heads = new Map(); // by a checkpoint's text
+  #roots = new Map(); // by size
+
+  constructor(network) {
+    this.#network = network;
+  }
+
+  /** Verifies a checkpoint, and gives its {size, root}. */
+  head(checkpoint) {
+    if (!this.#heads.has(checkpoint)) {
+      const head = verifyCheckpoint(this.#network, checkpoint);
+      this.#agree(head);
+      this.#heads.set(checkpoint, head);
+    }
+    return this.#heads.get(checkpoint);
+  }
+
+  #agree({ size, root }) {
+    if (!equal(this.#roots.get(size) ?? root, root)) throw new Forked(`the replicas signed two logs of ${size} leaves`);
+    this.#roots.set(size, root);
+  }
+
+  /** Verifies a LogProof. Gives its events, each with its `index` in the log. */
+  events({ checkpoint, leaves }) {
+    const { size, root } = this.head(checkpoint);
+    return leaves.map(({ index, data, path }) => {
+      need(index < size, "a leaf is beyond the checkpoint");
+      const reached = climb(index, size - 1n, sha256(join([[0], data])), path);
+      need(equal(reached.whole, root), `leaf ${index} is not in the signed log`);
+      return { ...decode("Event", data), index };
+    });
+  }
+
+  /** Verifies that a GetCheckpointResponse extends the log of an earlier checkpoint. */
+  extend(earlierCheckpoint, { checkpoint, consistency, sinceRoot }) {
+    const earlier = this.head(earlierCheckpoint);
+    const later = this.head(checkpoint);
+    need(earlier.size > 0n && later.size >= earlier.size, "the later checkpoint is of a shorter log");
+    if (later.size === earlier.size) return need(consistency.length === 0, "the proof of consistency is too long");
+    const root = sinceRoot.length > 0 ? sinceRoot : earlier.root;
+    let [index, last] = [earlier.size - 1n, later.size - 1n];
+    while (index % 2n === 1n) [index, last] = [index >> 1n, last >> 1n];
+    const [start, ...path] = index === 0n ? [root, ...consistency] : consistency;
+    need(start?.length === 32, "the proof of consistency is cut short");
+    const reached = climb(index, last, start, path);
+    need(equal(reached.prefix, root) && equal(reached.whole, later.root), "the later checkpoint does not extend the log");
+    this.#agree({ size: earlier.size, root });
+  }
+}
+
+// Follows a path up from a node, where `last` is the index of the last node at its level. Gives the root
+// of the whole tree, and that of the prefix which ends with the node. This is sections 2.1.3.2 and 2.1.4.2 of RFC 9162.
+function climb(index, last, node, path) {
+  let [prefix, whole] = [node, node];
+  for (const sibling of path) {
+    need(last > 0n && sibling.length === 32, "a path in the log is too long");
+    while (index === last && index % 2n === 0n) [index, last] = [index >> 1n, last >> 1n];
+    if (index % 2n === 1n) [prefix, whole] = [parent(sibling, prefix), parent(sibling, whole)];
+    else whole = parent(whole, sibling);
+    [index, last] = [index >> 1n, last >> 1n];
+  }
+  need(last === 0n, "a path in the log is too short");
+  return { prefix, whole };
+}
+
+function verifyCheckpoint(network, checkpoint) {
+  const parts = /^(([^\n]*)\n(0|[1-9]\d{0,18})\n([^\n]{44})\n([^\n]*)\n)\n((?:— [^ \n]+ [^ \n]+\n)+)$/.exec(checkpoint);
+  need(parts && utf8(checkpoint).length <= 8192, "the checkpoint is malformed");
+  const [, body, origin, size, rootText, roster, signatures] = parts;
+  need(origin === `quorumglass/${hex(network.id)}`, "the checkpoint is of another network");
+  need(roster === `roster ${hex(network.rosterHash)}`, "the checkpoint is of another roster");
+  const root = fromBase64(rootText);
+  need(root.length === 32 && base64(root) === rootText, "the checkpoint's root is malformed");
+
+  const lines = signatures.trimEnd().split("\n").map((line) => line.split(" "));
+  const signers = network.replicas.filter((key, i) => {
+    const name = `replica-${i + 1}`;
+    const id = sha256(join([`${name}\n`, [4], key])).subarray(0, 4);
+    const theirs = lines.filter((line) => line[1] === name).map((line) => fromBase64(line[2]));
+    const first = theirs.find((bytes) => equal(bytes.subarray(0, 4), id));
+    if (!first) return false;
+    const time = fromLittleEndian(first.slice(4, 12).reverse());
+    need(signed(key, first.subarray(12), `cosignature/v1\ntime ${time}\n`, body), `${name}'s signature on the checkpoint does not hold`);
+    return true;
+  });
+  need(signers.length >= network.signers, `the checkpoint has ${signers.length} of the ${network.signers} signatures that it needs`);
+  return { size: BigInt(size), root };
+}

@@ -1,0 +1,106 @@
+// A second verifier of Quorumglass polls, for Node 20 and browsers. docs/auditors.md says what it checks.
+import { checkAuthors } from "./audit/authors.js";
+import { checkBallots } from "./audit/ballots.js";
+import { checkKey, checkResult, checkShares } from "./audit/committee.js";
+import { checkDraw } from "./audit/draw.js";
+import { checkFee } from "./audit/fee.js";
+import { Poll } from "./audit/poll.js";
+import { checkReceipt } from "./audit/receipt.js";
+import { checkLog } from "./audit/record.js";
+import { Finding, Report } from "./audit/report.js";
+import { checkRules, checkShape } from "./audit/rules.js";
+import { checkSeal } from "./audit/seal.js";
+import { hex, need } from "./bytes.js";
+import { Log } from "./log/log.js";
+import { readGenesis } from "./log/network.js";
+import { Archive } from "./sources/archive.js";
+import { Gateways } from "./sources/gateways.js";
+
+export { openZip } from "./sources/zip.js";
+
+/**
+ * Audits a whole archive, trusting only `genesis`, which is the text of the genesis file. `files` is as
+ * openZip gives it, and `receipt` the bytes of a receipt's file, if any. Resolves to a report, whatever
+ * its verdict, and throws only if the genesis or the archive cannot be read at all.
+ */
+export async function auditArchive({ genesis, files, receipt }) {
+  const network = readGenesis(genesis);
+  const source = new Archive(files);
+  return audit(network, new Log(network), await source.record(), source, { quick: false, receipt });
+}
+
+/**
+ * Makes the quick audit of a finished poll, by its number, through the URLs in `gateways`. It trusts only
+ * `genesis`, or if that is not given, `networkId` in hex. Resolves to a report, and throws if `signal` aborts.
+ */
+export async function quickCheck({ gateways, genesis, networkId, poll, signal }) {
+  const source = new Gateways(gateways, signal);
+  const report = new Report();
+  let opened;
+  await report.check("log", async () => {
+    const network = genesis ? readGenesis(genesis) : await source.network(networkId);
+    const log = new Log(network);
+    opened = [network, log, await source.record(log, BigInt(poll))];
+  });
+  if (!opened) return { verdict: report.verdict, established: false, quick: true, checks: report.checks, findings: report.findings };
+  return audit(...opened, source, { quick: true });
+}
+
+async function audit(network, log, record, source, { quick, receipt }) {
+  need(record.requested?.spec && record.final && record.payment, "this is not the record of a finished poll");
+  const poll = new Poll(network, log, record, source);
+  const report = new Report();
+  const run = (name, check) => report.check(name, () => check(poll, report));
+  const summedSlices = async (members) => {
+    const { slices } = await poll.dealings();
+    return members.map((member) => slices[member - 1]);
+  };
+
+  await run("log", checkLog);
+  await run("authors", checkAuthors);
+  await run("rules", checkRules);
+  if (!wellShaped(poll)) return summary(poll, report, quick);
+  if (record.sealed) await run("seal", checkSeal);
+  await run("draw", checkDraw);
+  if (record.keyed && !quick) {
+    await run("key", checkKey);
+    await run("ballots", checkBallots);
+  }
+  if (receipt) await run("receipt", () => checkReceipt(poll, receipt));
+  if (!poll.failure) {
+    await run("shares", () => checkShares(poll, report, quick ? (members) => source.slices(members) : summedSlices));
+    await run("result", checkResult);
+  }
+  await run("fee", checkFee);
+  return summary(poll, report, quick);
+}
+
+// The check of the rules has reported a record that is not.
+function wellShaped(poll) {
+  try {
+    checkShape(poll);
+    return true;
+  } catch (error) {
+    if (error instanceof Finding) return false;
+    throw error;
+  }
+}
+
+// Counts and weights are BigInts. `record` is the record that was audited, as log/schema.js lays it out.
+function summary(poll, { verdict, checks, findings }, quick) {
+  const { record, failure, turnout, count } = poll;
+  const signers = record.final.batchesSigned.map((batches, i) => ({ member: i + 1, operator: hex(poll.operator(i + 1) ?? []), batches }));
+  return {
+    poll: { poll: Number(record.id), title: poll.spec.title, failure, ballots: turnout.ballots, weight: turnout.weight },
+    verdict,
+    established: verdict === "ok" && !quick && !failure,
+    quick,
+    checks,
+    findings,
+    signers: quick || count?.unavailable.length > 0 ? signers.filter((signer) => signer.batches > 0) : [],
+    unavailableSerials: count?.unavailable.sort((a, b) => a - b) ?? [],
+    cutShort: record.sealed?.cutShort ?? false,
+    counts: record.final.counts,
+    record,
+  };
+}
