@@ -243,7 +243,7 @@ func (g *forgery) recertify(number int) {
 
 func (g *forgery) audit(t *testing.T, depth audit.Depth) *audit.Report {
 	g.writeJSON("poll.json", g.job)
-	return must(audit.Archive(t.Context(), g.network.Genesis, g.files, audit.Options{Depth: depth}))
+	return must(g.examine(t, audit.Options{Depth: depth}))
 }
 
 func (test tampering) check(t *testing.T, g *forgery) {
@@ -284,7 +284,7 @@ func TestAudit(t *testing.T) {
 			test.check(t, g)
 		})
 	}
-	for _, test := range byTheLedger {
+	for _, test := range slices.Concat(byTheLedger, byTheDocuments) {
 		t.Run("ledger/"+test.name, func(t *testing.T) {
 			g := f.forge()
 			test.tamper(g)
@@ -314,6 +314,7 @@ func TestAudit(t *testing.T) {
 	t.Run("an outage is the ledger's word", f.testAnOutageIsTheLedgersWord)
 	t.Run("receipt", f.testReceipt)
 	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
+	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members
 }
@@ -341,7 +342,8 @@ func (f *fixture) testNoFieldMayBeLeftOut(t *testing.T) {
 		}
 		g.job.ProtoReflect().Clear(fields.Get(i))
 		g.writeJSON("poll.json", g.job)
-		if report, err := audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{}); err == nil && report.Verdict != audit.Faulty {
+		report, err := g.examine(t, audit.Options{})
+		if err == nil && report.Verdict != audit.Faulty {
 			t.Errorf("without %s: got %s", fields.Get(i).Name(), report.Verdict)
 		}
 	}

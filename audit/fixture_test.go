@@ -60,6 +60,7 @@ type fixture struct {
 	poll    *client.Poll
 	id      uint64
 	archive []byte
+	docket  docket
 }
 
 const (
@@ -71,6 +72,7 @@ const (
 func newFixture(t *testing.T) *fixture {
 	ctx := t.Context()
 	f := &fixture{network: devnettest.Start(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(5)})}
+	f.docket.dir = t.TempDir()
 	f.client = must(client.New(client.Config{Genesis: f.network.Genesis, Gateways: f.network.GatewayURLs()}))
 	f.id = must(f.client.Request(ctx, f.network.Treasury, spec(f.network, 3, 10, fixtureVoting)))
 	f.poll = must(f.client.Open(ctx, f.id))
@@ -106,6 +108,8 @@ type forgery struct {
 	job   *api.Job
 	// batches reach the archive only through resign.
 	batches []*api.Batch
+	// revoked, if set, is logged before the batches, and its proof goes with each batch that skips.
+	revoked *api.Event
 }
 
 func (f *fixture) forge() *forgery {
@@ -172,6 +176,10 @@ func (g *forgery) resign() {
 		{Kind: &api.Event_Drawn{Drawn: g.job.Drawn}},
 		{Kind: &api.Event_Keyed{Keyed: g.job.Keyed}},
 	}
+	revokedAt := len(events)
+	if g.revoked != nil {
+		events = append(events, g.revoked)
+	}
 	counted := make([]byte, (g.job.Spec().MaxVoters+7)/8)
 	for _, batch := range g.batches {
 		events = append(events, &api.Event{Kind: &api.Event_Batch{Batch: batch}})
@@ -198,7 +206,11 @@ func (g *forgery) resign() {
 		if batch := events[i].GetBatch(); batch != nil {
 			proof := &api.LogProof{Checkpoint: whole.Checkpoint, Leaves: whole.Leaves[i : i+1]}
 			g.writeJSON(batchFile(int(batch.Number), "proof.json"), proof)
-		} else {
+			if g.revoked != nil && len(batch.Skipped) > 0 {
+				proof.Leaves = whole.Leaves[revokedAt : revokedAt+1]
+				g.writeJSON(batchFile(int(batch.Number), "revoked.json"), proof)
+			}
+		} else if events[i] != g.revoked {
 			milestones.Leaves, g.job.Leaves = append(milestones.Leaves, leaf), append(g.job.Leaves, leaf.Index)
 		}
 	}

@@ -60,7 +60,7 @@ func (f *fixture) testReceipt(t *testing.T) {
 	receipt := must(f.client.Receipt(t.Context(), f.id, 3))
 	search := func(g *forgery) (*audit.Report, error) {
 		g.writeJSON("poll.json", g.job)
-		return audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{Receipt: receipt})
+		return g.examine(t, audit.Options{Receipt: receipt})
 	}
 	if report := must(search(f.forge())); !report.Established || !strings.Contains(fmt.Sprint(report.Checks), "in batch 3, and so in the result") {
 		t.Errorf("got %+v", report)

@@ -1,6 +1,8 @@
 package browsertest
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/google/go-cmp/cmp"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
@@ -78,8 +81,8 @@ func (w *world) verifyAResult(t *testing.T) {
 	for _, width := range []int64{phone, desktop} {
 		page = w.browser.open(t, width, w.gateway+"/polls/"+id)
 		page.click("#verify")
-		page.await("#verdict", "These figures are in the signed log")
-		wantAll(t, page.text("#verdict"), "That is all that was checked", "Taken on trust:that these figures are the decryption", "signed for the ballots")
+		page.await("#verdict", "The decryption is verified in this browser")
+		wantAll(t, page.text("#verdict"), "does not establish the result", "Taken on trust:that the ballots", "signed for the ballots")
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
@@ -99,15 +102,48 @@ func (n *network) wantTheCommandsFiles(page *tab, id string) {
 	var got, want map[string]any
 	must(t, json.Unmarshal(text, &got))
 	must(t, json.Unmarshal([]byte(n.cli(t, "results", id, "--json")), &want))
-	// The command checks the decryption too, so it takes one thing less on trust.
-	got["trusted"] = got["trusted"].([]any)[1:]
 	if diff := cmp.Diff(want, got); diff != "" {
 		t.Errorf("the JSON is not the command's:\n%s", diff)
 	}
 }
 
+// tamperWithBlob puts what change returns in the place of one blob.
+func tamperWithBlob(hash []byte, change func([]byte) [][]byte) fault {
+	return func(forward func() []byte) []byte {
+		response := new(api.GetBlobsResponse)
+		protojson.Unmarshal(forward(), response) // what fails has no blobs to change
+		for i, blob := range response.Blobs {
+			sum := sha256.Sum256(blob)
+			if bytes.Equal(sum[:], hash) {
+				response.Blobs = slices.Concat(response.Blobs[:i], change(blob), response.Blobs[i+1:])
+			}
+		}
+		return []byte(protojson.Format(response))
+	}
+}
+
+// spoilSlice changes what no hash in the log names, so that only the proofs can tell.
+func spoilSlice(forward func() []byte) []byte {
+	response := new(api.GetSlicesResponse)
+	protojson.Unmarshal(forward(), response) // what fails has no slices to change
+	for _, slice := range response.Slices {
+		slice[0] ^= 1
+	}
+	return []byte(protojson.Format(response))
+}
+
 func (w *world) tamperedResult(t *testing.T) {
 	w.awaitResult(t, w.briefPoll)
+	job, err := w.client.Job(t.Context(), w.briefPoll.Job.Id)
+	must(t, err)
+	at := slices.IndexFunc(job.Shares, func(share *api.Share) bool { return len(share.AnchorHash) > 0 })
+	if at < 0 {
+		t.Fatal("the poll has no anchored share")
+	}
+	spoil := func(blob []byte) [][]byte {
+		blob[len(blob)/2] ^= 1 // of an anchor, this is in the proof
+		return [][]byte{blob}
+	}
 	for _, lie := range []struct {
 		name, method string
 		fault        fault
@@ -134,6 +170,15 @@ func (w *world) tamperedResult(t *testing.T) {
 				r.Proof.Leaves = slices.Delete(r.Proof.Leaves, 3, 4)
 			}
 		}), "not the milestones"},
+		{"total", "GetJob", tamperWithJob(func(r *api.GetJobResponse) {
+			if len(r.Total) > 0 {
+				r.Total[0] ^= 1
+			}
+		}), "wrong total"},
+		{"proof", "GetBlobs", tamperWithBlob(job.Shares[at].ProofHash, spoil), "wrong share"},
+		{"anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, spoil), "wrong share"},
+		{"no anchor", "GetBlobs", tamperWithBlob(job.Shares[at].AnchorHash, func([]byte) [][]byte { return nil }), "wrong share"},
+		{"slices", "GetSlices", spoilSlice, "wrong share"},
 	} {
 		t.Run(lie.name, func(t *testing.T) {
 			line := w.phone(t)

@@ -129,7 +129,7 @@ func (w *world) surveyResult(t *testing.T) {
 	for _, width := range []int64{phone, desktop} {
 		page := w.phone(t).open(width, "/polls/"+id)
 		page.click("#verify")
-		page.await("#verdict", "These figures are in the signed log")
+		page.await("#verdict", "The decryption is verified in this browser")
 		wantAll(t, page.text("main"), "The winner by Schulze's method: Cyrus Haddad", "Yes571.4%", "−9")
 		page.inspect("survey-result")
 		w.wantTheCommandsFiles(page, id)

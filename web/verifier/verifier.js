@@ -21,7 +21,7 @@ export { openZip } from "./sources/zip.js";
 /**
  * Audits a whole archive, trusting only `genesis`, which is the text of the genesis file. `files` is as
  * openZip gives it, and `receipt` the bytes of a receipt's file, if any. Resolves to a report, whatever
- * its verdict, and throws only if the genesis or the archive cannot be read at all.
+ * its verdict, and throws only if the genesis or the archive cannot be read at all, or the receipt is false.
  */
 export async function auditArchive({ genesis, files, receipt }) {
   const network = readGenesis(genesis);
@@ -32,6 +32,7 @@ export async function auditArchive({ genesis, files, receipt }) {
 /**
  * Makes the quick audit of a finished poll, by its number, through the URLs in `gateways`. It trusts only
  * `genesis`, or if that is not given, `networkId` in hex. Resolves to a report, and throws if `signal` aborts.
+ * The report's `falseAnswers` are what gateways said against the log, which by themselves make no poll faulty.
  */
 export async function quickCheck({ gateways, genesis, networkId, poll, signal }) {
   const source = new Gateways(gateways, signal);
@@ -42,8 +43,8 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
     const log = new Log(network);
     opened = [network, log, await source.record(log, BigInt(poll))];
   });
-  if (!opened) return { verdict: report.verdict, established: false, quick: true, checks: report.checks, findings: report.findings };
-  return audit(...opened, source, { quick: true });
+  const unopened = { verdict: report.verdict, established: false, quick: true, checks: report.checks, findings: report.findings };
+  return { ...(opened ? await audit(...opened, source, { quick: true }) : unopened), falseAnswers: source.falseAnswers };
 }
 
 async function audit(network, log, record, source, { quick, receipt }) {

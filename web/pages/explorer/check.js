@@ -1,28 +1,40 @@
-// What the result's button checks.
+// What the result's button checks: that the figures shown are the log's, and then the second verifier's quick audit.
 
 import { connect } from "../../module/quorumglass.js";
 import { h, notice } from "../common/dom.js";
 
 const timeoutMs = 120_000;
 
+const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
+const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
+
 /** Checks the very result that the page shows. Returns {verdict}, which draws what was found, and the {proven} result. */
 export async function check(id, shown) {
-  const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
     const signal = AbortSignal.timeout(timeoutMs);
     const network = await connect({ gateways: [location.origin], trustGateway: true, signal });
     const proven = await network.result(id, { signal });
     if (figuresOf(proven) !== figuresOf(shown)) return refuse("They are not the ones in the signed log.");
+
+    // The verifier takes a while to set up its curves, so that waits for the button.
+    const { quickCheck } = await import("../../verifier/verifier.js");
+    const report = await quickCheck({ gateways: [location.origin], networkId: network.id, poll: id, signal });
+    const [wrong] = [...report.findings, ...report.falseAnswers];
+    if (wrong) return refuse(`The check found: ${wrong.fault} (${wrong.detail}).`);
+    if (report.verdict !== "ok") return unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);
+
+    // The module's first claim is that the figures are the decryption of the total, which is now checked.
+    const trusted = proven.trusted.slice(1);
     const text = () => [
-      `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds them. That is all that was checked. Taken on trust:`,
-      h("ul", proven.trusted.map((claim) => h("li", claim))),
+      `Enough replicas of network ${network.id.slice(0, 16)}… have signed a log that holds these figures. The committee was fairly drawn, `,
+      "and its proofs show that the figures are the decryption of the total. That does not establish the result. Taken on trust:",
+      h("ul", trusted.map((claim) => h("li", claim))),
       `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee signed for the ballots. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
-    return { verdict: () => notice("good", "These figures are in the signed log", text()), proven };
+    return { verdict: () => notice("good", "The decryption is verified in this browser", text()), proven: { ...proven, trusted } };
   } catch (error) {
-    if (["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason)) return refuse(error.message);
-    return { verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${error.message})`) };
+    return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) ? refuse(error.message) : unfinished(error.message);
   }
 }

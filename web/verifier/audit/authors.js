@@ -2,16 +2,17 @@
 import { equal } from "../bytes.js";
 import { signed } from "../crypto/signature.js";
 import { decode, encode, same } from "../log/protobuf.js";
+import { failureOf } from "./record.js";
 import { blame, requiring } from "./report.js";
 
-const fault = "not signed";
+const fault = "not signed by its author";
 const authored = requiring(fault);
 
-/** Throws unless a Signed has the author's signature on an action, which is a Write with nothing else set. */
-export function verifyWrite(network, write, author, action, what) {
-  authored(write && author, `nobody signed ${what}`);
+/** Says whether a Signed has the author's signature on an action, which is a Write with nothing else set. */
+export function wrote(network, write, author, action) {
+  if (!write || !author) return false;
   const encoded = encode("Write", { ...action, network: network.id, nonce: write.nonce, expiresMs: write.expiresMs });
-  authored(signed(author, write.signature, "quorumglass write v1\n", encoded), `its author did not sign ${what}`);
+  return signed(author, write.signature, "quorumglass write v1\n", encoded);
 }
 
 /** Gives the action that a Signed keeps whole, or an empty one if the given author is not its signer. */
@@ -21,18 +22,18 @@ export function keptAction(write, author) {
 }
 
 // Lists the writes that each milestone must have behind it, as {author, action, what}.
-function expectedWrites(poll, events) {
-  const { id: job, requested, drawn, keyed, final } = poll.record;
+function expectedWrites(record, events) {
+  const { id: job, requested, drawn, keyed, final } = record;
   const keyWrite = ({ operator, key }, i) => {
     const { register, rotate } = keptAction(events.drawn?.signed[i], operator);
     const what = `member ${i + 1}'s key`;
     authored(key && same("EpochKey", (register ?? rotate)?.key, key), `its author did not sign ${what}`);
     return { author: operator, action: register ? { register } : { rotate }, what };
   };
-  const byMember = (member, action, what) => ({ author: poll.operator(member), action, what: `member ${member}'s ${what}` });
+  const byMember = (member, action, what) => ({ author: drawn?.committee[member - 1]?.operator, action, what: `member ${member}'s ${what}` });
   const ending = final.shares.map((share) => byMember(share.member, { giveShare: { ...share, job } }, "share"));
   if (final.publisher.length > 0) ending.push({ author: final.publisher, action: { publish: { job, counts: final.counts } }, what: "the result" });
-  if (poll.failure === "Cancelled") ending.push({ author: requested.requester, action: { cancel: { job } }, what: "the cancellation" });
+  if (failureOf(record) === "Cancelled") ending.push({ author: requested.requester, action: { cancel: { job } }, what: "the cancellation" });
   return {
     requested: [{ author: requested.requester, action: { request: requested.spec }, what: "the request" }],
     drawn: drawn?.committee.map(keyWrite) ?? [],
@@ -42,18 +43,17 @@ function expectedWrites(poll, events) {
 }
 
 export async function checkAuthors(poll) {
-  const { network, record } = poll;
-  const { events } = await poll.proved();
+  const { network } = poll;
+  const { events, record } = await poll.proved();
   let count = 0;
-  for (const [kind, expected] of Object.entries(expectedWrites(poll, events))) {
+  for (const [kind, expected] of Object.entries(expectedWrites(record, events))) {
     const writes = events[kind]?.signed ?? [];
-    expected.forEach(({ author, action, what }, i) => verifyWrite(network, writes[i], author, action, what));
-    authored(writes.length === expected.length, `the ${kind} leaf has writes that nothing accounts for`);
+    expected.forEach(({ author, action, what }, i) => authored(wrote(network, writes[i], author, action), `its author did not sign ${what}`));
     count += expected.length;
   }
   for (const { leftInLine, signed: writes } of await poll.notes()) {
     const action = { countLine: { job: record.id, ballots: leftInLine.ballots } };
-    verifyWrite(network, writes[0], record.requested.gateways[leftInLine.gateway]?.key, action, "a gateway's count of its line");
+    authored(wrote(network, writes[0], record.requested.gateways[leftInLine.gateway]?.key, action), "a gateway did not sign its count of its line");
   }
   return `the organiser and the members signed the ${count} writes that are in their names`;
 }

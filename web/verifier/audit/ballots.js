@@ -3,9 +3,9 @@
 import { equal, need } from "../bytes.js";
 import { ciphertextDigest } from "../crypto/ballot.js";
 import { addTo, pack } from "../crypto/field.js";
-import { empty, parse, same } from "../log/protobuf.js";
+import { empty, parse } from "../log/protobuf.js";
 import { sha256 } from "../vendor/noble.js";
-import { keptAction, verifyWrite } from "./authors.js";
+import { keptAction, wrote } from "./authors.js";
 import { checkBallotsOf, checkCertificate } from "./batch.js";
 import { eventsOfKind } from "./record.js";
 import { blame, Finding, requiring } from "./report.js";
@@ -27,7 +27,6 @@ async function provedBatches(poll, report) {
         return events[0];
       });
       notAdded(!batches.has(batch.number), `batch ${batch.number} appears twice`);
-      notAdded(batch.number < poll.turnout.batches, `batch ${batch.number} is not among those that the record counts`);
       batches.set(batch.number, { folder, index, batch });
     });
   }
@@ -38,11 +37,11 @@ async function provedBatches(poll, report) {
 async function revokedBefore(poll, { folder, index, batch }) {
   if (!folder.names.has("revoked.json") && !folder.names.has("revoked.json.unavailable")) return [];
   const proof = await folder.read("revoked.json");
-  const events = blame("not in the log", `batch ${batch.number}'s revocations`, () => eventsOfKind(poll, "revoked", parse("LogProof", proof)));
+  const events = blame("ballot dropped", `batch ${batch.number}'s revocations`, () => eventsOfKind(poll, "revoked", parse("LogProof", proof)));
   return events.filter((event) => event.index < index).flatMap(({ revoked, signed: [write] }) => {
     const serials = keptAction(write, poll.spec.registrar).revoke?.serials ?? [];
-    verifyWrite(poll.network, write, poll.spec.registrar, { revoke: { job: poll.record.id, serials } }, "a revocation");
-    rule(revoked.timeMs < poll.spec.closesMs, "a pass was revoked after the close");
+    const holds = wrote(poll.network, write, poll.spec.registrar, { revoke: { job: poll.record.id, serials } });
+    notDropped(holds, `batch ${batch.number} rests on a revocation that the registrar did not sign`);
     return revoked.serials.filter((serial) => serials.includes(serial));
   });
 }
@@ -53,6 +52,7 @@ class Count {
   /** The serials whose ballots could not be had. */
   unavailable = [];
   #lastIndex = -1n;
+  #weightsAgree = true;
 
   constructor(poll) {
     this.poll = poll;
@@ -62,7 +62,7 @@ class Count {
   }
 
   // Counts a batch, and gives the serials that it counted a second time.
-  add({ timeMs, certificate, skipped }) {
+  add({ timeMs, certificate, skipped, totalWeight }) {
     const { turnout } = this;
     const fresh = certificate.entries.filter((entry) => !skipped.includes(entry.serial));
     const twice = fresh.map((entry) => entry.serial).filter((serial) => this.counted.has(serial));
@@ -73,6 +73,7 @@ class Count {
       turnout.groups[group]++;
       turnout.groupWeights[group] += weight;
     }
+    this.#weightsAgree &&= totalWeight === turnout.weight;
     turnout.batches++;
     turnout.ballots += fresh.length;
     if (timeMs >= this.poll.spec.closesMs) turnout.afterClose += fresh.length;
@@ -102,16 +103,23 @@ class Count {
     notAdded(serials.every((serial) => skipped.includes(serial) || !revoked.includes(serial)), `batch ${number} counts a revoked serial`);
   }
 
-  async compare(report) {
+  compareTurnout() {
+    const [said, counted] = [this.poll.turnout, this.turnout];
+    const describe = ({ ballots, weight, batches }) => `${ballots} ballots of weight ${weight} in ${batches} batches`;
+    const both = `the record counts ${describe(said)}, and the log ${describe(counted)}`;
+    notDropped(said.ballots >= counted.ballots && said.batches === counted.batches, both);
+    notAdded(said.ballots === counted.ballots, both);
+    const altered = requiring("ballot altered");
+    altered(said.weight === counted.weight, both);
+    const groupsAgree = equal(said.groups, counted.groups) && equal(said.groupWeights, counted.groupWeights);
+    altered(groupsAgree || (said.ballots === 0 && said.groups.length === 0), "the record misstates the groups' ballots");
+  }
+
+  compareTheRest() {
     const { record, spec, turnout } = this.poll;
-    const counted = this.turnout;
-    const both = `the record counts ${turnout.ballots} ballots of weight ${turnout.weight}, and its batches ${counted.ballots} of weight ${counted.weight}`;
-    notDropped(turnout.ballots >= counted.ballots, both);
-    notAdded(turnout.ballots === counted.ballots, both);
-    await report.attempt(() => requiring("wrong seal")(turnout.afterClose === counted.afterClose, "the record misstates the ballots after the close"));
-    const unsigned = (t) => ({ ...t, afterClose: 0, ...(t.ballots === 0 && { groups: [], groupWeights: [] }) });
-    rule(same("Turnout", unsigned(turnout), unsigned(counted)), "the record's turnout is not that of its batches");
-    await report.attempt(() => rule(equal(record.final.batchesSigned, this.batchesSigned), "the record misstates who signed the batches"));
+    rule(turnout.afterClose === this.turnout.afterClose, "the record misstates how many ballots were counted after the close");
+    rule(equal(record.final.batchesSigned, this.batchesSigned), "the record misstates who signed the batches");
+    rule(this.#weightsAgree, "a batch misstates the weight so far");
     if (!record.sealed) return;
     const serials = new Uint8Array(Math.ceil(spec.maxVoters / 8));
     for (const serial of this.counted.keys()) serials[serial >> 3] |= 1 << (serial & 7);
@@ -123,8 +131,8 @@ export async function checkBallots(poll, report) {
   const { record, turnout } = poll;
   const job = await poll.job();
   const batches = await provedBatches(poll, report);
-  const whole = batches.length === turnout.batches;
-  await report.attempt(() => notDropped(whole, `the record counts ${turnout.batches} batches, and only ${batches.length} are here`));
+  const whole = batches.length >= turnout.batches && batches.every(({ batch }, i) => batch.number === i);
+  await report.attempt(() => notDropped(whole, `some of the poll's batches are not here: the record counts ${turnout.batches}`));
 
   const count = new Count(poll);
   const total = new Float64Array(job.N + job.k);
@@ -135,10 +143,7 @@ export async function checkBallots(poll, report) {
     await report.attempt(() => count.checkPlace(proved));
     if (whole) await report.attempt(() => count.checkSkipped(proved));
     const twice = count.add(batch);
-    await report.attempt(() => {
-      notAdded(twice.length === 0, `serial ${twice[0]} counts twice`);
-      rule(!whole || batch.totalWeight === count.turnout.weight, `batch ${batch.number} misstates the weight so far`);
-    });
+    await report.attempt(() => notAdded(twice.length === 0, `serial ${twice[0]} counts twice`));
     const { sum, unavailable } = await checkBallotsOf(poll, report, job, folder, batch);
     count.unavailable.push(...unavailable);
     if (!sum) continue;
@@ -147,7 +152,8 @@ export async function checkBallots(poll, report) {
   }
   if (!whole) return "";
   poll.count = count;
-  await report.attempt(() => count.compare(report));
+  count.compareTurnout();
+  await report.attempt(() => count.compareTheRest());
 
   if (!record.closed) return `${count.counted.size} valid ballots, which were never decrypted`;
   if (summed === batches.length && !equal(ciphertextDigest(pack(total)), record.closed.totalDigest)) {

@@ -34,7 +34,7 @@ async function checkBallot(poll, job, folder, number, entry) {
     return read;
   });
   const described = ["serial", "group", "weight"].every((field) => ballot[field] === entry[field]);
-  certified(described && equal(ballot.ciphertextDigest, entry.ciphertextDigest), `batch ${number} misdescribes the ballot of ${subject}`);
+  requiring("invalid ballot")(described && equal(ballot.ciphertextDigest, entry.ciphertextDigest), `batch ${number} misdescribes the ballot of ${subject}`);
   const key = await poll.key();
   blame("invalid ballot", subject, () => verifyBallot({ number: poll.record.id, registrar: poll.spec.registrar, job, key }, ballot));
   return unpack(ballot.ciphertext, job.N + job.k);

@@ -43,6 +43,7 @@ async function checkShare(poll, { member, value, proofHash, anchorHash }, slice,
 /** Checks the shares. `slicesOf` gives the summed slices of some members. */
 export async function checkShares(poll, report, slicesOf) {
   const { shares } = poll.record.final;
+  requiring("wrong share")(shares.length <= poll.spec.committee && shares.every(({ member }) => poll.operator(member)), "a share is of no member");
   const [total, slices] = await Promise.all([poll.total(), slicesOf(shares.map((share) => share.member))]);
   await Promise.all(shares.map((share, i) => report.attempt(() => checkShare(poll, share, slices[i], total))));
   return `${shares.length} shares are proved to be of the committed total`;
@@ -52,6 +53,8 @@ export async function checkResult(poll) {
   const { closed, final } = poll.record;
   const job = await poll.job();
   const counts = blame("wrong result", "the shares", () => {
+    need(poll.byThreshold(final.shares), "they are not those of a threshold of members");
+    need(closed.withheld.every((group) => group < job.groups), "they withhold a group that the poll does not have");
     const shares = final.shares.map(({ member, value }) => ({ member, value: unpack(value, job.k) }));
     return tally(job, unpack(closed.totalC0, job.k), shares, closed.withheld);
   });

@@ -1,12 +1,24 @@
-// "The draw" in docs/jobs.md, and "The beacon" in docs/formats.md.
+// "The draw" in docs/jobs.md, and "The request's digest" and "The beacon" in docs/formats.md.
 import { equal, hex, list } from "../bytes.js";
-import { Chain } from "../crypto/chain.js";
+import { Chain, chain } from "../crypto/chain.js";
 import { beaconSigned } from "../crypto/signature.js";
 import { decode } from "../log/protobuf.js";
 import { blame, requiring } from "./report.js";
 
 const drawing = requiring("wrong committee");
 const stakeOf = (entries) => entries.reduce((sum, entry) => sum + entry.stake, 0n);
+
+function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
+  const counted = (items, fields = (item) => [item]) => [items.length, ...items.flatMap(fields)];
+  const gateway = ({ key, url, address }) => [key, url, address];
+  const question = (q) => [q.text, q.description, ...counted(q.options), q.min, q.max, q.kind, q.optional, q.variance, q.ties, ...counted(q.labels)];
+  return chain("request", network.id, id, timeMs, requester, registryHash, ...counted(gateways, gateway))
+    .absorb(spec.title, ...counted(spec.questions, question))
+    .absorb(spec.committee, spec.threshold, spec.registrar, spec.maxVoters, spec.maxWeight, spec.minBallots)
+    .absorb(spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee)
+    .absorb(spec.rollSize, spec.minWeight, spec.opensMs, ...counted(spec.groups), spec.groupMinimum, ...counted(spec.gateways, gateway))
+    .absorb(spec.description, spec.organiser, spec.contact, spec.shuffle, spec.unlisted, spec.maxCharge).digest;
+}
 
 async function candidates(poll) {
   const bytes = await poll.blob("registry", poll.record.requested.registryHash, "wrong committee");
@@ -30,11 +42,12 @@ function draw(entries, seats, digest, beacon) {
 
 export async function checkDraw(poll) {
   const { network, record, spec } = poll;
+  const { digest } = record.requested;
+  drawing(equal(requestDigest(network, record.id, record.requested), digest), "the request does not match its digest");
   if (!record.drawn) {
     if (poll.failure === "NotEnoughOperators") drawing((await candidates(poll)).length < spec.committee, "there were enough operators");
     return "no committee was drawn";
   }
-  const { digest } = record.requested;
   const beacon = record.drawn.beacon?.signature ?? [];
   drawing(beaconSigned(network.beaconKey, beacon, "quorumglass/v2/beacon\n", digest), "the beacon is not the one for this request");
   const { n } = await poll.job();

@@ -41,6 +41,16 @@ export class Poll {
     return this.record.drawn?.committee[member - 1]?.operator;
   }
 
+  /** Says whether these are the numbers of different members. */
+  areMembers(members) {
+    return new Set(members).size === members.length && members.every((member) => this.operator(member));
+  }
+
+  /** Says whether these dealings or shares are those of exactly t members. */
+  byThreshold(works) {
+    return works.length === this.spec.threshold && this.areMembers(works.map((work) => work.member));
+  }
+
   /** Gives the milestones' events, the record that they make, and their checkpoint. */
   proved() {
     return this.#once("proved", async () => {
@@ -80,9 +90,8 @@ export class Poll {
 
   /** Gives the file that the record names by this hash. Any other is the given fault. */
   async blob(name, hash, fault) {
-    const named = (bytes) => equal(sha256(bytes), hash);
-    const bytes = await this.source.blob(name, hash, named);
-    if (!named(bytes)) throw new Finding(fault, `${name} is not the one that the record names`);
+    const bytes = await this.source.blob(name, hash, fault);
+    if (!equal(sha256(bytes), hash)) throw new Finding(fault, `${name} is not the one that the record names`);
     return bytes;
   }
 
@@ -101,6 +110,7 @@ export class Poll {
   dealings() {
     return this.#once("dealings", async () => {
       const job = await this.job();
+      requiring("wrong dealing")(this.byThreshold(this.record.keyed.dealings), "the key is not of a threshold of members' dealings");
       const key = new Float64Array(job.N);
       const slices = list(job.n, () => new Float64Array(sliceLength(job)));
       const dealings = [];

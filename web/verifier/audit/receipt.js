@@ -1,20 +1,30 @@
 // "Find your own ballot" in docs/auditors.md.
 import { equal, need } from "../bytes.js";
+import { Forked } from "../log/log.js";
 import { parse } from "../log/protobuf.js";
 import { eventsOfKind } from "./record.js";
-import { blame, requiring, Unavailable } from "./report.js";
+import { Finding, requiring, Unavailable } from "./report.js";
 
 function readReceipt(poll, file) {
   const { job, serial, ballotDigest, proof } = parse("Receipt", file);
-  need(job === poll.record.id && proof, "it is not one of this poll's");
+  need(job === poll.record.id && proof, "the receipt is not one of this poll's");
   const [{ batch }] = eventsOfKind(poll, "batch", proof);
   const entry = batch.certificate?.entries.find((other) => other.serial === serial);
-  need(entry && equal(entry.ballotDigest, ballotDigest) && !batch.skipped.includes(serial), "its batch did not count its ballot");
+  need(entry && equal(entry.ballotDigest, ballotDigest) && !batch.skipped.includes(serial), "the receipt's batch did not count its ballot");
   return entry;
 }
 
+// A receipt that does not hold is the caller's mistake, and says nothing of the poll. So it is thrown, and is no finding.
+function entryOf(poll, file) {
+  try {
+    return readReceipt(poll, file);
+  } catch (error) {
+    throw error instanceof Forked ? new Finding("forked log", error.message) : error;
+  }
+}
+
 export function checkReceipt(poll, file) {
-  const { serial, ballotDigest } = blame("not in the log", "the receipt", () => readReceipt(poll, file));
+  const { serial, ballotDigest } = entryOf(poll, file);
   if (poll.record.keyed && !poll.count) throw new Unavailable("not all the batches are here");
   const counted = poll.count?.counted.get(serial) ?? [];
   requiring("receipt not counted")(equal(counted, ballotDigest), `the ledger signed the receipt of serial ${serial}, and this history lacks its ballot`);

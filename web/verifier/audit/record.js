@@ -1,6 +1,5 @@
 // A poll's record, and the check that it is the one in the log.
-import { equal, need } from "../bytes.js";
-import { chain } from "../crypto/chain.js";
+import { need } from "../bytes.js";
 import { empty, same } from "../log/protobuf.js";
 import { enums } from "../log/schema.js";
 import { blame, requiring } from "./report.js";
@@ -33,25 +32,12 @@ export function provedRecord(log, id, proof) {
     record[kind] = event[kind];
     record.leaves.push(event.index);
   }
-  need(record.requested && record.final && record.payment, "the poll's request, end or payment is missing");
+  need(record.requested?.spec && record.final && record.payment, "the poll's request, end or payment is missing");
   record.stage = enums.Stage.indexOf(record.final.failure === 0 ? "COMPLETE" : "FAILED");
   record.dealings = record.keyed?.dealings ?? [];
   record.shares = record.final.shares;
   record.turnout = record.final.turnout;
   return { events, record };
-}
-
-/** Gives the request's digest, as docs/formats.md defines it. */
-export function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
-  const counted = (items, fields = (item) => [item]) => [items.length, ...items.flatMap(fields)];
-  const gateway = ({ key, url, address }) => [key, url, address];
-  const question = (q) => [q.text, q.description, ...counted(q.options), q.min, q.max, q.kind, q.optional, q.variance, q.ties, ...counted(q.labels)];
-  return chain("request", network.id, id, timeMs, requester, registryHash, ...counted(gateways, gateway))
-    .absorb(spec.title, ...counted(spec.questions, question))
-    .absorb(spec.committee, spec.threshold, spec.registrar, spec.maxVoters, spec.maxWeight, spec.minBallots)
-    .absorb(spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee)
-    .absorb(spec.rollSize, spec.minWeight, spec.opensMs, ...counted(spec.groups), spec.groupMinimum, ...counted(spec.gateways, gateway))
-    .absorb(spec.description, spec.organiser, spec.contact, spec.shuffle, spec.unlisted).digest;
 }
 
 /** Verifies a LogProof whose leaves must all be this poll's, and of one kind. */
@@ -68,8 +54,6 @@ export async function checkLog(poll, report) {
   await report.attempt(() => logged(same("Job", record, proved.record), "the record differs from the events in the signed log"));
   const later = await source.laterCheckpoint(proved.checkpoint);
   blame("not in the log", "the later checkpoint", () => log.extend(proved.checkpoint, later));
-  const digest = requestDigest(network, record.id, record.requested);
-  logged(equal(digest, record.requested.digest), "the request does not match its digest");
   const replicas = `at least ${network.signers} of the ${network.replicas.length} replicas`;
   return `the poll's ${record.leaves.length} milestones are in the log, which ${replicas} have signed`;
 }

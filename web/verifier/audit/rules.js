@@ -2,7 +2,6 @@
 import { equal, hex } from "../bytes.js";
 import { withheldGroups } from "../crypto/job.js";
 import { same } from "../log/protobuf.js";
-import { milestones } from "./record.js";
 import { requiring } from "./report.js";
 
 const rule = requiring("broken rule");
@@ -18,28 +17,20 @@ function deadline({ network, record, spec }, reached) {
   return spec.closesMs + spec.decryptWindowMs;
 }
 
-// Says whether these are different members of the committee.
-const areMembers = ({ spec }, members) => new Set(members).size === members.length && members.every((m) => m >= 1 && m <= spec.committee);
-
 const enoughBallots = ({ spec, turnout }) => turnout.ballots >= Math.max(1, spec.minBallots) && turnout.weight >= spec.minWeight;
 
 /** Throws unless the record has the parts that the other checks take for granted. Gives how many stages it passed. */
 export function checkShape(poll) {
-  const { record, spec } = poll;
+  const { record } = poll;
   const reached = stages.filter((kind) => record[kind]).length;
   rule(stages.slice(0, reached).every((kind) => record[kind]), "the record skips a milestone");
   rule(poll.failure || reached === stages.length, "the poll is complete, and never closed");
-  const byThreshold = (works) => works.length === spec.threshold && areMembers(poll, works.map((work) => work.member));
-  rule(!record.keyed || byThreshold(record.keyed.dealings), "the key is not of a threshold of members' dealings");
-  rule(poll.failure || byThreshold(record.final.shares), "the result is not of a threshold of members' shares");
   return reached;
 }
 
 function checkTimes(poll) {
   const { record, spec } = poll;
   const { requested, drawn, keyed, closed, final } = record;
-  const times = milestones.map((kind) => record[kind]?.timeMs).filter((time) => time !== undefined);
-  rule(times.every((time, i) => i === 0 || time >= times[i - 1]), "the milestones' times run backwards");
   rule(requested.timeMs < spec.closesMs, "the poll was requested after its close");
   rule(!drawn || drawn.timeMs < deadline(poll, 0), "the committee was drawn too late");
   rule(!keyed || keyed.timeMs < deadline(poll, 1), "the key was made too late");
@@ -71,7 +62,7 @@ function failureAllowed(poll, reached) {
   const { absent } = final;
   const late = final.timeMs >= deadline(poll, reached);
   const stalling = (members) => members.length > poll.spec.committee - poll.spec.threshold;
-  const stalled = areMembers(poll, absent) && stalling(absent);
+  const stalled = poll.areMembers(absent) && stalling(absent);
   const nobody = absent.length === 0;
   switch (poll.failure) {
     case "RandomnessTimeout":

@@ -1,11 +1,11 @@
 // Gateways' JSON API as the source of a quick audit. No gateway is believed: an answer
 // that does not hold counts as no answer, and the next gateway is asked.
 import { base64, equal, hex, need } from "../bytes.js";
-import { provedRecord } from "../audit/record.js";
-import { Finding, Unavailable } from "../audit/report.js";
-import { Forked } from "../log/log.js";
+import { eventsOfKind, provedRecord } from "../audit/record.js";
+import { blame, Finding, requiring, Unavailable } from "../audit/report.js";
 import { readGenesis } from "../log/network.js";
 import { parse } from "../log/protobuf.js";
+import { sha256 } from "../vendor/noble.js";
 import { readAtMost } from "./zip.js";
 
 const longestAnswer = 12 << 20;
@@ -16,6 +16,8 @@ export class Gateways {
   #signal;
   #log;
   #job;
+  /** The answers that contradicted the log, each as {gateway, fault, detail}. They are the gateway's fault, and not the poll's. */
+  falseAnswers = [];
 
   constructor(urls, signal) {
     this.#urls = [...new Set(urls)];
@@ -23,27 +25,34 @@ export class Gateways {
   }
 
   async #call(url, method, request) {
-    const response = await fetch(`${url.replace(/\/$/, "")}/quorumglass.v1.${method}`, {
-      method: "POST",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(request),
-      signal: AbortSignal.any([AbortSignal.timeout(patienceMs), ...(this.#signal ? [this.#signal] : [])]),
-    });
-    const body = await readAtMost(response.body, longestAnswer);
-    need(response.ok, `it answered with status ${response.status}`);
-    return parse(`${method.split("/")[1]}Response`, body);
+    const call = new AbortController();
+    const abort = () => call.abort();
+    const timer = setTimeout(abort, patienceMs);
+    this.#signal?.addEventListener("abort", abort);
+    try {
+      const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: call.signal };
+      const response = await fetch(`${url.replace(/\/$/, "")}/quorumglass.v1.${method}`, options);
+      const body = await readAtMost(response.body, longestAnswer);
+      need(response.ok, `it answered with status ${response.status}`);
+      return parse(`${method.split("/")[1]}Response`, body);
+    } finally {
+      clearTimeout(timer);
+      this.#signal?.removeEventListener("abort", abort);
+    }
   }
 
-  // Asks the gateways in turn, until `take` gives something for an answer. It throws if it finds the answer false.
+  // Asks the gateways in turn, until `take` gives something for an answer. If it finds the answer false, it throws a Finding.
   async #ask(what, method, request, take) {
     const complaints = [];
     for (const url of [...this.#urls]) {
+      this.#signal?.throwIfAborted();
       try {
         const taken = take(await this.#call(url, method, request));
         if (taken !== undefined) return taken;
       } catch (error) {
         this.#signal?.throwIfAborted();
-        if (error instanceof Forked) throw new Finding("forked log", error.message);
+        if (error.fault === "forked log") throw error;
+        if (error instanceof Finding) this.falseAnswers.push({ gateway: url, fault: error.fault, detail: error.message });
         complaints.push(`${url}: ${error.message}`);
         this.#urls = [...this.#urls.filter((other) => other !== url), url];
       }
@@ -65,8 +74,11 @@ export class Gateways {
     this.#log = log;
     this.#job = await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true }, ({ job, proof, notes }) => {
       need(job?.final && proof, "the poll has not ended");
-      if (notes?.leaves.length > 0) log.events(notes);
-      return { id: String(id), proof, notes, record: provedRecord(log, id, proof).record };
+      return blame("not in the log", "the record's proof", () => {
+        const { record } = provedRecord(log, id, proof);
+        if (notes?.leaves.length > 0) eventsOfKind({ log, record }, "leftInLine", notes);
+        return { id: String(id), proof, notes, record };
+      });
     });
     return this.#job.record;
   }
@@ -77,21 +89,22 @@ export class Gateways {
   laterCheckpoint(earlier) {
     const request = { sinceSize: String(this.#log.head(earlier).size) };
     return this.#ask("a later checkpoint", "LedgerService/GetCheckpoint", request, (later) => {
-      this.#log.extend(earlier, later);
+      need(this.#log.head(later.checkpoint).size >= this.#log.head(earlier).size, "it is behind");
+      blame("not in the log", "the later checkpoint", () => this.#log.extend(earlier, later));
       return later;
     });
   }
 
-  blob(name, hash, named) {
+  blob(name, hash, fault) {
     return this.#ask(name, "LedgerService/GetBlobs", { hashes: [base64(hash)] }, ({ blobs }) => {
-      need(blobs.length === 1 && named(blobs[0]), "it is not the one that the record names");
+      requiring(fault)(blobs.length === 1 && equal(sha256(blobs[0]), hash), `${name} is not the one that the record names`);
       return blobs[0];
     });
   }
 
   total(committed) {
     return this.#ask("the total", "LedgerService/GetJob", { id: this.#job.id, withTotal: true }, ({ total }) => {
-      need(committed(total), "it is not the one that was committed at the close");
+      requiring("wrong total")(committed(total), "the total is not the one that was committed at the close");
       return total;
     });
   }

@@ -2,12 +2,12 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
-import { fromHex, hex, Invalid } from "../bytes.js";
-import { readBallot, readJobKey, verifyBallot } from "../crypto/ballot.js";
-import { bigQ, mul, pack, q, unpack } from "../crypto/field.js";
-import { admit, newJob, withheldGroups } from "../crypto/job.js";
+import { fromHex, hex, Invalid } from "../verifier/bytes.js";
+import { readBallot, readJobKey, verifyBallot } from "../verifier/crypto/ballot.js";
+import { bigQ, mul, pack, q, unpack } from "../verifier/crypto/field.js";
+import { admit, newJob, withheldGroups } from "../verifier/crypto/job.js";
 
-const file = (name) => new Uint8Array(readFileSync(new URL(`../../../internal/crypto/ballot/testdata/${name}`, import.meta.url)));
+const file = (name) => new Uint8Array(readFileSync(new URL(`../../internal/crypto/ballot/testdata/${name}`, import.meta.url)));
 
 function jobOf({ profile, network, id, members, threshold, max_ballots, max_weight, groups, questions }) {
   const request = { profile, n: members.length, t: threshold, maxBallots: max_ballots, maxWeight: BigInt(max_weight), groups, questions };

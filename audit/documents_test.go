@@ -1,0 +1,123 @@
+package audit_test
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// byTheDocuments is signed into the log too. Each case is a sentence of the documents, as
+// the second verifier's author read it.
+var byTheDocuments = []tampering{
+	{"drawn too late", func(g *forgery) { g.job.Drawn.TimeMs = g.job.Spec().ClosesMs }, nil, false},
+	{"keyed too late", func(g *forgery) { g.job.Keyed.TimeMs = g.job.Spec().ClosesMs }, nil, false},
+	{"a share before the close", func(g *forgery) { g.job.Final.Shares[0].TimeMs = g.job.Spec().ClosesMs - 1 }, nil, false},
+	{"a share after its window", func(g *forgery) { g.job.Final.Shares[1].TimeMs = g.lastDeadline() }, nil, false},
+	{"the weight so far", func(g *forgery) { g.batches[1].TotalWeight++ }, nil, false},
+	{"the weight in all", func(g *forgery) { g.job.Closed.Turnout.Weight++; g.job.Final.Turnout.Weight++ }, faults(audit.BallotAltered), false},
+	{"the request's time", func(g *forgery) { g.job.Requested.TimeMs-- }, faults(audit.WrongCommittee), true},
+	{"the total's short half", func(g *forgery) { g.job.Closed.TotalC0[0] ^= 1 }, faults(audit.WrongTotal), true},
+	{"a group withheld", func(g *forgery) { g.job.Closed.Withheld = []uint32{0} }, faults(audit.BrokenRule, audit.WrongShare, audit.WrongResult), true},
+	{"one dealing twice", func(g *forgery) { g.job.Keyed.Dealings[1] = g.job.Keyed.Dealings[0] }, faults(audit.Unsigned, audit.WrongDealing, audit.WrongFee), true},
+	{"a complete poll that blames a member", func(g *forgery) { g.job.Final.Absent = []uint32{1} }, nil, false},
+	{"a certificate with a signature too few", func(g *forgery) {
+		certificate := g.batches[1].Certificate
+		certificate.Signatures = certificate.Signatures[:1]
+	}, faults(audit.WrongCertificate, audit.BrokenRule, audit.WrongFee), false},
+	{"a certificate with one signer twice", func(g *forgery) {
+		certificate := g.batches[1].Certificate
+		certificate.Signatures[1] = certificate.Signatures[0]
+	}, faults(audit.WrongCertificate, audit.BrokenRule, audit.WrongFee), false},
+	{"a certificate that misstates a ciphertext", func(g *forgery) {
+		g.batches[1].Certificate.Entries[0].CiphertextDigest[0] ^= 1
+		g.recertify(1)
+	}, faults(audit.InvalidBallot), false},
+
+	{"decryption timeout", func(g *forgery) { g.fail(api.Failure_FAILURE_DECRYPTION_TIMEOUT, 1, 2) }, nil, false},
+	{"decryption timeout with enough members", func(g *forgery) { g.fail(api.Failure_FAILURE_DECRYPTION_TIMEOUT, 1) }, nil, false},
+	{"key timeout with a key", func(g *forgery) { g.fail(api.Failure_FAILURE_KEYGEN_TIMEOUT, 1, 2) }, faults(audit.NotInLog), true},
+	{"too few ballots with enough", func(g *forgery) {
+		g.fail(api.Failure_FAILURE_TOO_FEW_BALLOTS)
+		g.job.Closed = nil
+	}, faults(audit.BrokenRule), true},
+	{"cancelled by the ledger", func(g *forgery) { g.fail(api.Failure_FAILURE_CANCELLED) }, faults(audit.Unsigned, audit.BrokenRule), true},
+
+	{"a revoked pass", func(g *forgery) { g.skipRevoked(g.network.Treasury) }, nil, false},
+	{"a pass revoked by another", func(g *forgery) { g.skipRevoked(g.replicaKey(0)) }, faults(audit.BallotDropped), false},
+	{"a pass said to be revoked", func(g *forgery) {
+		g.skipRevoked(g.network.Treasury)
+		g.revoked = nil
+	}, faults(audit.BallotDropped), false},
+
+	{"a lapse", func(g *forgery) { g.lapse(1500, 0, 1) }, nil, false},
+	{"a lapse that is too short", func(g *forgery) { g.lapse(1499, 0, 1) }, faults(audit.WrongSeal), true},
+	{"a lapse on too few replicas' word", func(g *forgery) { g.lapse(1500, 0) }, faults(audit.WrongSeal), true},
+	{"a lapse on one replica's word twice", func(g *forgery) { g.lapse(1500, 1, 1) }, faults(audit.WrongSeal), true},
+	{"a forged lapse", func(g *forgery) {
+		g.lapse(1500, 0, 1)
+		g.job.Sealed.Holds[0].Lapses[1].FromMs--
+	}, faults(audit.WrongSeal), true},
+}
+
+// brokenRules are the cases in which the second verifier finds a broken rule, and this package
+// does not. docs/archives.md lists them: change both when this package learns one.
+var brokenRules = []string{
+	"drawn too late",
+	"keyed too late",
+	"a share before the close",
+	"a share after its window",
+	"the weight so far",
+	"a complete poll that blames a member",
+	"decryption timeout with enough members",
+	"key timeout with a key",
+}
+
+func (g *forgery) lastDeadline() int64 { return g.job.Spec().ClosesMs + g.job.Spec().DecryptWindowMs }
+
+func (g *forgery) replicaKey(index int) ed25519.PrivateKey {
+	return must(keyfile.Read(filepath.Join(g.network.Ledgers[index].KeysDir, "identity.key")))
+}
+
+// fail has the ledger fail the poll at its last deadline.
+func (g *forgery) fail(failure api.Failure, absent ...uint32) {
+	g.declareOutage(0)
+	g.job.Final.Failure, g.job.Final.Absent = failure, absent
+}
+
+// skipRevoked has an author revoke serial 7, whose ballot then comes in batch 1 and is skipped.
+func (g *forgery) skipRevoked(author ed25519.PrivateKey) {
+	const serial = 7
+	g.write(ballotFile(serial), g.ballot(serial))
+	g.addSkipped(1, serial)
+	g.remove(ballotFile(serial))
+
+	at := g.job.Keyed.TimeMs
+	write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: g.id, Serials: []uint32{serial}}}}
+	signed := must(records.SignWrite(author, g.network.Genesis.ID(), time.UnixMilli(at), write))
+	g.revoked = &api.Event{
+		Kind:   &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: at, Serials: []uint32{serial}}},
+		Signed: []*api.Signed{records.Abridge(keyfile.Public(author), write, signed.Signature)},
+	}
+	g.job.Final.Roll.Revoked = 1
+}
+
+// lapse ends the only gateway's hold on the word of some replicas, who listened for so long up to the close.
+func (g *forgery) lapse(lastedMs int64, replicas ...int) {
+	network, until := g.network.Genesis.ID(), g.job.Spec().ClosesMs
+	message := slices.Concat([]byte("quorumglass/v2/lapse\n"), network[:], g.job.Requested.Gateways[0].Key)
+	message = binary.BigEndian.AppendUint64(message, uint64(until-lastedMs))
+	message = binary.BigEndian.AppendUint64(message, uint64(until))
+	hold := new(api.Hold)
+	for _, index := range replicas {
+		signature := ed25519.Sign(g.replicaKey(index), message)
+		hold.Lapses = append(hold.Lapses, &api.Lapse{Replica: uint32(index + 1), FromMs: until - lastedMs, UntilMs: until, Signature: signature})
+	}
+	g.job.Sealed.Holds[0], g.job.Sealed.CutShort = hold, true
+}

@@ -1,0 +1,97 @@
+package audit_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/quorumglass/quorumglass/audit"
+)
+
+// An opinion is what a verifier makes of an archive.
+type opinion struct {
+	Verdict     string
+	Established bool
+	Faults      []string
+	Detail      string
+}
+
+// A docket keeps each archive that was given a full audit, for the verifier in web/verifier.
+type docket struct {
+	dir      string
+	tests    []string
+	opinions []opinion
+}
+
+// examine audits the forgery's files, and puts them on the docket if the audit is a full one.
+func (g *forgery) examine(t *testing.T, options audit.Options) (*audit.Report, error) {
+	report, err := audit.Archive(t.Context(), g.network.Genesis, g.files, options)
+	if options.Depth == audit.Quick {
+		return report, err
+	}
+	d := &g.docket
+	archive := filepath.Join(d.dir, fmt.Sprint(len(d.opinions)))
+	must(0, os.CopyFS(archive, g.files))
+	if options.Receipt != nil {
+		must(0, os.WriteFile(archive+".receipt", must(protojson.Marshal(options.Receipt)), 0o600))
+	}
+	d.tests, d.opinions = append(d.tests, t.Name()), append(d.opinions, opinionOf(report, err))
+	return report, err
+}
+
+func opinionOf(report *audit.Report, err error) opinion {
+	if err != nil {
+		return opinion{Verdict: "unreadable", Detail: err.Error()}
+	}
+	o := opinion{Verdict: fmt.Sprint(report.Verdict), Established: report.Established, Detail: fmt.Sprint(report.Findings)}
+	for _, finding := range report.Findings {
+		o.Faults = append(o.Faults, string(finding.Fault))
+	}
+	slices.Sort(o.Faults)
+	o.Faults = slices.Compact(o.Faults)
+	return o
+}
+
+func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
+	node, err := exec.LookPath("node")
+	if err != nil && os.Getenv("CI") != "true" {
+		t.Skip("SKIPPED the second verifier: Node is not installed")
+	}
+	d := &f.docket
+	// Copying it also makes a change to it run this test again.
+	must(0, os.CopyFS(filepath.Join(d.dir, "verifier"), os.DirFS("../web/verifier")))
+	must(0, os.WriteFile(filepath.Join(d.dir, "genesis.json"), f.network.Genesis.Marshal(), 0o600))
+	command := exec.CommandContext(t.Context(), node, "testdata/verdicts.mjs", d.dir)
+	command.Stderr = t.Output()
+	var theirs []opinion
+	must(0, json.Unmarshal(must(command.Output()), &theirs))
+	if len(theirs) != len(d.opinions) {
+		t.Fatalf("it gave %d verdicts on %d archives", len(theirs), len(d.opinions))
+	}
+	verdicts := map[string]int{}
+	for i, ours := range d.opinions {
+		second := theirs[i]
+		name := strings.ReplaceAll(path.Base(d.tests[i]), "_", " ")
+		if slices.Contains(brokenRules, name) {
+			ours = opinion{Verdict: "faulty", Faults: []string{string(audit.BrokenRule)}}
+		}
+		agreed := ours.Verdict == second.Verdict && ours.Established == second.Established && slices.Equal(ours.Faults, second.Faults)
+		if name == "no field may be left out" {
+			// Half a record breaks every check, in whichever way a verifier first meets it.
+			agreed = second.Verdict == "faulty" || second.Verdict == "unreadable"
+		}
+		if !agreed {
+			t.Errorf("%s:\n        Go: %+v\nJavaScript: %+v", d.tests[i], ours, second)
+		}
+		verdicts[second.Verdict]++
+	}
+	t.Logf("compared %d archives: %v", len(theirs), verdicts)
+}
