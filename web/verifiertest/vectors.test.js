@@ -6,6 +6,8 @@ import { fromHex, hex, Invalid } from "../verifier/bytes.js";
 import { readBallot, readJobKey, verifyBallot } from "../verifier/crypto/ballot.js";
 import { bigQ, mul, pack, q, unpack } from "../verifier/crypto/field.js";
 import { admit, newJob, withheldGroups } from "../verifier/crypto/job.js";
+import { decode, encode, fromJSON } from "../verifier/log/protobuf.js";
+import { openZip } from "../verifier/sources/zip.js";
 
 const file = (name) => new Uint8Array(readFileSync(new URL(`../../internal/crypto/ballot/testdata/${name}`, import.meta.url)));
 
@@ -62,3 +64,45 @@ for (const vector of JSON.parse(new TextDecoder().decode(file("ballots.json"))))
     assert.throws(() => verifyBallot(poll, { ...ballot, ciphertext: pack(shifted) }), /does not hold/);
   });
 }
+
+// Gives every copy of some bytes that is cut short, or has one bit changed.
+function* damaged(bytes) {
+  for (let at = 0; at < bytes.length; at++) {
+    yield bytes.subarray(0, at);
+    for (let bit = 0; bit < 8; bit++) yield bytes.map((byte, i) => (i === at ? byte ^ (1 << bit) : byte));
+  }
+}
+
+async function readsOrRefuses(bytes, read) {
+  await read(bytes);
+  for (const copy of damaged(bytes)) await Promise.resolve(copy).then(read).catch((error) => assert(error instanceof Invalid, error));
+}
+
+test("a damaged event is read or refused", async () => {
+  const entries = [{ serial: 300, weight: 2n ** 60n, ballotDigest: Uint8Array.of(1, 2) }];
+  const event = { job: 7n, requested: { timeMs: -1n, spec: { title: "é", shuffle: true } }, batch: { certificate: { entries }, skipped: [1, 300] } };
+  const bytes = encode("Event", event);
+  assert.deepEqual(encode("Event", decode("Event", bytes)), bytes);
+  await readsOrRefuses(bytes, (copy) => decode("Event", copy));
+});
+
+test("a record may hold nothing that goes unchecked", () => {
+  assert.equal(fromJSON("Job", { id: "1", final: { winner: "A" } }).id, 1n);
+  assert.throws(() => fromJSON("Job", { id: "1", final: { winner: "A" } }, true), /no field "winner"/);
+  for (const id of ["-1", "1.5", "18446744073709551616", 2 ** 60, true, []]) assert.throws(() => fromJSON("Job", { id }), Invalid);
+});
+
+test("a damaged zip file is read or refused", async () => {
+  // One file, "key", compressed, with the fields of Zip64.
+  const zip = fromHex(
+    "504b03042d00000008001d1b255e647a70afffffffffffffffff030014006b657901001000640000000000000006000000000000004b4ca43d0000504b01021e" +
+    "032d00000008001d1b255e647a70af06000000ffffffff03000c000000000001000000a481000000006b6579010008006400000000000000504b06062c000000" +
+    "000000001e032d000000000000000000010000000000000001000000000000003d000000000000003b00000000000000504b0607000000007800000000000000" +
+    "01000000504b050600000000010001003d000000ffffffff0000",
+  );
+  await readsOrRefuses(zip, async (copy) => {
+    const files = await openZip(copy.length, async (from, length) => copy.subarray(from, from + length));
+    const contents = await Promise.all([...files.values()].map((read) => read()));
+    if (copy === zip) assert.deepEqual([[...files.keys()], contents], [["key"], [new Uint8Array(100).fill(97)]]);
+  });
+});

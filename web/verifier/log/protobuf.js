@@ -1,6 +1,6 @@
 // Protocol Buffers for the messages of schema.js. A 64-bit number is a BigInt, and an
 // enum a Number. Every field has its default value, but a message that is unset is undefined.
-import { equal, fromBase64, join, need, Reader, text, utf8 } from "../bytes.js";
+import { equal, fromBase64, Invalid, join, need, Reader, text, utf8 } from "../bytes.js";
 import { enums, schema } from "./schema.js";
 
 const isNumber = (type) => !(type in schema) && type !== "bytes" && type !== "string";
@@ -86,21 +86,23 @@ function encodeField({ number, type, repeated }, value) {
 /** Says whether two messages, either of which may be unset, are the same. */
 export const same = (type, a, b) => (a && b ? equal(encode(type, a), encode(type, b)) : a === b);
 
-/** Reads a message from parsed JSON, as the API writes it. It passes over names that it does not know. */
-export function fromJSON(type, object) {
+/** Reads a message from parsed JSON, as the API writes it. Unless it is strict, it passes over names that it does not know. */
+export function fromJSON(type, object, strict = false) {
   need(object instanceof Object && !Array.isArray(object), `a ${type} is not an object`);
   const message = empty(type);
+  const unknown = Object.keys(object).find((name) => !Object.hasOwn(message, name));
+  need(!strict || unknown === undefined, `a ${type} has no field ${JSON.stringify(unknown)}`);
   for (const { name, type: inner, repeated } of schema[type]) {
     const value = object[name];
     if (value === undefined || value === null) continue;
     need(Array.isArray(value) === repeated, `${type}.${name} has the wrong type`);
-    message[name] = repeated ? value.map((item) => valueFromJSON(inner, item)) : valueFromJSON(inner, value);
+    message[name] = repeated ? value.map((item) => valueFromJSON(inner, item, strict)) : valueFromJSON(inner, value, strict);
   }
   return message;
 }
 
-function valueFromJSON(type, value) {
-  if (type in schema) return fromJSON(type, value);
+function valueFromJSON(type, value, strict) {
+  if (type in schema) return fromJSON(type, value, strict);
   if (type in enums && typeof value === "string") {
     const number = enums[type].findIndex((name) => `${type.toUpperCase()}_${name}` === value);
     need(number >= 0, `${JSON.stringify(value)} is no ${type}`);
@@ -117,12 +119,12 @@ function valueFromJSON(type, value) {
 }
 
 /** Reads a message from the bytes of a JSON file. */
-export function parse(type, bytes) {
+export function parse(type, bytes, strict = false) {
   let object;
   try {
     object = JSON.parse(text(bytes));
   } catch {
-    need(false, "it is not JSON");
+    throw new Invalid("it is not JSON");
   }
-  return fromJSON(type, object);
+  return fromJSON(type, object, strict);
 }

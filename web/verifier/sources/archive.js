@@ -23,7 +23,8 @@ export class Archive {
 
   async record() {
     need(this.#files.has("poll.json"), "this is not the archive of a poll: there is no poll.json");
-    return parse("Job", await this.#read("poll.json"));
+    // People read this file, so it may hold nothing that goes unchecked.
+    return parse("Job", await this.#read("poll.json"), true);
   }
 
   async proof() {

@@ -69,7 +69,9 @@ async function readFile({ name, method, size, storedSize, from }, part) {
   need(method === 0 || method === 8, `${name} is compressed in an unknown way`);
   const header = await part(from, 30);
   const stored = await part(from + 30 + numberAt(header, 26, 2) + numberAt(header, 28, 2), storedSize);
-  return method === 0 ? stored : readAtMost(new Blob([stored]).stream().pipeThrough(new DecompressionStream("deflate-raw")), size);
+  if (method === 0) return stored;
+  const inflated = new Blob([stored]).stream().pipeThrough(new DecompressionStream("deflate-raw"));
+  return readAtMost(inflated, size).catch((error) => need(false, `${name} is damaged: ${error.message}`));
 }
 
 /** Reads a stream of bytes to its end, and refuses one that is longer than the limit. */
