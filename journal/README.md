@@ -32,6 +32,9 @@ before this repository and is not in it.
 | [checking-commands](checking-commands.md) | every replica checks every command, and what an attack on the design found |
 | [batches-a-second](batches-a-second.md) | how many batches the ledger takes, and when gateways use followers |
 | [ledger-node](ledger-node.md) | where a replica's work goes |
+| [prices](prices.md) | settings that keepers can change, and what work and room cost |
+| [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
+| [editions](editions.md) | changing the rules of a running network |
 
 | Operators, gateways and clients | |
 |---|---|
@@ -48,7 +51,9 @@ before this repository and is not in it.
 | [failover](failover.md) | one retry loop under every client |
 | [finding-a-gateway](finding-a-gateway.md) | two answers to a ballot, and a voter that needs no memory |
 | [client-trusts-no-gateway](client-trusts-no-gateway.md) | what to believe from a gateway |
+| [other-apps](other-apps.md) | reads by GET, the OpenAPI file, and keys as text |
 | [audit-archive](audit-archive.md) | one layout for an audit, live or offline |
+| [second-verifier](second-verifier.md) | an audit in JavaScript, written from the documents, and the questions that they left |
 | [elgamal](elgamal.md) | what lattice ballots buy, beside ElGamal on a curve |
 | [rolls](rolls.md) | reading a roll without guessing; replacing a pass; a poll's defaults |
 | [console](console.md) | the organiser's app: dependencies that cost nodes nothing, one poll for one launch, and a token that is no cookie |
@@ -67,15 +72,14 @@ before this repository and is not in it.
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
 | [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
+| [version-1-performance](version-1-performance.md) | version 1's figures on one machine, its ledger's benchmarks and its soaks |
+| [version-1-many-machines](version-1-many-machines.md) | its figures on up to 69 machines |
 
 | Testing | |
 |---|---|
 | [simulation](simulation.md) | the whole network under one seed: what it found, its limits on time, and releasing early |
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
-| [prices](prices.md) | settings that keepers can change, and what work and room cost |
-| [setting-aside](setting-aside.md) | operators that do not work, without letting anybody frame one that does |
-| [editions](editions.md) | changing the rules of a running network |
 | [adversary](adversary.md) | attacking the system from the lab |
 | [lying-replica](lying-replica.md) | a replica that lies, from the lab, and what got through |
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |

@@ -198,7 +198,7 @@ Three checks had become less strict about behaviour, and are mended. None of the
 | Replicas report their caches of the log and of small blobs, which the soak's gauge then subtracted. | counted them | **could not see the very rise that had failed it** | counts them again |
 
 Those two caches are bounded (32 and 96 MiB), and fairly reported: the log's is 120 bytes an entry too high for small entries, and within 4% from 3 to 9 KB.
-The four soaks in [lab.md](../docs/lab.md#the-soak) that were read both ways are within the limit on a replica's heap with them counted.
+The four soaks in [lab.md](version-1-performance.md#the-soaks) that were read both ways are within the limit on a replica's heap with them counted.
 
 | Test | Verdict |
 |---|---|

@@ -25,7 +25,7 @@ later, and [left it out both times](pacing-draws.md).)
 
 Tag `baseline` is commit `636aee5`, the first at which `rush` and `full-poll` ran to audited tallies.
 These are its first runs, one each, without the workloads' faults, at the standard profile, on a
-32-core machine that other work was using too. [docs/performance.md](../docs/performance.md) has it
+32-core machine that other work was using too. [version-1-performance.md](version-1-performance.md) has it
 timed again on a quiet one.
 
 | | `rush` | `full-poll` |

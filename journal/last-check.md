@@ -79,11 +79,11 @@ These runs were made to find the cause, and are not among the 40:
 | a quarter of `rush` on a quiet 8 cores, as above | a91b8e1 | pass | 3.4 | 0.62 | 74 | 0% |
 | the same, straight after it | bef39fc | pass | 2.0 | 0.62 | 57 | 0% |
 
-bef39fc, which [passes `rush` on a quiet machine](../docs/performance.md), fails it on the workstation in the same way, so we think that it was the host. **That is not proved.** No whole `rush` of the newer
+bef39fc, which [passes `rush` on a quiet machine](version-1-performance.md), fails it on the workstation in the same way, so we think that it was the host. **That is not proved.** No whole `rush` of the newer
 product passed in this check, and in both pairs of rushes it used more processor time. It also ran first in both, and fresh memory is slow on these machines. `full-poll`'s six ballots fell in the
 1.5 s in which [gateways now send more batches](owed-receipts.md#a-ballot-that-waited), which may cost something when processors are short.
 
-Afterwards the host fell quiet, and an author [ran a91b8e1 there](../docs/performance.md#the-latest-build). `whale`, `rush-leader`, `rush-20` and `full-poll` passed. `rush` ran three times in turn with
+Afterwards the host fell quiet, and an author [ran a91b8e1 there](version-1-performance.md#the-latest-build). `whale`, `rush-leader`, `rush-20` and `full-poll` passed. `rush` ran three times in turn with
 bef39fc's: the two used about the same processor time, and each failed once.
 
 ## What held
@@ -100,7 +100,7 @@ bef39fc's: the two used about the same processor time, and each failed once.
 | every submission is answered, and none is both counted and refused | held in all |
 | ballots are kept | every audit was ok but seven, which said "unavailable" with more disks lost or withheld than is promised: in `combiners`, `loss`, `dishonest-members`, `storm`, a soak and, twice, `disks` |
 | a race of backups, dishonest nodes, repair | all nine small trials passed |
-| a long run levels off | [in all three soaks](../docs/lab.md#the-soak) |
+| a long run levels off | [in all three soaks](version-1-performance.md#the-soaks) |
 
 The README's speeds could not be checked on that host. A script that shares nothing with the lab's checker judged all 40 raw histories again, working out from the fault log who was live.
 It found broken promises in the same four runs, and in no other.

@@ -1,7 +1,7 @@
 # What distance and overload broke
 
 On one machine a batch takes 10 ms, and nothing waits for long enough to be asked twice. With 80 ms round trips and
-machines that can fill up, four things went wrong. [The figures](../docs/many-machines.md) are those after these changes.
+machines that can fill up, four things went wrong. [The figures](version-1-many-machines.md) are those after these changes.
 
 ## Hedged ballots made overload permanent
 

@@ -1,6 +1,6 @@
 # What the soak's heaps held
 
-**The problem.** [The soak](../docs/lab.md#the-soak) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
+**The problem.** [The soak](version-1-performance.md#the-soaks) had failed once on the operators' live heap and once on the replicas', and nobody could say why a
 replica held 140 MB beyond its caches at the toy profile, or a gateway 93 MB. **Replicas and gateways are now explained, and hold less. Four soaks
 [since](last-check.md#the-third-check-at-bef39fc) all levelled off, but two of them lost ballots that were owed a receipt.**
 
