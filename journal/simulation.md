@@ -16,7 +16,7 @@ Every figure here was measured in it, unless it says otherwise.
 | Size | up to 24 voters, and a close at 6 s | 10,000 events and about 19 ms of one core. The faults that it found needed two or three things at once, and no crowd |
 | Showing that it can fail | `go test -overlay` on the source | the product has no switches |
 
-The second row is the price. Two of the faults below were in real drivers, and showed only because the copies were faithful. Each got a test on the real code as well.
+The second row is the price. Three of the faults below were in real drivers, and showed only because the copies were faithful. Each got a test on the real code as well.
 
 ## What it found
 
@@ -30,6 +30,8 @@ The lines, holds, seats and policy never gave a wrong tally, a fork or a second 
 | A poll failed with all its members live | 1 in 40,000 | after a split they thought only the liar fit, so each try "elsewhere" went back to it while the pause doubled. A retry now insists on its replica |
 | In line, and then `TooLate` from the same process | 4 in 40,000 | the voter sent again just as the answer left. The lane now keeps a bit for each serial that was in line |
 | A poll with too few ballots failed late | 1 in 12,000 harsher schedules | starved replicas waited 6 s for a dead gateway, which is all that the promise allows. Now 4.5 s |
+| A member never learnt that its poll had ended; a key was not made in time | 3 in 200,000 | my first "insist" kept an order that health reshuffled, and a seat's tries could rise by three among three replicas. Now they rise by one, round a fixed ring |
+| A quorum came back, and had no leader for 2.1 s | 1 in 200,000 | a paused leader woke to its successor's old heartbeats and refused one campaign, and the next was spaced by the whole outage. That spacing now starts afresh: the worst receipt went from 1.88 to 1.10 s |
 
 **My first cure for the lone replica was wrong.** Members were to be its witnesses, with the probes that they send around a close. Those stop after 3 s, so a replica that
 came back later heard nobody, and an empty poll hung for 20 s. It took faults four times as long as the usual ones to show that. Now the replica ends its watches when it needs a caller,
@@ -37,7 +39,15 @@ and the members need know nothing of it. The other way out, to hold such a poll 
 
 Three times it was the checker that asked the impossible: see [changed-tests](changed-tests.md#changes-to-the-checker-after-the-simulation-failed-by-it).
 
-The first 142,875 seeds then passed, before the last two cures, which came of harsher schedules: 400 voters, faults four times as long, or twice as many. With those cures, all 12,000 of them pass.
+Seeds 1 to 200,000 were run three times, each on the code of its moment. A change to a core or a driver changes how a seed plays out, so each cure has a test of its own.
+
+| Run | Failed | |
+|---|--:|---|
+| the first, stopped at 142,875 | 0 | 12,000 harsher schedules, run beside it, had failed twice: 400 voters, faults four times as long, or twice as many. Once cured, those all passed |
+| the second | 4 | the last two rows above |
+| the third, with the cures of 48c7c0f and fe4b408 | **0** | 250,035 polls, of which 217,493 were complete and 24,557 cut short. 2,353,315 receipts. 156,402 valid ballots were lost, none of them owed. 63 core-minutes |
+
+The faults that the second run found were there in the first, which missed them. So a clean run bounds a fault's rate, and no more.
 
 ## Can it fail?
 
