@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"cmd", "examples", "deploy", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
-	{"audit"},
+	{"audit", "polls"},
 	{"client"},
 	{"internal/node"},
 	{"web"},

@@ -16,7 +16,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -91,7 +90,7 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *
 	for n, v := range voters {
 		group, _ := v.GroupIn(spec.GetGroups())
 		pass := c.DerivePass(i.registrar, id, first+uint32(n), v.Weight, group)
-		link, second := plan.Links(i.sites, pass)
+		link, second := client.Links(i.sites, pass)
 		rows.Write([]string{fmt.Sprint(pass.Serial), cell(v.Name), fmt.Sprint(v.Weight), pass.Text(), link, second, cell(v.Email), cell(v.Group)}[:len(header)])
 		report(n+1, len(voters))
 	}

@@ -77,7 +77,7 @@ func (d *demo) serveConsole(ctx context.Context) error {
 	defer page.Close()
 	go page.Serve(listener)
 
-	offer := &console.Demo{Mailbox: "http://" + listener.Addr().String(), Draft: demoDraft, Roll: sampleRoll()}
+	offer := &console.Demo{Mailbox: "http://" + listener.Addr().String() + "/?to=" + newcomer, Draft: demoDraft, Roll: sampleRoll()}
 	rollPath := filepath.Join(d.network.Dir, "members.csv")
 	if err := os.WriteFile(rollPath, offer.Roll, 0o644); err != nil {
 		return err
@@ -90,8 +90,8 @@ func (d *demo) serveConsole(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(d.out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  The console    %s\n  A sample roll  %s\n  The mailbox    %s/?to=%s\n",
-			app.URL(), rollPath, offer.Mailbox, newcomer)
+		fmt.Fprintf(d.out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  The console    %s\n  A sample roll  %s\n  The mailbox    %s\n",
+			app.URL(), rollPath, offer.Mailbox)
 		return app.Serve(ctx)
 	})
 }
@@ -119,7 +119,7 @@ func (d *demo) voteAsMembers(ctx context.Context, links <-chan string) {
 	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
 	var poll *client.Poll
 	vote := func(link string) error {
-		_, text, _ := strings.Cut(link, plan.VotePath)
+		_, text, _ := strings.Cut(link, client.VotePath)
 		pass, err := client.ParsePass(text)
 		if err == nil && (poll == nil || poll.Job.GetId() != pass.Job) {
 			poll, err = d.client.Open(ctx, pass.Job)

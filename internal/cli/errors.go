@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 )
 
 const (
@@ -96,6 +98,9 @@ type verdict struct {
 func judge(err error) verdict {
 	v := verdict{Error: plain(err.Error()), Code: exitError}
 	reason := api.ReasonOf(err)
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+		v.Error = plain(strings.Replace(err.Error(), refusal.GetMessage(), organiser.InOurWords(refusal.GetMessage()), 1))
+	}
 	failed, pollFailed := errors.AsType[*client.FailedError](err)
 	switch {
 	case errors.Is(err, context.Canceled):

@@ -12,7 +12,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
@@ -56,7 +55,7 @@ func (d *demo) invite(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	link := plan.Link(d.gateways[0], pass(0))
+	link := client.Link(d.gateways[0], pass(0))
 	code, err := qrcode.New(link, qrcode.Low)
 	if err != nil {
 		return err

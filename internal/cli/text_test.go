@@ -32,6 +32,13 @@ func TestStrangersTextCannotCommandTheTerminal(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreInTheUsersWords(t *testing.T) {
+	got := judge(api.Refuse(api.Reason_REASON_INVALID_JOB, `bfv: the serials of job 7, "A job for Ann", end at 4`)).Error
+	if !strings.HasSuffix(got, `the voter numbers of poll 7, "A job for Ann", end at 4`) || strings.Contains(got, "bfv") {
+		t.Error(got)
+	}
+}
+
 func TestSignsOfShutOutVotersStandBesideTheMargin(t *testing.T) {
 	job := &api.Job{Requested: &api.Requested{Spec: &api.JobSpec{Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b"}, Min: 1, Max: 1}}}}}
 	for left, want := range map[uint64]bool{0: false, 12: true} {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
@@ -83,7 +82,7 @@ func (b *booth) readPass(text string) (err error) {
 		text, _ = bufio.NewReader(b.in).ReadString('\n')
 	}
 	text = strings.TrimSpace(text)
-	if gateway, credential, isLink := strings.Cut(text, plan.VotePath); isLink {
+	if gateway, credential, isLink := strings.Cut(text, client.VotePath); isLink {
 		gateway = gateway[strings.LastIndex(gateway, ",")+1:] // of a whole line of the credentials file
 		text, _, _ = strings.Cut(credential, ",")
 		if len(b.gateways) == 0 {

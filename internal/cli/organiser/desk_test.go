@@ -22,7 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-const funds = 100_000
+const funds, perMinute = 100_000, 1200
 
 func TestDesk(t *testing.T) {
 	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
@@ -32,6 +32,7 @@ func TestDesk(t *testing.T) {
 		"a restored draft finds its poll":              restoredDraft,
 		"a lost reply to a revocation is finished":     lostRevocation,
 		"a restored desk gives nobody two links":       restoredVoters,
+		"an unreachable network loses no work":         cutOff,
 		"a failing mail server loses nobody":           failingMail,
 		"many refusals pause the mail":                 dailyLimit,
 		"what fell due while shut is done":             dueWhileShut,
@@ -44,18 +45,21 @@ func TestDesk(t *testing.T) {
 	}
 }
 
-// An office is a desk with money, a draft for 30 voters, and a wire that can lose the replies to writes.
+// An office is a desk with money, a draft for 30 voters, and a wire that can be cut, or lose the replies to writes.
 type office struct {
 	*testing.T
 	*Desk
-	id   string
-	deaf atomic.Bool
+	id        string
+	deaf, cut atomic.Bool
 	// lost is called for each reply that is lost.
 	lost context.CancelFunc
 	stop func()
 }
 
 func (o *office) RoundTrip(r *http.Request) (*http.Response, error) {
+	if o.cut.Load() {
+		return nil, errors.New("the wire is cut")
+	}
 	response, err := http.DefaultTransport.RoundTrip(r)
 	if err == nil && o.deaf.Load() && strings.HasSuffix(r.URL.Path, "/Submit") {
 		response.Body.Close()
@@ -188,7 +192,7 @@ func (o *office) link(voter uint32) string {
 }
 
 func (o *office) vote(link string) error {
-	_, text, _ := strings.Cut(link, plan.VotePath)
+	_, text, _ := strings.Cut(link, client.VotePath)
 	pass, err := client.ParsePass(text)
 	o.must(err)
 	poll, err := o.config.Client.Open(o.Context(), pass.Job)
@@ -204,7 +208,7 @@ func (o *office) mailbox(admit func(mailbox.Message) error) *mailbox.Mailbox {
 	box, err := mailbox.Start(admit)
 	o.must(err)
 	o.Cleanup(func() { box.Close() })
-	o.must(o.SetMail(Mail{Server: post.Server{Host: "127.0.0.1", Port: box.Port, From: "polls@example.org"}, PerMinute: 60_000}))
+	o.must(o.SetMail(Mail{Server: post.Server{Host: "127.0.0.1", Port: box.Port, From: "polls@example.org"}, PerMinute: perMinute}))
 	o.must(o.SendTest(o.Context(), o.id, "me@example.org"))
 	return box
 }

@@ -115,6 +115,15 @@ func restoredVoters(o *office) {
 	o.must(o.vote(o.link(6)))
 }
 
+func cutOff(o *office) {
+	o.cut.Store(true)
+	o.refused(o.Launch(o.Context(), o.id, funds), "cannot be reached")
+	o.must(o.SaveDraft(o.id, draft("2h")))
+	o.cut.Store(false)
+	o.open()
+	o.wantOnePoll()
+}
+
 func failingMail(o *office) {
 	o.open()
 	var seen atomic.Int32
@@ -154,10 +163,14 @@ func dailyLimit(o *office) {
 		o.Errorf("it paused at %v", s.Messages)
 	}
 	full.Store(false)
+	began := time.Now()
 	o.must(o.Invite(o.id))
 	o.await(func(s Status) bool { return s.Messages["sent"] == 30 })
 	if taken := len(box.Messages()); taken != 1+30 {
 		o.Errorf("%d messages were taken", taken)
+	}
+	if took := time.Since(began); took < 29*time.Minute/perMinute {
+		o.Errorf("30 messages took only %v", took)
 	}
 }
 

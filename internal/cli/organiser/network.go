@@ -67,7 +67,7 @@ func (d *Desk) Join(ctx context.Context, address, id string) error {
 		return err
 	}
 	if describe(g).ID != id {
-		return problemf("The network at %s is not the one that you were shown. Look it up again.", url)
+		return problemf("The network at %s has another fingerprint than the one that you were shown. Check the address.", url)
 	}
 	defer d.disconnect()
 	return d.transact(func(tx *sql.Tx) error {

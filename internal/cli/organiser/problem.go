@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -56,11 +57,27 @@ func Explain(err error) string {
 	case refusals[api.ReasonOf(err)] != "":
 		return refusals[api.ReasonOf(err)]
 	case isRefusal:
-		return sentence(strings.NewReplacer("bfv: ", "", "question: ", "", "job", "poll").Replace(refusal.GetMessage()))
+		return sentence(InOurWords(refusal.GetMessage()))
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return unreachable
 	}
 	return "Something failed on this computer. Check that its disk has room. The error was: " + err.Error()
+}
+
+var (
+	// apiWords also matches quoted text, which is the user's own and stays as it is.
+	apiWords = regexp.MustCompile(`"[^"]*"|\b(?:job|serial)s?\b|\b(?:bfv|ballot|question): `)
+	ourWords = strings.NewReplacer("job", "poll", "serial", "voter number", "bfv: ", "", "ballot: ", "", "question: ", "")
+)
+
+// InOurWords puts a refusal into the words that organisers and voters are given elsewhere.
+func InOurWords(refusal string) string {
+	return apiWords.ReplaceAllStringFunc(refusal, func(word string) string {
+		if word[0] == '"' {
+			return word
+		}
+		return ourWords.Replace(word)
+	})
 }
 
 func sentence(text string) string {

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/client"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
 )
 
@@ -100,7 +99,7 @@ func (p *Poll) sites() (urls []string) {
 
 func (i *issuer) links(v Voter) (link, second string) {
 	group, _ := v.GroupIn(i.job.Spec().GetGroups()) // that was checked when they were added
-	return plan.Links(i.sites, i.client.DerivePass(i.registrar, i.Number, v.Serial, v.Weight, group))
+	return client.Links(i.sites, i.client.DerivePass(i.registrar, i.Number, v.Serial, v.Weight, group))
 }
 
 // Link returns one voter's link, to hand over in some other way.

@@ -125,28 +125,35 @@ export async function copy(text, what) {
 
 const refreshMs = 1500;
 
-/** An element that is redrawn every so often and after each change, for as long as it is on the page. It must hold no field. */
+const firstDraws = [];
+
+/** Waits a moment for a new page's live elements, so that it does not jump as they fill. */
+export function settled() {
+  return Promise.race([Promise.all(firstDraws.splice(0)), new Promise((resolve) => setTimeout(resolve, refreshMs))]);
+}
+
+/** An element that is redrawn every so often and after each change, until the page is left. It must hold no field. */
 export function live(draw) {
   const element = h("div.stack");
-  let latest = 0;
+  let [asked, shown, pending] = [0, 0, 0];
   element.refresh = async () => {
-    const mine = ++latest;
-    try {
-      const contents = await draw();
-      if (mine === latest) patch(element, contents);
-    } catch (error) {
+    const mine = ++asked;
+    pending++;
+    const contents = await draw().catch((error) => {
       if (!(error instanceof Problem)) throw error;
-      if (mine === latest) patch(element, notice("warn", error.message));
-    }
+      return notice("warn", error.message);
+    });
+    pending--;
+    if (mine > shown) patch(element, contents);
+    shown = Math.max(shown, mine);
   };
-  (async () => {
-    addEventListener("changed", element.refresh);
-    do {
-      if (!document.hidden || latest === 0) await element.refresh();
-      await new Promise((resolve) => setTimeout(resolve, refreshMs));
-    } while (element.isConnected);
+  const timer = setInterval(() => !document.hidden && pending === 0 && element.refresh(), refreshMs);
+  addEventListener("changed", element.refresh);
+  addEventListener("hashchange", () => {
+    clearInterval(timer);
     removeEventListener("changed", element.refresh);
-  })();
+  }, { once: true });
+  firstDraws.push(element.refresh());
   return element;
 }
 

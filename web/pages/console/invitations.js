@@ -87,7 +87,7 @@ function reminders({ inviting, reminders, voters, voted, closes_ms }, mail, path
 function wordingDialog(wording, path) {
   const fields = (kind, name) => {
     const edit = editing(wording[kind], kind);
-    return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 8)];
+    return [edit.text("subject", `${name}: subject`), edit.prose("body", `${name}: text`, null, 6)];
   };
   dialog("The messages", form("save-wording", "Save", () => api("PUT", `${path}/wording`, wording).then(closeDialog),
     h("p.muted.small", "These are filled in for each voter: {name}, {link}, {second_link}, {title}, {organiser}, {contact} and {closes}."),

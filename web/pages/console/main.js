@@ -2,7 +2,7 @@
 
 import { fill, h, notice } from "../common/dom.js";
 import { get, logIn, Problem } from "./api.js";
-import { closeDialog, say } from "./controls.js";
+import { closeDialog, say, settled } from "./controls.js";
 import { pollsPage } from "./polls.js";
 import { pollPage } from "./poll.js";
 import { saved } from "./saving.js";
@@ -33,11 +33,14 @@ async function show() {
   closeDialog();
   say();
   const mine = ++latest;
+  main.ariaBusy = "true";
   const contents = await draw(...location.hash.split("/").slice(1)).catch((error) => {
     if (!(error instanceof Problem)) throw error;
     return h("div.lone.stack", h("h1", "The console"), notice("warn", error.message), h("p", h("a", { href: "#/" }, "Your polls")));
   });
+  await settled();
   if (mine !== latest) return;
+  main.ariaBusy = null;
   fill(main, contents);
   const title = main.querySelector("h1");
   document.title = `${title.textContent} · Quorumglass console`;

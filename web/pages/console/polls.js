@@ -29,7 +29,7 @@ function pollList({ polls }) {
       h("li", h("strong", "Write the poll"), ", and see it as a voter would."),
       h("li", h("strong", "Import your voters"), " from a spreadsheet, and launch."),
       h("li", h("strong", "Send each their link"), ", by email or letter. Remind those who have not voted."),
-      h("li", h("strong", "Share the result"), ". Only totals are ever opened, so not even you can see a vote."),
+      h("li", h("strong", "Share the result"), ". Votes stay encrypted: only their totals are opened."),
     ));
   }
   const turnout = ({ voted, voters }) => voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));

@@ -39,6 +39,6 @@ function archiveCard({ id, archive: { path, missing, until_ms, trouble } }) {
     h("p.small", "With it anyone can audit this poll, vote by encrypted vote.", until_ms && ` The network keeps those until ${date(until_ms)}.`),
     missing && h("p.small", "Some parts could not be had. The console asks for them again until then."),
     trouble && notice("warn", trouble),
-    path && [h("p.small", h("code", path)), h("div.actions", button("archive", "", "Save a copy", () => save(`${id}/archive`)))],
+    path && [h("details.small", h("summary", "Where it is"), h("code", path)), h("div.actions", button("archive", "", "Save a copy", () => save(`${id}/archive`)))],
   );
 }

@@ -75,6 +75,11 @@ export async function settingsPage({ network }) {
     await api("PUT", "mail", mail);
     return "The mail settings are saved.";
   };
+  const moved = { id: network.id };
+  const addAddress = async () => {
+    await api("POST", "join", moved);
+    return "The console now tries that address too.";
+  };
   return [
     heading("Settings", "Your account, your mail server and your backups."),
     h("div.columns",
@@ -83,7 +88,9 @@ export async function settingsPage({ network }) {
         card("Backup", null,
           h("p.small", "Make one after each launch. It holds your keys, voters and mail password, so whoever has it can vote for anybody. Keep it safe."),
           h("div.actions", button("backup", ".primary", "Save a backup", () => save("backup")), restoreButton())),
-        card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id)),
+        card("Network", null, facts(["Name", quoted(network.name)], ["Keeps ballots for", duration(network.retention_ms)]), h("pre", network.id),
+          h("details", h("summary", "Has it moved?"), h("div.stack",
+            form("add-address", "Add this address", addAddress, editing(moved, "moved").text("address", "Its new address", null, { required: true }))))),
       ),
     ),
   ];

@@ -33,8 +33,8 @@ const kinds = {
     h("div.fields", edit.number("max", "Points to share out"), edit.number("min", "Must spend at least")),
   ]],
   quadratic: ["Spend credits for or against", { max: 25 }, (edit) => [options(edit), edit.number("max", "Credits", "One vote costs 1, two cost 4, three cost 9.")]],
-  ranking: ["Rank: the winner beats each other (Schulze)", {}, ranking],
-  borda: ["Rank: points for each place (Borda)", {}, ranking],
+  ranking: ["Rank, head to head (Schulze)", {}, ranking],
+  borda: ["Rank, by points (Borda)", {}, ranking],
 };
 
 function questionCard(questions, i, changed, redraw) {

@@ -47,7 +47,7 @@ function pollView(job, view, draw) {
       h("h1", quoted(titleOf(job.id, job.requested.spec.title))),
       (organiser || contact) && h("p.muted", organiser && ["Organised by ", quoted(organiser)], organiser && contact && " · ", contact && quoted(contact)),
       description && h("p.description", { dir: "auto" }, description),
-      h("p.state", stagePill(job), h("span.muted", job.final ? date(job.final.timeMs) : deadlineOf(job))),
+      h("p.state", stagePill(job), h("span.muted", job.final ? date(job.final.timeMs) : deadlineOf(job)), h("a", { href: `/results/${Number(job.id)}` }, "A plain page to share")),
     ),
     h("section.card", h("h2.unseen", "Timeline"), timeline(job)),
     h("div.columns",

@@ -1,9 +1,7 @@
-package plan
+package client
 
 import (
 	"strings"
-
-	"github.com/quorumglass/quorumglass/client"
 )
 
 // VotePath leads to a gateway's voting page. The credential follows in the
@@ -11,14 +9,14 @@ import (
 const VotePath = "/vote#"
 
 // Link returns the link that opens a pass on a gateway's page.
-func Link(gateway string, pass client.Pass) string {
+func Link(gateway string, pass Pass) string {
 	return strings.TrimRight(gateway, "/") + VotePath + pass.Text()
 }
 
 // Links returns a pass's link, and a second for when that one's gateway is
 // down, unless there is no other. Voters take the gateways in turn, and each
 // gateway's voters take the others in turn.
-func Links(gateways []string, pass client.Pass) (link, second string) {
+func Links(gateways []string, pass Pass) (link, second string) {
 	n, serial := uint64(len(gateways)), uint64(pass.Serial)
 	first := (pass.Job + serial) % n
 	if n > 1 {

@@ -1,15 +1,13 @@
-package plan
+package client
 
 import (
 	"strings"
 	"testing"
-
-	"github.com/quorumglass/quorumglass/client"
 )
 
 // Every link once named the first gateway, and so that one's death shut everybody out.
 func TestLinksNameEveryGatewayAndHaveASecond(t *testing.T) {
-	var pass client.Pass
+	var pass Pass
 	pairs := map[[2]string]bool{}
 	for pass.Serial = 0; pass.Serial < 12; pass.Serial++ {
 		link, second := Links([]string{"a", "b", "c", "d"}, pass)
