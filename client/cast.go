@@ -32,7 +32,7 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	digest := ballot.Digest(data)
 	if !bytes.Equal(receipt.GetBallotDigest(), digest[:]) {
 		return nil, api.Refuse(api.Reason_REASON_ALREADY_VOTED,
-			"another ballot with serial %d was counted in poll %d", credential.Serial, credential.Job)
+			"another ballot with voter number %d was counted in poll %d", credential.Serial, credential.Job)
 	}
 	return receipt, nil
 }

@@ -26,8 +26,8 @@ func createCommand() *cobra.Command {
 	var cr creation
 	cmd := &cobra.Command{
 		Use:   "create [FILE]",
-		Short: "Request a poll, and write its voters' credentials",
-		Long: `Request a poll, paid from the account of --key, write its voters' credentials and
+		Short: "Request a poll, and write its voters' passes",
+		Long: `Request a poll, paid from the account of --key, write its voters' passes and
 links to a CSV file, and wait until it is open.
 
 Flags describe a poll of one question. A YAML file can hold several, under

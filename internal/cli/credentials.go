@@ -30,8 +30,8 @@ type issuer struct {
 }
 
 func (i *issuer) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&i.registrarPath, "registrar", "", "the key `file` that signs credentials (default that of --key)")
-	flags.StringVar(&i.path, "credentials", "", "the new CSV `file` for the credentials (default one named for the poll)")
+	flags.StringVar(&i.registrarPath, "registrar", "", "the key `file` that signs passes (default that of --key)")
+	flags.StringVar(&i.path, "credentials", "", "the new CSV `file` for the passes (default one named for the poll)")
 	flags.StringSliceVar(&i.sites, "link-to", nil, "the `URL` of a gateway whose page the links may open (default all of the poll's gateways)")
 }
 
@@ -116,7 +116,7 @@ func (v issuedView) writeText(w io.Writer) {
 	}
 	if v.Issued > 0 {
 		fmt.Fprintf(w, "Wrote %s for poll %d to %s. Whoever holds one can vote with it.\n",
-			count(v.Issued, "credential"), v.Poll, v.File)
+			count(v.Issued, "pass"), v.Poll, v.File)
 		fmt.Fprintf(w, "Keep %s, which has none of them: it takes that to replace a lost one.\n", v.Register)
 	}
 }

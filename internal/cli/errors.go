@@ -71,9 +71,9 @@ var refusalHints = map[api.Reason]string{
 	api.Reason_REASON_NETWORK_FULL:       "choose another closing time, or a longer --decrypt-window",
 	api.Reason_REASON_NOT_ALLOWED:        "check that --key names the right key",
 	api.Reason_REASON_TOO_EARLY:          `"quorumglass poll watch" follows a poll to its end`,
-	api.Reason_REASON_INELIGIBLE:         "check that the credential is whole and is for this network, or ask for a new one",
+	api.Reason_REASON_INELIGIBLE:         "check that the pass is whole and is for this network, or ask for a new one",
 	api.Reason_REASON_NOT_COUNTED:        "the ballot came in time, but part of the network was down; tell whoever runs the poll",
-	api.Reason_REASON_ALREADY_VOTED:      "only a credential's first ballot counts; if that was not yours, tell whoever runs the poll",
+	api.Reason_REASON_ALREADY_VOTED:      "only a pass's first ballot counts; if that was not yours, tell whoever runs the poll",
 }
 
 var failureHints = map[api.Failure]string{
@@ -83,7 +83,7 @@ var failureHints = map[api.Failure]string{
 	api.Failure_FAILURE_TOO_FEW_BALLOTS:       "it had fewer ballots than its minimum, so they were never decrypted",
 	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "too few members gave their shares in time; treat the sum as disclosed, and do not repeat the poll with nearly the same voters",
 	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: `its gateways could not reach enough of its committee to take ballots; "quorumglass poll show" names the members`,
-	api.Failure_FAILURE_CANCELLED:             "its requester cancelled it",
+	api.Failure_FAILURE_CANCELLED:             "its organiser cancelled it",
 	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "the ledger was down for one of its windows",
 }
 

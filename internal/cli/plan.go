@@ -52,7 +52,7 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m or 7d, or \"2030-05-01 18:00\" in this machine's zone")
 	p.rollSource.addFlags(flags)
 	flags.Var(&p.GivenSpare, "spare", "how many more voters may be added later (default a tenth of the roll)")
-	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the credentials, with their mean for each spare)")
+	flags.Uint64Var(&p.MaxWeight, "max-weight", 0, "the cap on all ballots' weight (default that of the passes, with their mean for each spare)")
 	flags.Uint32Var(&p.MinBallots, "min-ballots", 0, "with fewer ballots the poll fails and is never decrypted (default a twentieth of the roll, from 3 to 100)")
 	flags.Uint32Var(&p.GroupMinimum, "group-minimum", 0, "a group of the roll with fewer ballots gets no results of its own (default 20)")
 	flags.Uint32Var(&p.Committee, "committee", plan.DefaultCommittee, "how many members")

@@ -157,7 +157,7 @@ func (v pollView) writeText(w io.Writer) {
 			fmt.Fprintf(w, "Groups\t%s; each needs %d ballots for results of its own\n", strings.Join(v.Groups, ", "), v.GroupMinimum)
 		}
 		fmt.Fprintf(w, "Fee\t%s\n", v.describeFee())
-		fmt.Fprintf(w, "Requester\t%s\n", v.Requester)
+		fmt.Fprintf(w, "Paid by\t%s\n", v.Requester)
 	})
 	if v.Warning != "" {
 		fmt.Fprintf(w, "\nWarning: %s\n", v.Warning)

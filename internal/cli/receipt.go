@@ -66,7 +66,7 @@ func newReceiptView(g *client.Genesis, receipt *api.Receipt) (receiptView, error
 }
 
 func (v receiptView) writeText(w io.Writer) {
-	fmt.Fprintf(w, "The ballot with serial %d was counted in poll %d at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
+	fmt.Fprintf(w, "The ballot of voter %d was counted in poll %d at %s.\n", v.Serial, v.Poll, localTime(v.Counted))
 	writeAnswers(w, v.Answers)
 	fmt.Fprintf(w, "Its digest, %s, is in the signed log.\n", v.BallotDigest)
 	if v.File != "" {
@@ -83,8 +83,8 @@ a BALLOT file, also check that the receipt is for that very ballot.`,
 		Args: cobra.RangeArgs(1, 2),
 	}, checkReceipt)
 	get := networkCommand(&cobra.Command{
-		Use:               "get POLL SERIAL",
-		Short:             "Look up, check and save the receipt for a credential's serial",
+		Use:               "get POLL VOTER",
+		Short:             "Look up, check and save the receipt for a voter number",
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completePolls,
 	}, getReceipt)
@@ -123,7 +123,7 @@ func getReceipt(ctx context.Context, s *session, c *client.Client, args []string
 	}
 	serial, err := strconv.ParseUint(args[1], 10, 32)
 	if err != nil {
-		return usagef("%q is not a serial: want a whole number", args[1])
+		return usagef("%q is not a voter number: want a whole number", args[1])
 	}
 	receipt, err := c.Receipt(ctx, id, uint32(serial))
 	if err != nil {

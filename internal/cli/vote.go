@@ -33,11 +33,11 @@ type booth struct {
 func voteCommand() *cobra.Command {
 	var b booth
 	cmd := &cobra.Command{
-		Use:   "vote CREDENTIAL [ANSWER...]",
+		Use:   "vote PASS [ANSWER...]",
 		Short: "Encrypt a ballot, cast it, and keep its receipt",
 		Long: `Encrypt a ballot on this machine, cast it, and keep its receipt.
 
-CREDENTIAL is your credential or voting link, or "-" to read it from standard
+PASS is your pass or voting link, or "-" to read it from standard
 input, where other users of this machine cannot see it. Give one ANSWER for each
 question. With no answers, the questions are shown.
 
@@ -90,7 +90,7 @@ func (b *booth) readPass(text string) (err error) {
 		}
 	}
 	if b.pass, err = client.ParsePass(text); err != nil {
-		return withHint(usageError{err}, "copy the whole credential or link, and put quotes around a link")
+		return withHint(usageError{err}, "copy the whole pass or link, and put quotes around a link")
 	}
 	return nil
 }
@@ -152,7 +152,7 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 		return nil, nil, err
 	}
 	if credential, err := ballot.Peek(data); err != nil || credential != b.pass.Credential {
-		return nil, nil, withHint(fmt.Errorf("%s was made with another credential", path), "name another folder with --save-in")
+		return nil, nil, withHint(fmt.Errorf("%s was made with another pass", path), "name another folder with --save-in")
 	}
 	b.note("Sending %s again. It holds the answers that it was made with, not any given now.", path)
 	return data, nil, nil

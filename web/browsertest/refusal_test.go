@@ -162,7 +162,7 @@ func (w *world) failedPoll(t *testing.T) {
 	page.await(".state", "Voting")
 	must(t, w.client.Cancel(t.Context(), w.Treasury, poll.Job.Id))
 	page.await(".notice", "This poll failed: Cancelled")
-	page.await(".card", "1,000 refunded to the requester")
+	page.await(".card", "1,000 refunded to the organiser")
 	page.inspect("failed-poll")
 	w.phone(t).booth(w.pass(poll, 0)).await("main[data-screen=failed]", "cancelled it")
 }

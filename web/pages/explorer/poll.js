@@ -110,7 +110,7 @@ function turnoutCard(job) {
 
 function feeCard({ payment, requested }) {
   const paid = payment?.payouts ?? [];
-  const where = !payment ? "held until the poll ends" : paid.length > 0 ? `paid to ${count(paid.length, "member")}` : "refunded to the requester";
+  const where = !payment ? "held until the poll ends" : paid.length > 0 ? `paid to ${count(paid.length, "member")}` : "refunded to the organiser";
   return card("Fee", null,
     h("p", h("span.figure", number(requested.spec.fee)), h("span.muted", ` ${where}`)),
     paid.length > 0 && h("div.split", paid.map(({ amount }) => h("div", { "--part": amount }))),
@@ -121,7 +121,7 @@ function recordCard({ id, requested, drawn, keyed, closed, final }) {
   const short = (base64) => h("code", { title: hex(base64) }, `${hex(base64).slice(0, 16)}…`);
   return card("On the record", null,
     facts(
-      ["Requester", short(requested.requester)],
+      ["Paid by", short(requested.requester)],
       keyed && ["Key digest", short(keyed.keyDigest)],
       closed && ["Total's digest", short(closed.totalDigest)],
       final && !final.failure && ["Published by", final.publisher ? short(final.publisher) : "The ledger"],
