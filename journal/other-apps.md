@@ -13,4 +13,4 @@ decoded for nothing; the query now counts as a body in JSON does. Answers say `n
 generated client, and the receipts and archives that hold those messages. [docs/api.md](../docs/api.md#calls) says so, and shows the conversion. So "one text form" is true of all but the API's JSON.
 
 **The Go client** still returns `api`'s messages, and aliases of internal types. It is the audit's, the lab's and the console's library as well as a stranger's, and was in use by all of them on the day.
-The way out is to move it as it is to `internal/`, and put a thin `client` with plain structs in front of it.
+So the small API is a package in front of it, `polls`. It cannot yet quote, revoke, cancel or hand back a receipt; once it can, `client` can move to `internal/`.
