@@ -26,12 +26,15 @@ type recount struct {
 	progress progress
 	sum      *bfv.Ciphertext
 	summed   int // how many batches are in sum
-	numbers  map[uint32]bool
+	numbers  map[uint32]weighing
 	serials  map[uint32]uint32 // the batch that counted each
 	skips    []skip
 	turnout  *api.Turnout
 	signed   []uint32
 }
+
+// A weighing is what a batch's counted ballots weigh, and what its leaf says that all up to it do.
+type weighing struct{ own, soFar uint64 }
 
 // A batchCount is what was found in one batch.
 type batchCount struct {
@@ -54,7 +57,7 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 		examination: e,
 		check:       c,
 		progress:    progress{report: report, total: int(e.record.GetFinal().GetTurnout().GetBallots())},
-		numbers:     map[uint32]bool{},
+		numbers:     map[uint32]weighing{},
 		serials:     map[uint32]uint32{},
 		turnout:     new(api.Turnout),
 		signed:      make([]uint32, params.Members),
@@ -179,11 +182,11 @@ func (r *recount) add(count *batchCount) {
 		return
 	}
 	number, certificate := count.logged.GetNumber(), count.logged.GetCertificate()
-	if r.numbers[number] {
+	if _, twice := r.numbers[number]; twice {
 		r.check.find(BallotAdded, "batch %d appears twice", number)
 		return
 	}
-	r.numbers[number] = true
+	before := r.turnout.Weight
 	if counted := r.record.GetFinal().GetTurnout().GetBatches(); number >= counted {
 		r.check.find(BallotDropped, "the log acknowledges a batch %d, and the record counts only %d batches, from 0", number, counted)
 	}
@@ -196,6 +199,7 @@ func (r *recount) add(count *batchCount) {
 		records.Count(r.turnout, r.record.Spec(), entry, count.logged.GetTimeMs())
 	}
 	r.turnout.Batches++
+	r.numbers[number] = weighing{r.turnout.Weight - before, count.logged.GetTotalWeight()}
 	r.skips = append(r.skips, count.skips...)
 	for _, signature := range certificate.GetSignatures() {
 		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
@@ -238,6 +242,8 @@ func (r *recount) conclude() {
 	case !r.checkGroups():
 	case r.turnout.AfterClose != turnout.GetAfterClose():
 		c.find(BrokenRule, "%d ballots were counted after the close, and the record says %d", r.turnout.AfterClose, turnout.GetAfterClose())
+	case !r.weightsAddUp():
+		c.find(BrokenRule, "a batch misstates the weight so far")
 	case r.record.GetSealed() != nil && !equal(r.serialsHash(), r.record.Sealed.GetSerialsHash()):
 		c.find(WrongSeal, "the seal does not name the serials that were counted")
 	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
@@ -247,6 +253,17 @@ func (r *recount) conclude() {
 	}
 	r.checkSkips()
 	r.examination.signed = r.signed
+}
+
+func (r *recount) weightsAddUp() bool {
+	var soFar uint64
+	for _, number := range slices.Sorted(maps.Keys(r.numbers)) {
+		soFar += r.numbers[number].own
+		if r.numbers[number].soFar != soFar {
+			return false
+		}
+	}
+	return true
 }
 
 // soundBallots words the finding that all is well with a poll's ballots.

@@ -16,17 +16,17 @@ import (
 // byTheDocuments is signed into the log too. Each case is a sentence of the documents, as
 // the second verifier's author read it.
 var byTheDocuments = []tampering{
-	{"drawn too late", func(g *forgery) { g.job.Drawn.TimeMs = g.job.Spec().ClosesMs }, nil, false},
-	{"keyed too late", func(g *forgery) { g.job.Keyed.TimeMs = g.job.Spec().ClosesMs }, nil, false},
-	{"a share before the close", func(g *forgery) { g.job.Final.Shares[0].TimeMs = g.job.Spec().ClosesMs - 1 }, nil, false},
-	{"a share after its window", func(g *forgery) { g.job.Final.Shares[1].TimeMs = g.lastDeadline() }, nil, false},
-	{"the weight so far", func(g *forgery) { g.batches[1].TotalWeight++ }, nil, false},
+	{"drawn too late", func(g *forgery) { g.job.Drawn.TimeMs = g.job.Spec().ClosesMs }, faults(audit.BrokenRule), true},
+	{"keyed too late", func(g *forgery) { g.job.Keyed.TimeMs = g.job.Spec().ClosesMs }, faults(audit.BrokenRule), true},
+	{"a share before the close", func(g *forgery) { g.job.Final.Shares[0].TimeMs = g.job.Spec().ClosesMs - 1 }, faults(audit.BrokenRule), true},
+	{"a share after its window", func(g *forgery) { g.job.Final.Shares[1].TimeMs = g.lastDeadline() }, faults(audit.BrokenRule), true},
+	{"the weight so far", func(g *forgery) { g.batches[1].TotalWeight++ }, faults(audit.BrokenRule), false},
 	{"the weight in all", func(g *forgery) { g.job.Closed.Turnout.Weight++; g.job.Final.Turnout.Weight++ }, faults(audit.BallotAltered), false},
 	{"the request's time", func(g *forgery) { g.job.Requested.TimeMs-- }, faults(audit.WrongCommittee), true},
 	{"the total's short half", func(g *forgery) { g.job.Closed.TotalC0[0] ^= 1 }, faults(audit.WrongTotal), true},
 	{"a group withheld", func(g *forgery) { g.job.Closed.Withheld = []uint32{0} }, faults(audit.BrokenRule, audit.WrongShare, audit.WrongResult), true},
 	{"one dealing twice", func(g *forgery) { g.job.Keyed.Dealings[1] = g.job.Keyed.Dealings[0] }, faults(audit.Unsigned, audit.WrongDealing, audit.WrongFee), true},
-	{"a complete poll that blames a member", func(g *forgery) { g.job.Final.Absent = []uint32{1} }, nil, false},
+	{"a complete poll that blames a member", func(g *forgery) { g.job.Final.Absent = []uint32{1} }, faults(audit.BrokenRule), true},
 	{"a certificate with a signature too few", func(g *forgery) {
 		certificate := g.batches[1].Certificate
 		certificate.Signatures = certificate.Signatures[:1]
@@ -41,7 +41,7 @@ var byTheDocuments = []tampering{
 	}, faults(audit.InvalidBallot), false},
 
 	{"decryption timeout", func(g *forgery) { g.fail(api.Failure_FAILURE_DECRYPTION_TIMEOUT, 1, 2) }, nil, false},
-	{"decryption timeout with enough members", func(g *forgery) { g.fail(api.Failure_FAILURE_DECRYPTION_TIMEOUT, 1) }, nil, false},
+	{"decryption timeout with enough members", func(g *forgery) { g.fail(api.Failure_FAILURE_DECRYPTION_TIMEOUT, 1) }, faults(audit.BrokenRule), true},
 	{"key timeout with a key", func(g *forgery) { g.fail(api.Failure_FAILURE_KEYGEN_TIMEOUT, 1, 2) }, faults(audit.NotInLog), true},
 	{"too few ballots with enough", func(g *forgery) {
 		g.fail(api.Failure_FAILURE_TOO_FEW_BALLOTS)
@@ -66,18 +66,8 @@ var byTheDocuments = []tampering{
 	}, faults(audit.WrongSeal), true},
 }
 
-// brokenRules are the cases in which the second verifier finds a broken rule, and this package
-// does not. docs/archives.md lists them: change both when this package learns one.
-var brokenRules = []string{
-	"drawn too late",
-	"keyed too late",
-	"a share before the close",
-	"a share after its window",
-	"the weight so far",
-	"a complete poll that blames a member",
-	"decryption timeout with enough members",
-	"key timeout with a key",
-}
+// namedOtherwise is the one case that both refuse, and that the second verifier calls a broken rule instead.
+const namedOtherwise = "key timeout with a key"
 
 func (g *forgery) lastDeadline() int64 { return g.job.Spec().ClosesMs + g.job.Spec().DecryptWindowMs }
 

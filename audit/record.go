@@ -147,6 +147,8 @@ func (e *examination) checkRules(c *check) {
 				turnout.GetBallots(), turnout.GetWeight(), spec.GetMinBallots(), spec.GetMinWeight())
 		}
 	}
+	e.checkTimes(c)
+	e.checkAbsent(c)
 	shortfall, unreached := seal.Shortfall(spec, e.record.GetSealed().GetHolds(), final.GetBatchesSigned())
 	switch failure := final.GetFailure(); {
 	case failure.LackedBallots() && !records.TooFew(turnout, spec):
@@ -163,6 +165,34 @@ func (e *examination) checkRules(c *check) {
 		c.show("the poll closed on time, with enough ballots and within its cap")
 	default:
 		c.show("the poll failed as %s, which its record allows", failure.Name())
+	}
+}
+
+// checkTimes checks that nothing was taken after its deadline, nor a share before there was a total.
+func (e *examination) checkTimes(c *check) {
+	if drawn := e.record.GetDrawn(); drawn != nil && drawn.TimeMs >= e.deadline(api.Failure_FAILURE_RANDOMNESS_TIMEOUT) {
+		c.find(BrokenRule, "the committee was drawn after its deadline")
+	}
+	if keyed := e.record.GetKeyed(); keyed != nil && keyed.TimeMs >= e.deadline(api.Failure_FAILURE_KEYGEN_TIMEOUT) {
+		c.find(BrokenRule, "the key was made after its deadline")
+	}
+	for _, share := range e.record.GetFinal().GetShares() {
+		if share.GetTimeMs() < e.record.GetClosed().GetTimeMs() || share.GetTimeMs() >= e.deadline(api.Failure_FAILURE_DECRYPTION_TIMEOUT) {
+			c.find(BrokenRule, "member %d's share was taken outside the time for decrypting", share.GetMember())
+		}
+	}
+}
+
+// checkAbsent checks that a timeout names enough members to have caused it, and a complete poll none.
+func (e *examination) checkAbsent(c *check) {
+	spec, final := e.record.Spec(), e.record.GetFinal()
+	timedOut := final.GetFailure() == api.Failure_FAILURE_KEYGEN_TIMEOUT || final.GetFailure() == api.Failure_FAILURE_DECRYPTION_TIMEOUT
+	absent := len(slices.Compact(slices.Sorted(slices.Values(final.GetAbsent()))))
+	switch {
+	case e.complete() && absent > 0:
+		c.find(BrokenRule, "the poll is complete, and yet blames members %v", final.GetAbsent())
+	case timedOut && absent <= int(spec.GetCommittee())-int(spec.GetThreshold()):
+		c.find(BrokenRule, "the poll timed out with only members %v absent, which left a threshold", final.GetAbsent())
 	}
 }
 

@@ -80,7 +80,7 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 	for i, ours := range d.opinions {
 		second := theirs[i]
 		name := strings.ReplaceAll(path.Base(d.tests[i]), "_", " ")
-		if slices.Contains(brokenRules, name) {
+		if name == namedOtherwise && ours.Verdict == "faulty" {
 			ours = opinion{Verdict: "faulty", Faults: []string{string(audit.BrokenRule)}}
 		}
 		agreed := ours.Verdict == second.Verdict && ours.Established == second.Established && slices.Equal(ours.Faults, second.Faults)

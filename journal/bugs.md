@@ -149,3 +149,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - cli: a replaced pass reused its voter number, so a misdirected link could still vote first. It is now [revoked](console.md). Tests: `rolls.txtar`, `TestDesk`, `TestConsole`.
 - operator: a seat's tries could go up by three, and so always land on the same liar of three replicas; it never learnt that its poll had ended. Found by the simulation. Test: `seat.TestEveryReplicaGetsItsTurn`.
 - replica: campaigns that failed during an outage spaced out those after it, so a quorum restored by a paused leader could lack a leader for over 2 s. Found by the simulation. Test: `sim.TestLimitsWhenAPausedLeaderRestoresTheQuorum`.
+- audit: it passed a draw, key or share outside its time, a false running weight, and a wrong list of the absent. [The second verifier](second-verifier.md) found all seven. Test: `TestAudit`.

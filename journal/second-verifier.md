@@ -64,9 +64,9 @@ Still open: what makes a poll `unserved` in the command's `shut_out`. sealing.md
 
 ## What it found in the Go
 
-I wrote 27 more forgeries, one for each rule that I had taken from the documents and that no test tried. **Go's audit passes seven**: a draw, key or share outside its time (four), a
+I wrote 27 more forgeries, one for each rule that I had taken from the documents and that no test tried. **Go's audit passed seven**: a draw, key or share outside its time (four), a
 batch's false `total_weight`, a complete poll that names an absent member, and a `DecryptionTimeout` that names too few to have caused it. Each takes Q replicas, and none
-changes a count. I could not mend them without reading the Go, and would not weaken the JavaScript to match. They are `brokenRules` in audit/documents_test.go, and listed in archives.md.
+changes a count. I could not mend them without reading the Go, and would not weaken the JavaScript to match. Somebody else has since added those checks to the Go, and the two now refuse the same archives.
 
 ## Choices
 
