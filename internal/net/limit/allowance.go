@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log/slog"
+	"math/bits"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -19,7 +21,7 @@ const (
 	// PerRequest is what any request costs, in memory and of a rate: its goroutine, its buffers and its work.
 	PerRequest = 16 << 10
 	// Bulky is the deposit of a request whose reply may be megabytes.
-	Bulky = 1 << 20
+	Bulky = 256 << 10
 
 	// transferTime is how long a body or a reply may take. It suits a phone on a poor connection.
 	transferTime = time.Minute
@@ -55,6 +57,8 @@ type Route struct {
 	Memory int
 	// Deposit is spent of the rate until the size of the reply is known.
 	Deposit int
+	// Urgent requests wait for no turn.
+	Urgent bool
 	// Serve is given the whole body, and may keep it.
 	Serve func(w http.ResponseWriter, r *http.Request, body []byte)
 }
@@ -71,9 +75,16 @@ func (a *Allowance) Serve(w http.ResponseWriter, r *http.Request, caller Caller,
 		panic(http.ErrAbortHandler) // half a reply must not pass for a whole one
 	}
 	if api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
-		a.refused.Add(1)
+		a.note(err)
 	}
 	Refuse(w, r, caller, err)
+}
+
+// note logs ever fewer of the refusals, so that a flood cannot fill the log.
+func (a *Allowance) note(refusal error) {
+	if count := a.refused.Add(1); bits.OnesCount64(count) == 1 {
+		slog.Warn("a caller has reached a limit", "told", refusal, "so_far", count)
+	}
 }
 
 // refusing is shared by all of a process's servers, since it only has to be small.

@@ -1,13 +1,17 @@
 package gateway_test
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"regexp"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 )
 
 // A carrier's phones share an address, and with it an allowance.
@@ -41,5 +45,47 @@ func TestPagesCostNoAllowance(t *testing.T) {
 		if status, _ := get("/cast"); (status == http.StatusTooManyRequests) != limited {
 			t.Errorf("call %d got status %d", i+1, status)
 		}
+	}
+}
+
+func TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1), Flags: func(node *devnet.Node) []string {
+		if node.Kind != devnet.Gateway {
+			return nil
+		}
+		return []string{"--client-header", "X-Forwarded-For"}
+	}})
+	var polls atomic.Uint64
+	cast := func(from string) (status int) {
+		pass := ballot.Credential{Terms: ballot.Terms{Job: polls.Add(1), Weight: 1}}
+		request, _ := http.NewRequest(http.MethodPost, network.GatewayURLs()[0]+"/cast", bytes.NewReader(pass.Bytes()))
+		request.Header.Set("X-Forwarded-For", from)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Error(err)
+			return http.StatusTooManyRequests
+		}
+		defer response.Body.Close()
+		io.Copy(io.Discard, response.Body)
+		if response.Header.Get("Strict-Transport-Security") == "" {
+			t.Error("there is no HSTS")
+		}
+		return response.StatusCode
+	}
+	var flood sync.WaitGroup
+	var refused atomic.Bool
+	for range 32 {
+		flood.Go(func() {
+			for !refused.Load() && polls.Load() < 20_000 {
+				if cast("192.0.2.1") == http.StatusTooManyRequests {
+					refused.Store(true)
+				}
+			}
+		})
+	}
+	flood.Wait()
+	if status := cast("192.0.2.2"); !refused.Load() || status != http.StatusNotFound {
+		t.Errorf("the flood was refused: %v; then another address got status %d", refused.Load(), status)
 	}
 }

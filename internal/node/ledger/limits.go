@@ -149,6 +149,8 @@ func (n *node) handler() http.Handler {
 			route = limit.Route{MaxBody: maxQuestion, Serve: limit.Bodiless(peers)} // which refuses it
 		case role != stranger && n.isSignOfLife(r):
 			allowance = n.limits.signsOfLife
+		case r.URL.Path == apiconnect.LedgerServiceGetStatusProcedure:
+			route.Urgent = n.isSignOfLife(r)
 		}
 		if err := n.refuseBulk(r); err != nil {
 			limit.Refuse(w, r, caller, err)

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"context"
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+)
+
+func (c *cluster) dialledBy(dialer transport.Dialer) apiconnect.LedgerServiceClient {
+	first := c.genesis.Replicas[0]
+	client := dialer.Client(ed25519.PublicKey(first.Key))
+	return apiconnect.NewLedgerServiceClient(client, "https://"+first.Address, rpc.ClientOptions())
+}
+
+func TestAStrangerAtAnOperatorsAddressTakesNothingFromIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	member := c.register(1)[0]
+	stranger, operator := c.dialledBy(transport.Dialer{}), c.dialledBy(transport.Dialer{Identity: member.key})
+
+	// Watches last, so these fill the strangers' memory and keep it full.
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	greedy := &api.WatchJobsRequest{Ids: make([]uint64, maxWatchedIDs)}
+	refusal := func(client apiconnect.LedgerServiceClient) error {
+		stream, err := client.WatchJobs(ctx, greedy)
+		if err == nil && !stream.Receive() {
+			err = rpc.Refusal(stream.Err())
+		}
+		return err
+	}
+	eventually(t, "the stranger is refused", func() bool { return api.ReasonOf(refusal(stranger)) == api.Reason_REASON_OVERLOADED })
+	eventually(t, "the operator is served", func() bool { return refusal(operator) == nil })
+	if err := refusal(stranger); api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
+		t.Errorf("the strangers' allowance was not full: %v", err)
+	}
+}
+
+func TestARelayedCallHasNoAuthority(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	_, key, _ := ed25519.GenerateKey(nil)
+	for relay, want := range map[bool]api.Reason{false: api.Reason_REASON_UNSPECIFIED, true: api.Reason_REASON_NOT_ALLOWED} {
+		_, err := c.dialledBy(transport.Dialer{Identity: key, Relay: relay}).KeepHolds(c.ctx, new(api.KeepHoldsRequest))
+		if api.ReasonOf(err) != want {
+			t.Errorf("with relay %v: %v", relay, err)
+		}
+	}
+}
