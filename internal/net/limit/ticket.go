@@ -18,8 +18,9 @@ type ticket struct {
 	cancel     context.CancelFunc
 
 	// Only the handler's goroutine uses these.
-	status  int // held back until the reply is known to fit
-	flushed bool
+	status   int // held back until the reply is known to fit
+	flushed  bool
+	deadline time.Time
 
 	mu sync.Mutex
 	// refusal is why the request was ended, if it was.
@@ -167,11 +168,16 @@ func (t *ticket) close() {
 func (t *ticket) beginReply() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.refusal == nil && (!t.replying || t.flushed) {
-		t.replying, t.flushed = true, false
-		t.controller.SetWriteDeadline(time.Now().Add(transferTime))
+	if t.refusal != nil {
+		return t.refusal
 	}
-	return t.refusal
+	t.replying, t.flushed = true, false
+	// Moving a deadline wakes the connection's goroutine, so one that is fresh stays.
+	if time.Until(t.deadline) < transferTime*9/10 {
+		t.deadline = time.Now().Add(transferTime)
+		t.controller.SetWriteDeadline(t.deadline)
+	}
+	return nil
 }
 
 // begin sends the status, if it has not been sent.
