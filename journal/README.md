@@ -66,6 +66,7 @@ before this repository and is not in it.
 | [first-rush](first-rush.md) | the first rush collapsed; the baseline |
 | [pacing-draws](pacing-draws.md) | holding draws back in a rush |
 | [overload](overload.md) | why a starved network never recovered, and how it does now |
+| [limits](limits.md) | an owner and a bound for everything that a stranger can use up |
 | [the-close](the-close.md) | from the close to a verified tally |
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |

@@ -150,3 +150,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - operator: a seat's tries could go up by three, and so always land on the same liar of three replicas; it never learnt that its poll had ended. Found by the simulation. Test: `seat.TestEveryReplicaGetsItsTurn`.
 - replica: campaigns that failed during an outage spaced out those after it, so a quorum restored by a paused leader could lack a leader for over 2 s. Found by the simulation. Test: `sim.TestLimitsWhenAPausedLeaderRestoresTheQuorum`.
 - audit: it passed a draw, key or share outside its time, a false running weight, and a wrong list of the absent. [The second verifier](second-verifier.md) found all seven. Test: `TestAudit`.
+- ledger, gateway: [unread replies](limits.md) held a replica's whole budget, or any amount of a gateway's memory, for good. Tests: `limit.TestUnreadRepliesAreBoundedAndLeaveRoom`, `ledger.TestAStrangerAtAnOperatorsAddressTakesNothingFromIt`, and the siege.
+- rpc: a list of empty entries took some sixty times its length to decode. Test: `wire.TestEmptyEntriesAreRefusedBeforeTheyTakeMemory`.
+- ledger: idle connections used up the descriptors that the disk needed. Tests: `limit.TestIdleConnectionsGiveWay`, `limit.TestDescriptorsAreKeptBack`.
+- gateway: ballots for polls that do not exist could fill its room for looking polls up, and it sent no HSTS. Test: `TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare`.
+- limit: requests on a connection that read nothing outlived their eviction. Test: `TestAConnectionThatReadsNothingCannotPileUpRequests`.

@@ -346,3 +346,16 @@ The two demands cannot both be met inside one file, so a later format must take 
 
 `rolls.txtar` wanted a replaced pass to have the old voter number. Replacing now revokes that number, so the script wants a new one with the same weight and group,
 and adds that the old pass is refused, and that one which has voted is not replaced. Later numbers in the script moved up by one.
+
+## One controller of load
+
+The tests of the door, the gate, the line, the lobby and the gateway's limiter went with [their code](limits.md). These are in package `limit`.
+
+| Was | Is | The difference |
+|---|---|---|
+| `TestStalledCallersLeaveRoom` | `TestStalledBodiesLeaveRoom` | over real HTTP/1.1 and HTTP/2, with 80 stalls from each address where there were 400, in a fifth of the room; it adds that all end by their deadlines |
+| `TestBurstBeyondTheBudgetTakesTurns` | `TestABurstFarBeyondTheBudgetDrains` | **weaker**: none could be refused, since bodies waited by their declared length. Now some are, and the burst must drain in twice the least number of rounds |
+| the door's six | `TestAllowancesTakeTurnsAndSoDoTheirCallers`, `TestAQueueSeesTheProcessesOwnCrowd`, `TestARequestThatWaitsAtAStoppingServerIsToldUnavailable` | a turn is one request, not 256. The queue's bound is its callers' memory. |
+| `members.TestAFloodEvictsItself` | `TestAFloodOfConnectionsEvictsItself` | none |
+| `gateway.TestLimiter` | `TestWhoIsOneCaller`, the two of rates, `gateway.TestOnlyTheProxysEntryNamesAClient` | loopback is no longer free |
+| `rpc.TestGivenRequestsArriveWhole` | the same | its flood is 5,000 nested entries, which used to pass, and not 1,025 empty hashes, which are now charged for and refused by the handler |

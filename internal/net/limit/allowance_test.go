@@ -3,6 +3,7 @@ package limit
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
@@ -54,7 +55,7 @@ func newSite(t *testing.T, memory int) *site {
 		size, _ := strconv.Atoi(r.URL.RawQuery)
 		w.Write(make([]byte, size))
 	}}
-	server := &http.Server{Protocols: protocols(true, true), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	server := &http.Server{ConnContext: WithConn, Protocols: protocols(true, true), Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.serving.Add(1)
 		defer s.serving.Add(-1)
 		s.Serve(w, r, Remote(r.RemoteAddr), route)
@@ -245,6 +246,47 @@ func FuzzReadAll(f *testing.F) {
 		fits := len(want) <= most && declared <= int64(len(body))
 		if (err == nil) != fits || (fits && !bytes.Equal(got, want)) || charged < cap(got) || (!believe && charged > max(2*len(body), 1<<10)) {
 			t.Errorf("got %d of %d bytes for a charge of %d (%v)", len(got), len(body), charged, err)
+		}
+	})
+}
+
+// On such a connection not even the end of a stream can be written, so evicting a request does not end it.
+func TestAConnectionThatReadsNothingCannotPileUpRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connections, each, room = 20, 200, 10
+		s := newSite(t, room*PerRequest)
+		for from := range connections {
+			frames := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
+			for stream := range uint32(each) {
+				frames = binary.BigEndian.AppendUint32(append(frames, 0, 0, 3, 1, 5), 2*stream+1)
+				frames = append(frames, 0x82, 0x86, 0x84) // GET http /
+			}
+			near, far := net.Pipe()
+			defer near.Close()
+			s.conns <- connFrom{far, from}
+			near.Write(frames)
+		}
+		synctest.Wait()
+		piled := s.serving.Load()
+		time.Sleep(2 * stale)
+		if left := s.serving.Load(); piled <= room+maxRefusing || left > room+maxRefusing {
+			t.Errorf("%d requests piled up, and %d are left", piled, left)
+		}
+	})
+}
+
+func TestARequestThatWaitsAtAStoppingServerIsToldUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := &Allowance{Memory: NewBudget(1<<20, 1<<20), Queue: &Queue{room: func() int { return 0 }}}
+		ctx, stop := context.WithCancel(t.Context())
+		w := httptest.NewRecorder()
+		go a.Serve(w, httptest.NewRequestWithContext(ctx, "POST", "/", nil), at(1), Route{})
+		synctest.Wait()
+		stop()
+		time.Sleep(2 * lookEvery)
+		synctest.Wait()
+		if w.Code != http.StatusServiceUnavailable || a.Memory.Used() != 0 {
+			t.Errorf("got status %d, and %d bytes are held", w.Code, a.Memory.Used())
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 type ticket struct {
 	http.ResponseWriter
 	controller *http.ResponseController
+	conn       *Conn
 	allowance  *Allowance
 	caller     Caller
 	hold       *Hold
@@ -34,7 +35,7 @@ type ticketKey struct{}
 
 func newTicket(w http.ResponseWriter, r *http.Request, a *Allowance, caller Caller) (*ticket, context.Context) {
 	ctx, cancel := context.WithCancel(r.Context())
-	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), allowance: a, caller: caller, cancel: cancel}
+	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), conn: ConnOf(ctx), allowance: a, caller: caller, cancel: cancel}
 	t.hold = a.Memory.Hold(caller, t.evict)
 	return t, context.WithValue(ctx, ticketKey{}, t)
 }
@@ -142,8 +143,20 @@ func (t *ticket) end(refusal error) error {
 	t.controller.SetReadDeadline(past)
 	if t.replying {
 		t.controller.SetWriteDeadline(past)
+		time.AfterFunc(stale, t.hangUpIfStuck)
 	}
 	return refusal
+}
+
+// hangUpIfStuck is for a caller that reads nothing at all. HTTP/2 ends a reply only
+// once it has written that it does.
+func (t *ticket) hangUpIfStuck() {
+	t.mu.Lock()
+	stuck := !t.closed
+	t.mu.Unlock()
+	if stuck && t.conn != nil {
+		t.conn.Close()
+	}
 }
 
 func (t *ticket) ended() error {

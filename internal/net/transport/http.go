@@ -106,7 +106,9 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 		IdleTimeout:       15 * time.Minute,
 		ConnContext:       limit.WithConn,
 		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		// "OPTIONS *" goes to the handler too, where it is charged for.
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	if identity != nil {
 		server.TLSConfig = ServerTLS(identity)

@@ -30,7 +30,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	l, mux := g.limits, http.NewServeMux()
 	call := func(pattern string, route limit.Route) {
 		route.MaxBody, route.Memory = cmp.Or(route.MaxBody, maxQuestion), perCall
-		mux.Handle(pattern, crossOrigin(l.charge(l.calls, route)))
+		mux.Handle(pattern, l.crossOrigin(l.calls, route))
 	}
 	root, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions())
 	call(root, limit.Route{Serve: limit.Decoded(service)})
@@ -44,10 +44,10 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	call(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions(), byGet))})
 	call(submit, limit.Route{MaxBody: maxWrite, Serve: limit.Decoded(connect.NewUnaryHandlerSimple(submit, g.relayWrite, rpc.HandlerOptions()))})
 	watcher := connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())
-	mux.Handle(watch, crossOrigin(l.charge(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)})))
+	mux.Handle(watch, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)}))
 
 	ballots := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, g.metrics)}
-	mux.Handle("POST "+rpc.CastPath, crossOrigin(l.charge(l.uploads, ballots)))
+	mux.Handle("POST "+rpc.CastPath, l.crossOrigin(l.uploads, ballots))
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 
@@ -63,20 +63,25 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 
 // crossOrigin opens the API to every site. It has no cookies or sessions to
 // abuse: whatever needs authority carries a signature.
-func crossOrigin(next http.Handler) http.Handler {
+func (l *limits) crossOrigin(allowance *limit.Allowance, route limit.Route) http.Handler {
+	call, preflight := l.charge(allowance, route), l.charge(l.pages, limit.Route{Serve: answerPreflight})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		if r.Method == http.MethodGet {
 			w.Header().Set("Cache-Control", "no-store") // a read is as fresh by GET as by POST
 		}
-		if r.Method != http.MethodOptions || r.ContentLength != 0 {
-			next.ServeHTTP(w, r)
-			return
+		if r.Method == http.MethodOptions {
+			preflight.ServeHTTP(w, r)
+		} else {
+			call.ServeHTTP(w, r)
 		}
-		w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms")
-		w.Header().Set("Access-Control-Max-Age", "7200")
-		w.WriteHeader(http.StatusNoContent)
 	})
+}
+
+func answerPreflight(w http.ResponseWriter, _ *http.Request, _ []byte) {
+	w.Header().Set("Access-Control-Allow-Headers", "Content-Type, Connect-Protocol-Version, Connect-Timeout-Ms")
+	w.Header().Set("Access-Control-Max-Age", "7200")
+	w.WriteHeader(http.StatusNoContent)
 }
 
 const reloadCertificateEvery = time.Minute

@@ -1,0 +1,49 @@
+# Every resource has an owner and a bound
+
+## The problem
+
+A review of version 1 stopped the ledger with 15 addresses and 8 MB of unread replies, took a gateway to 3.7 GB with 210 KB of requests, ran a replica out of
+memory with lists of empty entries, and out of descriptors with idle connections. Those figures are the review's. There were already eight devices against overload:
+a door, a gate, a line, a budget, a lobby, a limiter with a cache of its own, and slots. They shared three faults.
+
+1. **Refusing was the only answer.** The budget let nobody hold more than was left for the others, so k greedy addresses left 1/2^k. Whoever came first kept what they had.
+2. **Charging was by hand.** A handler that forgot to call `Reserve` had a free reply, with no deadline. The gateway charged for none.
+3. **Everybody was an address.** Operators and strangers shared one pool, and 127.0.0.1 had exceptions, so that no run on one machine met the real limits.
+
+## What was built
+
+Package `limit` has three ways to share (a budget, a rate and a queue), and one wrapper that is the handler's `ResponseWriter`, so a new call is charged with nobody
+having to remember. [The manual](../docs/limits.md) has the sizes. The ledger's pool of workers became the operator's scheduler.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| Evict from whoever holds most | refusing the newcomer | each of k callers is sure of 1/k, and a lone one may use all, so loopback needs no exception |
+| A larger newcomer evicts only what is a second old | always; never | always, and a burst of equal dealings evicts each when it is nearly in. Never, and 256 callers who stall on 1 MB each keep out every reply of 2 MB |
+| A rate as debts, paid off in even shares | a bucket for each address | 256 buckets allow 256 times the rate. Debts also fit a cost that is known only afterwards, and tell when to try again |
+| Read the body, then wait for a turn | the door before the body | HTTP/2 buffers up to 16 MB a connection for handlers that have not begun to read |
+| No line for large bodies | taking turns by declared length | that charged for what was declared. The pace of draws already keeps a rush's dealings within the allowance. Beyond it some are refused halfway, and the burst still drains |
+| Ballots have no rate | a rate for each address | a carrier's voters share one, and checking a false pass costs about what receiving it did |
+| A relay is marked in the TLS handshake | a header; a second key | a header can be forgotten on one request, and the public then speaks in the gateway's name. A second key is one more thing for keepers to sign |
+| Measure a message against its length | a limit for each list | a new field is bounded without anybody thinking of it. The peers' frames keep a fixed bound, through the same code |
+
+Only the chosen side of each row was built.
+
+## What I got wrong
+
+- **A reply is not over when its handler returns.** Its last 4 KB wait for the reader afterwards, and so do refusals and answers to preflights. Each is a goroutine, 2,000 to a
+  connection. So the wrapper flushes before it lets go, and refusals have a small budget of their own.
+- **A write deadline does not end an HTTP/2 reply** until the reset has been written. On a connection that reads nothing, 2,038 requests outlived their eviction in a test with room
+  for 1,034. The siege did not find this, since its clients do read their sockets. Now such a connection is closed.
+
+## Figures
+
+All were taken on a machine that others were using, at the load averages given, on 18 of its cores.
+
+SIEGE
+
+Charging a ballot costs 1 to 26 µs, about 6 at the median of four pairs, at both ends together (`BenchmarkCast`, one core). A ballot costs the network about 5 ms.
+
+300 polls at once on 250 operators, all from one address, reached no limit (load 200 to 350). Neither `rush` at its full size nor `day` was run.
+
+Lines of the product that write down a length of time, less tests, the lab and conversions of units: 248 in version 1 and 240 now, and in the gateway 44 and 13.
+This work took out five and added three. The aim of 120 is missed: most of the rest are the replica's, the clients' and the pacing of a rush.
