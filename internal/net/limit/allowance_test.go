@@ -256,20 +256,22 @@ func TestAConnectionThatReadsNothingCannotPileUpRequests(t *testing.T) {
 		const connections, each, room = 20, 200, 10
 		s := newSite(t, room*PerRequest)
 		for from := range connections {
-			frames := []byte("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
+			var frames []byte
 			for stream := range uint32(each) {
-				frames = binary.BigEndian.AppendUint32(append(frames, 0, 0, 3, 1, 5), 2*stream+1)
-				frames = append(frames, 0x82, 0x86, 0x84) // GET http /
+				frames = binary.BigEndian.AppendUint32(append(frames, 0, 0, 7, 1, 5), 2*stream+1)
+				frames = append(frames, 0x82, 0x86, 0x04, 3, '/', '?', '1') // GET http /?1
 			}
 			near, far := net.Pipe()
 			defer near.Close()
 			s.conns <- connFrom{far, from}
+			io.WriteString(near, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
+			synctest.Wait() // for the server to be stuck on its settings
 			near.Write(frames)
 		}
 		synctest.Wait()
 		piled := s.serving.Load()
 		time.Sleep(2 * stale)
-		if left := s.serving.Load(); piled <= room+maxRefusing || left > room+maxRefusing {
+		if left := s.serving.Load(); piled != connections*each || left > room+maxRefusing {
 			t.Errorf("%d requests piled up, and %d are left", piled, left)
 		}
 	})

@@ -7,9 +7,13 @@ import (
 	"time"
 )
 
-// stale is the age at which a hold gives way to a larger one. Without it many callers,
-// each stalling on a little, could keep out every large request for good.
-const stale = time.Second
+const (
+	// stale is the age at which a hold gives way to those that have only just begun. By size
+	// alone, many callers who each stall on a little would keep out every large request.
+	stale = time.Second
+	// suspects is how many of the largest holders are looked at for a stale hold.
+	suspects = 31
+)
 
 // A Budget is an amount that callers hold parts of. It is safe for concurrent use.
 type Budget struct {
@@ -73,7 +77,7 @@ func (b *Budget) Hold(caller Caller, evict func()) *Hold {
 }
 
 // Grow reports whether the hold could be made so much larger. In a full budget it can,
-// at the cost of callers that hold more than this one.
+// at the cost of callers that hold much, or have held it long.
 func (h *Hold) Grow(amount int) bool { return h.grow(amount, false) }
 
 // Seize is Grow for what must never be turned away, or whoever filled the budget could
@@ -112,25 +116,34 @@ func (h *Hold) fits(amount int) bool {
 	return h.budget.used+amount <= h.budget.size && h.owner.held+amount <= h.budget.each
 }
 
+// rival returns the hold that must give way to this one, if any. A caller is sure of
+// an even share, or of half that once it has a stale hold.
 func (h *Hold) rival(amount int) *Hold {
-	own, most := h.owner, h.budget.byHeld[0]
-	if most == own || most.held == 0 || own.held+amount > h.budget.each {
+	b, own := h.budget, h.owner
+	wanted, even := own.held+amount, b.size/len(b.owners)
+	if wanted > b.each {
 		return nil
 	}
-	oldest := most.holds.Front().Value.(*Hold)
-	others := own.held - h.amount
-	if most.held > own.held+amount || (most.held > others && time.Since(oldest.since) >= stale) {
-		return oldest
+	for _, other := range b.byHeld[:min(len(b.byHeld), suspects)] {
+		if other != own && other.held > even/2 && other.stalls() && (other.held > wanted || !own.stalls()) {
+			return other.oldest()
+		}
+	}
+	if wanted <= even/2 || (wanted <= even && !own.stalls()) {
+		return b.byHeld[0].oldest() // the budget is full, so it has more than an even share
 	}
 	return nil
 }
+
+func (o *owner) oldest() *Hold { return o.holds.Front().Value.(*Hold) }
+func (o *owner) stalls() bool  { return time.Since(o.oldest().since) >= stale }
 
 func (h *Hold) anyRival(amount int) *Hold {
 	most := h.budget.byHeld[0]
 	if h.owner.held+amount > h.budget.each || most.held == 0 {
 		most = h.owner
 	}
-	return most.holds.Front().Value.(*Hold)
+	return most.oldest()
 }
 
 // Shrink gives back part of the hold.

@@ -4,12 +4,13 @@
 // share an [Allowance], and can touch no other. There are three ways to share:
 //
 //   - a [Budget] is of what is held and given back, like memory or connections. When it
-//     is full, the caller that holds most loses the oldest thing that it holds;
+//     is full, a caller that holds much loses the oldest thing that it holds;
 //   - a [Rate] is of what is spent. When it is overdrawn, only those who have spent more
 //     than an even share are refused;
 //   - a [Queue] is for the processors. While they are short, callers take turns.
 //
-// So a lone caller may use all of an allowance, and each of k callers is sure of 1/k of it.
+// So a lone caller may use all of an allowance, and each of k callers is sure of 1/k of it,
+// or of half that for what it holds for long.
 // docs/limits.md has every allowance's size.
 package limit
 

@@ -57,8 +57,15 @@ func TestManyGreedyCallersLeaveRoom(t *testing.T) {
 			t.Error("a large request evicted small ones that had only just begun")
 		}
 		time.Sleep(stale)
-		if take(b, at(1001), 10*share) == nil {
-			t.Error("stalled requests kept a large one out")
+		large := take(b, at(1001), 10*share)
+		if large == nil {
+			t.Fatal("stalled requests kept a large one out")
+		}
+		for i := range 10 * greedy {
+			take(b, at(i%greedy), 1)
+		}
+		if !large.Grow(0) {
+			t.Error("callers that stall evicted a large request that had only just begun")
 		}
 		for i := range 100 * greedy {
 			take(b, at(i%greedy), 1)
