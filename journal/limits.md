@@ -18,7 +18,7 @@ having to remember. [The manual](../docs/limits.md) has the sizes. The ledger's 
 | Choice | Instead of | Why |
 |---|---|---|
 | Evict from whoever holds most | refusing the newcomer | each of k callers is sure of 1/k, and a lone one may use all, so loopback needs no exception |
-| A larger newcomer evicts only what is a second old | always; never | always, and a burst of equal dealings evicts each when it is nearly in. Never, and 256 callers who stall on 1 MB each keep out every reply of 2 MB |
+| What is a second old goes first, and a large newcomer may evict nothing else | always; never | always, and a burst of equal dealings evicts each when it is nearly in. Never, and 256 callers who stall on 1 MB each keep out every reply of 2 MB |
 | A rate as debts, paid off in even shares | a bucket for each address | 256 buckets allow 256 times the rate. Debts also fit a cost that is known only afterwards, and tell when to try again |
 | Read the body, then wait for a turn | the door before the body | HTTP/2 buffers up to 16 MB a connection for handlers that have not begun to read |
 | No line for large bodies | taking turns by declared length | that charged for what was declared. The pace of draws already keeps a rush's dealings within the allowance. Beyond it some are refused halfway, and the burst still drains |
@@ -26,24 +26,32 @@ having to remember. [The manual](../docs/limits.md) has the sizes. The ledger's 
 | A relay is marked in the TLS handshake | a header; a second key | a header can be forgotten on one request, and the public then speaks in the gateway's name. A second key is one more thing for keepers to sign |
 | Measure a message against its length | a limit for each list | a new field is bounded without anybody thinking of it. The peers' frames keep a fixed bound, through the same code |
 
-Only the chosen side of each row was built.
+Only the chosen side of each row was built, but for eviction by size alone.
 
 ## What I got wrong
 
 - **A reply is not over when its handler returns.** Its last 4 KB wait for the reader afterwards, and so do refusals and answers to preflights. Each is a goroutine, 2,000 to a
   connection. So the wrapper flushes before it lets go, and refusals have a small budget of their own.
-- **A write deadline does not end an HTTP/2 reply** until the reset has been written. On a connection that reads nothing, 2,038 requests outlived their eviction in a test with room
+- **Evicting by size alone favours the attacker.** An honest reply of 2 MB is the largest holding as soon as it begins, so the next stalled request evicted it. Now age goes first.
+- **A write deadline does not end an HTTP/2 reply** until the reset has been written. On a connection that reads nothing, over 2,000 requests outlived their eviction in a test with room
   for 1,034. The siege did not find this, since its clients do read their sockets. Now such a connection is closed.
 
 ## Figures
 
 All were taken on a machine that others were using, at the load averages given, on 18 of its cores.
 
-SIEGE
+| Siege, from 256 addresses | Load average | Polls | Owed ballots lost | Receipt p99; with no attack | Peak MiB: replica, gateway | Longest tally wait |
+|---|--:|--:|--:|--:|--:|--:|
+| 40 s, on the build before this work | 250 | **2 of 4** | 0 | 16.1 s | | |
+| 40 s, with no requester | 50 | 4 of 4 | 0 | 0.28 s; 0.24 s | 780, 743 | 0.3 s |
+| 2 minutes, evicting by size alone | 250 with no attack, then 300 to 470 | 10 of 10 | 0 | **3.7 s; 1.0 s** | 1,232, 876 | 29 s |
+
+The third failed on its p99. Its slow receipts came in three short spells, and all were told "in line" within 0.6 s; whether the attack or the other users caused them cannot be told.
+Its 29 s were the observers' check: all ten ask from one address, which has 1/257 of a gateway. The review's attacks were not run again on version 1.
 
 Charging a ballot costs 1 to 26 µs, about 6 at the median of four pairs, at both ends together (`BenchmarkCast`, one core). A ballot costs the network about 5 ms.
 
 300 polls at once on 250 operators, all from one address, reached no limit (load 200 to 350). Neither `rush` at its full size nor `day` was run.
 
-Lines of the product that write down a length of time, less tests, the lab and conversions of units: 248 in version 1 and 240 now, and in the gateway 44 and 13.
-This work took out five and added three. The aim of 120 is missed: most of the rest are the replica's, the clients' and the pacing of a rush.
+Lines of the product that write down a length of time, less tests, the lab and conversions of units: 248 in version 1 and 254 now, and in the gateway 44 and 13.
+This work took out six and added four. The aim of 120 is missed: most of the rest are the replica's, the clients' and the pacing of a rush.
