@@ -45,9 +45,11 @@ All were taken on a machine that others were using, at the load averages given, 
 | 40 s, on the build before this work | 250 | **2 of 4** | 0 | 16.1 s | | |
 | 40 s, with no requester | 50 | 4 of 4 | 0 | 0.28 s; 0.24 s | 780, 743 | 0.3 s |
 | 2 minutes, evicting by size alone | 250 with no attack, then 300 to 470 | 10 of 10 | 0 | **3.7 s; 1.0 s** | 1,232, 876 | 29 s |
+| 2 minutes, evicting by age first | 120 with no attack, then 60 to 80 | 10 of 10 | 0 | 0.32 s; 0.22 s | 1,156, 879 | 28 s |
 
 The third failed on its p99. Its slow receipts came in three short spells, and all were told "in line" within 0.6 s; whether the attack or the other users caused them cannot be told.
-Its 29 s were the observers' check: all ten ask from one address, which has 1/257 of a gateway. The review's attacks were not run again on version 1.
+The fourth passed, but the machine was also calmer, and calmer under attack than before it, so that is no proof that the change helped.
+The 28 s are the observers' check, and not the tally. All ten ask from one address, which under attack has 1/257 of a gateway's rate. That is the likely cause, and was not confirmed. The review's attacks were not run again on version 1.
 
 Charging a ballot costs 1 to 26 µs, about 6 at the median of four pairs, at both ends together (`BenchmarkCast`, one core). A ballot costs the network about 5 ms.
 
