@@ -73,6 +73,7 @@ before this repository and is not in it.
 | [idle-operators](idle-operators.md) | five thousand idle operators on one machine |
 | [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
+| [real-outages](real-outages.md) | sealing, under real power cuts on 19 machines |
 | [version-1-performance](version-1-performance.md) | version 1's figures on one machine, its ledger's benchmarks and its soaks |
 | [version-1-many-machines](version-1-many-machines.md) | its figures on up to 69 machines |
 
