@@ -3,6 +3,7 @@
 TOOL := go tool -modfile=tools/go.mod
 AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
+STAMP := -X github.com/quorumglass/quorumglass/internal/cli.release=$(shell git describe --tags --always --dirty 2>/dev/null)
 
 .PHONY: pages build release demo test test-timing lint generate clean
 
@@ -11,7 +12,7 @@ pages:
 	go generate ./web
 
 build: pages
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
+	CGO_ENABLED=0 go build -trimpath -ldflags "$(STAMP)" -o bin/ ./cmd/...
 
 # Nodes are run only on Linux. The console and the commands run on all three.
 PLATFORMS := linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
@@ -19,7 +20,7 @@ release:
 	rm -rf dist
 	for p in $(PLATFORMS); do \
 		export GOOS=$${p%/*} GOARCH=$${p#*/}; \
-		CGO_ENABLED=0 go build -trimpath -ldflags=-s -o dist/quorumglass-$$GOOS-$$GOARCH$$(go env GOEXE) ./cmd/quorumglass || exit; \
+		CGO_ENABLED=0 go build -trimpath -ldflags "-s $(STAMP)" -o dist/quorumglass-$$GOOS-$$GOARCH$$(go env GOEXE) ./cmd/quorumglass || exit; \
 	done
 	cd dist && $$(command -v sha256sum || echo shasum -a 256) quorumglass-* > SHA256SUMS
 

@@ -79,8 +79,14 @@ func explainArgs(cmd *cobra.Command) {
 	}
 }
 
-// version is what the go command stamped on the binary: a tag, or a commit.
+// release is set by the Makefile, from git.
+var release string
+
+// version is a tag, or a commit.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -113,7 +113,9 @@ func (o *office) voteAndReplace() {
 func (o *office) remind() {
 	const others = delivered - 3 // the late comer has voted too
 	before := o.mail.total()
-	o.click("#tab-invitations", "#remind", "#confirm")
+	o.click("#tab-invitations", "#remind-later", "#set-reminder")
+	o.await("#reminders", "to come")
+	o.click("#remind", "#confirm")
 	o.await("#reminders", "to 4,897 voters")
 	o.awaitMail(before + others)
 	reminded := o.mail.received("Reminder")

@@ -125,6 +125,9 @@ func (o *office) opened(selector string) *tab {
 // A poll cannot be closed early. So that no step is a race with the clock, the mail
 // is tried on a poll that is open for a week, and the result on a brief copy of it.
 func TestConsole(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the console is a process of its own, where the race detector does not look")
+	}
 	t.Parallel()
 	o := &office{browser: startBrowser(t), mail: startMailpit(t), network: startNetwork(t, "toy", 5, 2), dir: t.TempDir(), tab: &tab{t: t}}
 	step := func(name string, do func()) {

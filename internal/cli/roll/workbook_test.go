@@ -1,6 +1,9 @@
 package roll_test
 
 import (
+	"archive/zip"
+	"bytes"
+	"io"
 	"os"
 	"slices"
 	"testing"
@@ -29,7 +32,22 @@ func TestAWorkbookIsRead(t *testing.T) {
 	}
 }
 
+// FuzzWorkbook varies the parts, since a changed archive would only fail its checksum.
 func FuzzWorkbook(f *testing.F) {
-	f.Add(workbook(f))
-	f.Fuzz(func(t *testing.T, data []byte) { read(string(data), roll.Choice{}) })
+	f.Add(`<row r="2"><c r="B2" t="s"><v>0</v></c><c t="inlineStr"><is><t>a@b.c</t></is></c></row>`, `<si><t>Name</t></si>`)
+	f.Fuzz(func(t *testing.T, rows, texts string) {
+		var data bytes.Buffer
+		archive := zip.NewWriter(&data)
+		for _, part := range [][2]string{
+			{"xl/workbook.xml", `<w><sheets><sheet id="1"/></sheets></w>`},
+			{"xl/_rels/workbook.xml.rels", `<r><Relationship Id="1" Target="s.xml"/></r>`},
+			{"xl/sharedStrings.xml", "<sst>" + texts + "</sst>"},
+			{"xl/s.xml", "<w><sheetData>" + rows + "</sheetData></w>"},
+		} {
+			file, _ := archive.CreateHeader(&zip.FileHeader{Name: part[0]}) // a buffer cannot fail
+			io.WriteString(file, part[1])
+		}
+		archive.Close()
+		read(data.String(), roll.Choice{})
+	})
 }
