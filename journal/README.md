@@ -89,4 +89,5 @@ before this repository and is not in it.
 | [ci](ci.md) | running the tests side by side |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
 | [last-check](last-check.md) | the promises, checked after the last fixes; 35 of 40 runs passed, and no answer was wrong |
+| [newcomer](newcomer.md) | six tasks in the console with only the README, and what got in the way |
 | [bugs](bugs.md) | a line for each bug that testing found |

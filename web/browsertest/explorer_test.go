@@ -86,7 +86,7 @@ func (w *world) verifyAResult(t *testing.T) {
 		page.inspect("result")
 	}
 	wantAll(t, page.text("main"), "A market hall660.0%", "1,000 paid to")
-	wantAll(t, page.text("main"), "The first leads by 4 votes", "Released")
+	wantAll(t, page.text("main"), "The top answer leads by 4 votes", "Released")
 	w.wantTheCommandsFiles(page, id)
 }
 

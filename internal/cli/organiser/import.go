@@ -218,6 +218,7 @@ func (in *Import) sumUp(groupMinimum int) {
 	}
 	if len(small) > 0 {
 		in.Warnings = append(in.Warnings, fmt.Sprintf("These groups have fewer than %d voters: %.300s. A result for so few could expose a vote, so theirs will be withheld. "+
-			"So may the next smallest group's, or a subtraction would show theirs. Their votes still count in everyone's result.", groupMinimum, strings.Join(small, ", ")))
+			"So may the next smallest group's, or a subtraction would show theirs. Their votes still count in everyone's result. "+
+			"Any group needs that many votes cast: the number is under Questions, More settings.", groupMinimum, strings.Join(small, ", ")))
 	}
 }

@@ -50,7 +50,7 @@ export async function importTab(context) {
   }).catch(report));
   draw(first);
 
-  const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, `${i + 1}: ${cell.slice(0, 30)}`])];
+  const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];
   const [layout, edit] = [editing(reading.layout, "column", apply), editing(reading, "reading", apply)];
   return [
     card(["Columns of ", quoted(reading.file)], chooser(context, true),
@@ -63,7 +63,7 @@ export async function importTab(context) {
       h("div.fields",
         layout.tick("header", "The first row has headings"),
         edit.tick("join_groups", "“North” and “NORTH” are one group"),
-        edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]])),
+        edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Only matters if votes are weighted.")),
     ),
     outcome,
   ];

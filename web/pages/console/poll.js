@@ -91,7 +91,7 @@ function actions({ id, stage, voted }, path) {
   const cancel = () => confirm("Cancel this poll?", "Every link stops working, and the fee is refunded. That is possible only until somebody votes.", "Cancel the poll", () => api("POST", `${path}/cancel`));
   return h("div.actions",
     button("preview", "", "Preview", preview),
-    button("copy", "", "Copy", duplicate),
+    button("copy", "", "Duplicate", duplicate),
     ["draft", "complete", "failed"].includes(stage) && button("delete", "", "Delete", remove),
     stage === "open" && voted === 0 && button("cancel", "", "Cancel poll", cancel),
   );

@@ -21,7 +21,7 @@ function turnout({ id, stage, voters, voted, groups, messages, revoked, spare, m
     open && voted < min_ballots && notice("warn", `A result needs ${count(min_ballots, "vote")}.`, "With fewer, the votes are never opened, so that each stays secret."),
     card(groups ? "Turnout by group" : "Turnout", open && h("span.muted.small", "The votes stay encrypted until the close"),
       h("ul.chart", { id: "turnout" }, line({ group: "Everyone", voters, voted }), groups?.map(line)),
-      groups && h("p.muted.small", `A group gets a result of its own with ${count(group_minimum, "vote")} or more.`),
+      groups && h("p.muted.small", `A group needs ${count(group_minimum, "vote")} for a result of its own. If one falls short, the next smallest may be withheld with it.`),
     ),
   ];
 }

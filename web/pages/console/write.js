@@ -116,7 +116,7 @@ export function writeTab({ poll: { id, plan }, path }) {
         edit.tick("unlisted", "Leave it out of the public list.", "That does not make it secret."),
         h("details", h("summary", { id: "more" }, "More settings"), h("div.stack",
           edit.number("min_ballots", "Fewest votes for a result", "With fewer, nothing is opened. If empty: a twentieth of the voters, from 3 to 100."),
-          edit.number("group_minimum", "Fewest votes for a group's result", null, "20"),
+          edit.number("group_minimum", "Fewest votes for a group's result", "Votes cast, not voters. A lower number shows more groups, and hides each vote less well.", "20"),
           edit.number("spare", "Spare links", "For added voters and replaced links. If empty: a tenth of the voters."),
           edit.number("committee", "Computers that guard the key", "More are safer, and cost more.", "11"),
         )),

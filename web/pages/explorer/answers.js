@@ -4,7 +4,7 @@ import { h, quoted } from "../common/dom.js";
 import { chart } from "./charts.js";
 import { count, decimal, number, percent } from "./format.js";
 import { card } from "./parts.js";
-import { groupChoice } from "./result.js";
+import { groupChoice, withheldNote } from "./result.js";
 import { shutOutNotice } from "./seal.js";
 
 /** Returns a question's answer in a few words, and a note on it. */
@@ -42,7 +42,7 @@ export function breakdown(result, view, draw) {
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} weigh ${number(shown.weight)}.`),
     shown.withheld
-      ? h("p.empty", "This group's result was never decrypted, so that no result covers only a few voters.")
+      ? withheldNote()
       : shown.questions.map((question) => chart(question, shown.weight)),
   );
 }

@@ -32,7 +32,7 @@ function bars(question, describe, rows = rowsOf(question)) {
 }
 
 function line({ option }, figure, note, picture) {
-  return h("li", h("span", quoted(option || "Everybody's answers")), h("span.muted", note), h("strong", figure), picture);
+  return h("li", h("span", quoted(option || "Average")), h("span.muted", note), h("strong", figure), picture);
 }
 
 const largest = (question) => Math.max(1, ...question.options.map(({ total }) => Math.abs(total)));
@@ -49,7 +49,7 @@ const meanOf = ({ mean }) => (mean === undefined ? "–" : decimal(mean));
 
 function pick(question, weight) {
   const [first, second] = question.options.map(({ total }) => total).sort((a, b) => b - a);
-  const note = second !== undefined && (first === second ? "The first two are tied." : `The first leads by ${count(first - second, "vote")}.`);
+  const note = second !== undefined && (first === second ? "The top two are tied." : `The top answer leads by ${count(first - second, "vote")}.`);
   return [note, bars(question, ({ total }) => [percent(total, weight), number(total), total / (weight || 1)])];
 }
 

@@ -33,10 +33,14 @@ export function resultCard(job, view, draw) {
     result.groups && groupChoice(result, view, draw),
     shown.weight !== shown.ballots && !shown.withheld && h("p.muted.small", `Votes are weighted: these ${number(shown.ballots)} ballots weigh ${number(shown.weight)}.`),
     shown.withheld
-      ? h("p.empty", "This group's result was never decrypted, so that no result covers only a few voters.")
+      ? withheldNote()
       : shown.questions.map((question) => chart(question, shown.weight)),
   );
 }
+
+export const withheldNote = () => h("p.empty",
+  "This group's result was never decrypted. Either it had too few votes to keep each secret, or another group had, ",
+  "whose votes could otherwise be found by subtraction. Its votes still count in everyone's result.");
 
 export function groupChoice(result, view, draw) {
   const choice = (label, { ballots, withheld }, group) => {
