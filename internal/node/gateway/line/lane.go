@@ -12,6 +12,8 @@ import (
 const (
 	// placesPerSerial leaves a voter room to mend a ballot whose proof fails.
 	placesPerSerial = 2
+	// The last quarter of the line is kept for polls that have fewer places than shortLine.
+	shortLine = 32
 	// A lane sends a part-filled batch only while fewer than few are under way.
 	few         = 3
 	maxUnderWay = 16
@@ -121,7 +123,7 @@ func (ls *Lines) Admit(now time.Time, poll uint64, timely bool, b *Ballot) (*Bal
 	switch {
 	case len(others) >= placesPerSerial:
 		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "voter %d already has %d other ballots in line", b.Serial, placesPerSerial)
-	case l.waiting >= ls.config.Capacity-ls.places:
+	case l.full(timely):
 		if timely {
 			l.turnedAway++
 		}
@@ -140,6 +142,19 @@ func (ls *Lines) Admit(now time.Time, poll uint64, timely bool, b *Ballot) (*Bal
 	}
 	l.lookNow = l.lookNow || (b.state == settled && (l.spent.has(b.Serial) || l.toldOfEnd))
 	return b, nil
+}
+
+// full reports whether the line has no place for one more of this poll's ballots.
+// Nobody is evicted, so it must be hard for polls that stand still to take every place.
+func (l *lane) full(timely bool) bool {
+	capacity, taken := l.lines.config.Capacity, l.lines.places
+	switch {
+	case !timely && 2*taken >= capacity:
+		return true // late ballots wait for the seal, which an organiser can put off
+	case l.waiting >= shortLine && 4*taken >= 3*capacity:
+		return true
+	}
+	return l.waiting >= capacity-taken
 }
 
 // readmit is for a ballot that is sent again.

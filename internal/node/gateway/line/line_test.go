@@ -354,6 +354,33 @@ func TestAFullLineEvictsNobodyAndLeavesRoomForOtherPolls(t *testing.T) {
 	b.expect("1 receipt", "2 receipt", "3 receipt", "4 receipt", "release 1 turning away 1")
 }
 
+func TestLateBallotsLeaveHalfTheLine(t *testing.T) {
+	b := newBench(t, Config{Capacity: 16})
+	for poll := uint64(2); poll < 8; poll++ {
+		b.open(poll, 0)
+		for serial := range uint32(8) {
+			b.admit(poll, &Ballot{Serial: serial, Weight: 1})
+		}
+	}
+	if b.Places() != 8 {
+		t.Errorf("late ballots have %d of 16 places", b.Places())
+	}
+	b.cast(1, 2, 3, 4)
+}
+
+func TestPollsThatStandStillLeaveRoomForAShortLine(t *testing.T) {
+	b := newBench(t, Config{Capacity: 32768})
+	for poll := uint64(2); poll < 202; poll++ {
+		b.open(poll, time.Minute)
+		for serial, err := uint32(0), error(nil); err == nil; serial++ {
+			_, err = b.admit(poll, &Ballot{Serial: serial, Weight: 1})
+		}
+	}
+	for serial := range uint32(shortLine) {
+		b.cast(serial)
+	}
+}
+
 func TestASerialHasTwoPlaces(t *testing.T) {
 	b := newBench(t, roomy)
 	b.admit(1, &Ballot{Serial: 1, Weight: 1, Digest: digest(1, 9)})
