@@ -44,8 +44,9 @@ func newHolder(g *gateway, replica int, dialer transport.Dialer) *holder {
 }
 
 // release signs a poll's release, and sends it to every replica. It needs g.mu held.
+// Only a proved end spares it: on one replica's word the poll would be held until its time ran out.
 func (g *gateway) release(p *poll, turnedAway uint32) {
-	if !p.open() || p.ended {
+	if !p.open() || p.record.Stage > api.Stage_STAGE_VOTING {
 		return
 	}
 	var unreached []int

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -41,5 +43,24 @@ func TestOneReplicaCannotDenyAPoll(t *testing.T) {
 		if _, err := agreeing.fetchProved(t.Context(), 1); api.ReasonOf(err) != denies {
 			t.Errorf("two replicas' word gave %v", err)
 		}
+	}
+}
+
+func TestOneReplicaCannotKeepAPollFromItsRelease(t *testing.T) {
+	now := time.Now()
+	closes := now.Add(time.Second)
+	key, identity, _ := ed25519.GenerateKey(nil)
+	requested := &api.Requested{Gateways: []*api.Gateway{{Key: key}}}
+	p := &poll{id: 1, record: &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING, Requested: requested, Drawn: new(api.Drawn)}}
+	g := &gateway{key: key, identity: identity, lines: line.New(line.Config{}), polls: map[uint64]*poll{1: p}}
+	g.lines.Open(now, line.Poll{ID: 1, Closes: closes}, nil)
+
+	g.hear(now, &api.Job{Id: 1, Stage: api.Stage_STAGE_DECRYPTING})
+	g.lines.Tick(closes)
+	for _, action := range g.lines.Actions() {
+		g.start(action)
+	}
+	if p.release == nil {
+		t.Error("a replica said that the poll had ended, and the gateway never released it")
 	}
 }
