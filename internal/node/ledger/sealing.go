@@ -100,7 +100,9 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 	}
 	s := n.sealer
 	if err := s.release(gateway, request.Released); err != nil {
-		n.log.Warn("refused a gateway's releases", "gateway", hex.EncodeToString(gateway), "error", err)
+		if api.ReasonOf(err) == api.Reason_REASON_BAD_SIGNATURE { // any stranger can earn the other refusals
+			n.log.Warn("refused a gateway's releases", "gateway", hex.EncodeToString(gateway), "error", err)
+		}
 		return nil, err
 	}
 	s.mu.Lock()
@@ -113,7 +115,12 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 	var voting []*api.Job
 	var releases []*api.Release
 	var claims []signature.Claim
+	named := map[uint64]bool{}
 	for _, r := range released {
+		if named[r.GetJob()] { // each would cost a signature's check, in a call that waits for no turn
+			return api.Refuse(api.Reason_REASON_MALFORMED, "the message releases poll %d twice", r.GetJob())
+		}
+		named[r.GetJob()] = true
 		record := s.state.Hub().Open(r.GetJob()).Job
 		if record.GetStage() != api.Stage_STAGE_VOTING {
 			continue
