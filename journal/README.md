@@ -67,6 +67,7 @@ before this repository and is not in it.
 | [pacing-draws](pacing-draws.md) | holding draws back in a rush |
 | [overload](overload.md) | why a starved network never recovered, and how it does now |
 | [limits](limits.md) | an owner and a bound for everything that a stranger can use up |
+| [breaking-the-limits](breaking-the-limits.md) | what somebody who had not written them got past those bounds, and a review of sealing |
 | [the-close](the-close.md) | from the close to a verified tally |
 | [cheap-ballots](cheap-ballots.md) | less CPU for each ballot |
 | [cheap-polls](cheap-polls.md) | less CPU for each poll; mostly what did not help |
