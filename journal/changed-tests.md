@@ -359,3 +359,5 @@ The tests of the door, the gate, the line, the lobby and the gateway's limiter w
 | `members.TestAFloodEvictsItself` | `TestAFloodOfConnectionsEvictsItself` | none |
 | `gateway.TestLimiter` | `TestWhoIsOneCaller`, the two of rates, `gateway.TestOnlyTheProxysEntryNamesAClient` | loopback is no longer free |
 | `rpc.TestGivenRequestsArriveWhole` | the same | its flood is 5,000 nested entries, which used to pass, and not 1,025 empty hashes, which are now charged for and refused by the handler |
+
+`TestPages/Revoked` revoked a pass, then filled in the form and cast. A revoked link no longer shows the form, so it now revokes just before the cast, wants the same refusal, and wants it again at the next opening.

@@ -52,6 +52,11 @@ Voter numbers are shuffled at the launch. In the roll's order, the public list o
 Cookies ignore ports, so the demo's gateway, or any other program on 127.0.0.1, would have been sent one. The page keeps the token in its own storage and sends it in a header, which also leaves nothing for
 another site to ride on. Downloads and the preview cannot send headers, so they get addresses that are signed for one file and five minutes.
 
+## What a newcomer tripped on
+
+Someone did the six tasks after `make demo`, without the guide. A replaced link showed the whole form before it was refused. Asking for the proof at every opening would have cost each phone a call and a batch's leaf,
+so `GetReceipt`'s refusal now hints at a revocation, and only then does the page fetch and check the proof. The import now passes over a title line, joins first names to surnames, and can merge groups. A new link's message says that it is new.
+
 ## The test
 
 A poll cannot close early, so one poll for all the steps would race its closing time on a slow machine. `TestConsole` mails a poll that is open for a week, and reads the result of a brief copy of it.

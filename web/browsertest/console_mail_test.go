@@ -29,7 +29,7 @@ func (o *office) send() {
 	letters.inspect("console-letters")
 
 	poll := o.hash()
-	o.click("#invite")
+	o.click("#invite.primary", "#confirm")
 	eventually(func() bool { return o.mail.total() > 300 })
 	o.kill()
 	if sent := o.mail.total(); sent >= delivered {
@@ -84,8 +84,8 @@ func (o *office) voteAndReplace() {
 	o.fill("replace-email", "right@example.org")
 	o.inspect("console-replace")
 	o.click("#replace")
-	o.await("#outcome", "The old link no longer works")
-	o.voteFrom(o.mail.links(member(1))[0]).awaitRefusal("This link has been withdrawn")
+	o.await("#outcome", "The old link can no longer vote")
+	o.browser.incognito(o.t, "").open(o.t, phone, o.mail.links(member(1))[0]).awaitRefusal("This link has been withdrawn")
 	o.castWith(poll, o.mail.links("right@example.org")[0], []client.Answer{{0}, {1, 1}})
 
 	// This one votes while the dialog is open.

@@ -41,7 +41,7 @@ func TestDemo(t *testing.T) {
 	page.inspect("demo-import")
 	page.click("#leave-out-faults", "#import .primary", "#launch", "#send-test")
 	page.await("#outcome", "was sent")
-	page.click("#invite")
+	page.click("#invite.primary", "#confirm")
 	page.await("#sent", "241 of 241")
 
 	mailbox := browser.open(t, desktop, printed["mailbox"])

@@ -67,13 +67,15 @@ func (w *world) badLinks(t *testing.T) {
 
 func (w *world) revoked(t *testing.T) {
 	pass := w.pass(w.openPoll, 12)
-	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.Job, pass.Serial))
 	page := w.phone(t).booth(pass)
 	page.answer()
 	page.encrypt()
+	must(t, w.client.Revoke(t.Context(), w.Treasury, pass.Job, pass.Serial))
 	page.cast()
 	page.awaitRefusal("This link has been withdrawn")
 	page.inspect("revoked")
+	// From then on the link says so as it opens.
+	w.phone(t).booth(pass).awaitRefusal("This link has been withdrawn")
 }
 
 func (w *world) slowStart(t *testing.T) {

@@ -52,7 +52,8 @@ export interface Network {
   cast(ballot: string, options?: Casting): Promise<Receipt>;
   /**
    * Looks up and checks a voter's receipt. That there is none cannot be proved,
-   * so a second gateway is asked, unless firstWord is set.
+   * so a second gateway is asked, unless firstWord is set. With firstWord, a pass that
+   * is proved to be revoked is refused as Revoked.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean }): Promise<Receipt | null>;
   /** Checks a receipt's file, offline. */

@@ -85,7 +85,13 @@ class Network {
   async findReceipt(poll, serial, { firstWord, ...options } = {}) {
     const orNone = (error) => (error.reason === "NotFound" ? null : Promise.reject(error));
     const ask = async (call) => this.#receiptOf({ poll, serial }, (await call("GetReceipt", { job: poll, serial }))?.receipt);
-    return this.#read(poll, firstWord ? (call) => ask(call).catch(orNone) : ask, options).catch(orNone);
+    const orRevoked = async (error, call) => {
+      if (error.reason !== "NotFound" || !error.message.endsWith("revoked")) return orNone(error);
+      const fates = await call("GetFates", { job: poll, serials: [serial] });
+      if (!checked(() => this.#evidence.revokes(poll, serial, fates))) throw new Refusal("FalseAnswer", "the log does not show that revocation");
+      throw new Refusal("Revoked", `voter number ${serial} of poll ${poll} was revoked`);
+    };
+    return this.#read(poll, firstWord ? (call) => ask(call).catch((error) => orRevoked(error, call)) : ask, options).catch(orNone);
   }
 
   #receiptOf({ poll, serial }, given) {

@@ -18,6 +18,10 @@ const rollFile = "roll"
 type Reading struct {
 	File   string      `json:"file"`
 	Layout roll.Layout `json:"layout"`
+	// Surname is a column to add to the name, or 0.
+	Surname int `json:"surname"`
+	// Regroup moves all the voters of one group to another.
+	Regroup map[string]string `json:"regroup"`
 	// Mended has new cells, by row and column.
 	Mended  map[int]map[int]string `json:"mended"`
 	LeftOut []int                  `json:"left_out"`
@@ -29,7 +33,7 @@ type Reading struct {
 
 // Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
 func (d *Desk) Import(id, name string, content []byte) error {
-	sheet, err := roll.Parse(content)
+	sheet, err := parse(content)
 	if err != nil {
 		return err
 	}
@@ -37,32 +41,9 @@ func (d *Desk) Import(id, name string, content []byte) error {
 		return Problem("This file is empty. It needs one voter in each row.")
 	}
 	return d.changeIn(Draft, id, func(tx *sql.Tx, p *Poll) error {
-		p.Reading = Reading{File: name, Layout: guessLayout(sheet), JoinGroups: true}
+		p.Reading = guessReading(name, sheet)
 		return putFile(tx, id, rollFile, content)
 	})
-}
-
-// guessLayout goes further than the command line would, since the organiser sees the
-// columns before anything is issued. It never guesses at weights or groups.
-func guessLayout(sheet *roll.Sheet) roll.Layout {
-	layout, _ := sheet.Layout(roll.Choice{}) // it returns what it found even so
-	for column := range sheet.Rows[0].Cells {
-		column++
-		addresses := 0
-		for _, row := range sheet.Rows {
-			if strings.Contains(row.Cell(column), "@") {
-				addresses++
-			}
-		}
-		switch {
-		case layout.Uses(column):
-		case layout.Email == 0 && 2*addresses >= len(sheet.Rows):
-			layout.Email = column
-		case layout.Name == 0 && layout.Header && strings.Contains(strings.ToLower(sheet.Rows[0].Cell(column)), "name"):
-			layout.Name = column
-		}
-	}
-	return layout
 }
 
 // SetReading changes how a draft's file is read.
@@ -112,11 +93,14 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if err != nil || content == nil {
 		return nil, err
 	}
-	sheet, err := roll.Parse(content)
+	sheet, err := parse(content)
 	if err != nil {
 		return nil, err
 	}
-	in := &Import{Top: slices.Clone(sheet.Rows[:min(shown, len(sheet.Rows))])}
+	in := new(Import)
+	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
+		in.Top = append(in.Top, roll.Row{Number: row.Number, Cells: slices.Clone(row.Cells)})
+	}
 	layout := p.Reading.Layout
 	if what := faultOf(layout); what != "" {
 		in.Faults = []Fault{{What: what}}
@@ -152,6 +136,9 @@ func (r Reading) mend(sheet *roll.Sheet) {
 	spellings := map[string]string{}
 	for i := range sheet.Rows {
 		row := &sheet.Rows[i]
+		if r.Layout.Name > 0 && r.Layout.Name <= width && r.Surname != r.Layout.Name {
+			row.Set(r.Layout.Name, row.Cell(r.Layout.Name)+" "+row.Cell(r.Surname))
+		}
 		for column, text := range r.Mended[row.Number] {
 			if column >= 1 && column <= width {
 				row.Set(column, text)
@@ -162,6 +149,9 @@ func (r Reading) mend(sheet *roll.Sheet) {
 			folded := strings.ToLower(group)
 			spellings[folded] = cmp.Or(spellings[folded], group)
 			row.Set(r.Layout.Group, spellings[folded])
+		}
+		if to, moved := r.Regroup[row.Cell(r.Layout.Group)]; moved && r.Layout.Group > 0 && r.Layout.Group <= width {
+			row.Set(r.Layout.Group, to)
 		}
 	}
 }

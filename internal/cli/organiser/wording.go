@@ -123,6 +123,9 @@ func (i *issuer) message(number int64, kind string, v Voter) post.Message {
 	if kind == reminder {
 		text = i.Wording.Reminder
 	}
+	if replaced := v.Serial != v.ID && v.Serial >= i.job.Spec().GetRollSize(); replaced {
+		text.Body = "This message has a new link. If you had an earlier one, it can no longer vote.\n\n" + text.Body
+	}
 	link, second := i.links(v)
 	m := i.fill(text, v, link, second)
 	m.ID = fmt.Sprintf("%.16x", sha256.Sum256(fmt.Append(nil, link, number, kind)))

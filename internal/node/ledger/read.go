@@ -175,7 +175,11 @@ func (n *node) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (
 		return nil, err
 	}
 	if counted == nil {
-		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "job %d has counted no ballot with serial %d", request.Job, request.Serial)
+		hint := ""
+		if revoked, _ := n.state.IsRevoked(request.Job, request.Serial); revoked {
+			hint = ", which was revoked" // only then does the voting page spend a call on the proof
+		}
+		return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "job %d has counted no ballot with serial %d%s", request.Job, request.Serial, hint)
 	}
 	receipt := &api.Receipt{Job: request.Job, Serial: request.Serial}
 	for _, entry := range counted.Certificate.Entries {

@@ -63,6 +63,11 @@ export class Evidence {
     return { job, key };
   }
 
+  /** Whether an answer to GetFates proves that a serial was revoked. */
+  revokes(id, serial, { proof }) {
+    return this.#log.events(proof ?? {}).some(({ job, revoked }) => Number(job) === id && revoked?.serials?.includes(serial));
+  }
+
   /** Checks that the log counts a receipt's ballot. */
   receipt(receipt) {
     const { job, serial = 0, ballotDigest, proof = {} } = receipt ?? {};

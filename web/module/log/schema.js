@@ -11,7 +11,8 @@ export const messages = {
   Write: "1 network bytes, 2 nonce bytes, 3 expiresMs int64, 8 request JobSpec",
 
   Event: `1 job uint64, 2 requested Requested, 3 drawn Drawn, 4 keyed Keyed, 5 batch Batch, 6 closed Closed,
-    7 final Final, 8 payment Payment, 11 sealed Sealed, 14 leftInLine LeftInLine, 50 amended Amendment`,
+    7 final Final, 8 payment Payment, 11 sealed Sealed, 12 revoked Revoked, 14 leftInLine LeftInLine, 50 amended Amendment`,
+  Revoked: "2 serials *uint32",
   Amendment: "2 settings string",
   Requested: "1 timeMs int64, 2 requester bytes, 3 spec JobSpec, 4 digest bytes, 5 registryHash bytes, 6 gateways *Gateway",
   Gateway: "1 key bytes, 2 url string, 3 address string",

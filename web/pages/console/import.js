@@ -1,6 +1,6 @@
 // Importing a draft's voters: the file, its columns, and the rows that need attention.
 
-import { facts, fill, h, notice, quoted } from "../common/dom.js";
+import { fill, h, notice, quoted } from "../common/dom.js";
 import { count, number } from "../explorer/format.js";
 import { card, table, tiles } from "../explorer/parts.js";
 import { api, get } from "./api.js";
@@ -36,10 +36,11 @@ export async function importTab(context) {
   if (!first) return chooser(context);
   reading.mended ??= {};
   reading.left_out ??= [];
+  reading.regroup ??= {};
   const [sample, outcome] = [h("div"), h("div.stack", { id: "import" })];
   const draw = (found) => {
     const focus = document.activeElement?.id;
-    fill(sample, sampleTable(found.top, reading.layout));
+    fill(sample, sampleTable(found.top, reading));
     fill(outcome, findings(found, reading, apply), !found.faults && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
     if (focus) document.getElementById(focus)?.focus();
   };
@@ -57,6 +58,7 @@ export async function importTab(context) {
       h("div.fields",
         layout.choice("email", "Email address", columns),
         layout.choice("name", "Name", columns),
+        edit.choice("surname", "Surname", columns, "If it has a column of its own."),
         layout.choice("group", "Group", columns, "Gives results by group."),
         layout.choice("weight", "Weight", columns, "With none, each vote counts once.")),
       sample,
@@ -71,8 +73,8 @@ export async function importTab(context) {
 
 const scrolls = (label, contents) => h("div.scrolls", { tabindex: "0", role: "group", "aria-label": label }, contents);
 
-function sampleTable(rows, { email, name, group, weight }) {
-  const cell = (text, i) => h([email, name, group, weight].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
+function sampleTable(rows, { layout: { email, name, group, weight }, surname }) {
+  const cell = (text, i) => h([email, name, surname, group, weight].includes(i + 1) ? "td.chosen" : "td.muted", quoted(text));
   return scrolls("The file's first rows", h("table.cells", h("tbody", rows.map(({ Cells }) => h("tr", Cells.map(cell))))));
 }
 
@@ -92,9 +94,32 @@ function findings(found, reading, apply) {
     repeats.length > 0 && faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply),
     others.length > 0 && faultCard("faults", `${count(others.length, "row")} to mend`, "Correct a row here, or empty its address to send a letter instead.", others, reading, apply),
     found.warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
-    found.groups && card("Groups", null, facts(...found.groups.slice(0, shownRows).map(({ name, voters }) => [quoted(name || "No group"), count(voters, "voter")]))),
+    found.groups && groupsCard(found.groups.slice(0, shownRows), reading, apply),
     leftOut.length > 0 && leftOutCard(leftOut, reading, apply),
   ];
+}
+
+function groupsCard(groups, reading, apply) {
+  const label = (name) => name || "No group";
+  const mover = ({ name: from }) => {
+    const others = groups.filter(({ name }) => name && name !== from);
+    const onchange = ({ target }) => {
+      for (const [earlier, to] of [...Object.entries(reading.regroup), [from, from]]) {
+        if (to === from) reading.regroup[earlier] = target.value;
+      }
+      apply();
+    };
+    return others.length > 0 && h("select", { "aria-label": `Merge ${label(from)} into`, onchange }, h("option", "Merge into…"), others.map(({ name }) => h("option", { value: name }, name)));
+  };
+  const undo = () => {
+    reading.regroup = {};
+    return apply();
+  };
+  return card("Groups", Object.keys(reading.regroup).length > 0 && button("unmerge", ".slight", "Undo the merges", undo), table("Groups", [
+    ["Group", ({ name }) => quoted(label(name))],
+    ["Voters", ({ voters }) => number(voters), ".end"],
+    [h("span.unseen", "Merge"), mover, ".end"],
+  ], groups));
 }
 
 function faultCard(id, title, advice, faults, reading, apply) {

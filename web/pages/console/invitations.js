@@ -45,9 +45,10 @@ function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
   const invite = () => api("POST", `${path}/invite`);
   const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
   if (!inviting) {
+    const ask = () => confirm("Send the invitations?", `They come from ${mail.from}. You can pause, but not take back what has gone.`, "Send them", invite);
     return [
       h("p", `${count(addressed, "voter has", "voters have")} an address. At ${number(mail.per_minute)} a minute, sending takes ${takes(addressed)}. If the console is stopped, it goes on at its next start.`),
-      h("div.actions", resume, button("invite", mail.tested ? ".primary" : "", `Send ${count(addressed, "invitation")}`, invite)),
+      h("div.actions", resume, button("invite", mail.tested ? ".primary" : "", `Send ${count(addressed, "invitation")}`, mail.tested ? ask : invite)),
     ];
   }
   const held = paused || !mail.tested;

@@ -28,7 +28,7 @@ export async function launchTab({ home, poll, path }) {
           ["A result needs", count(min_ballots, "vote")],
         ),
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch for ${number(price)}`, () => api("POST", `${path}/launch`, price))),
+        h("div.actions", button("launch", ".primary", `Launch, and pay ${number(price)} from your account`, () => api("POST", `${path}/launch`, price))),
       ),
       balance < price && fundingCard(home.network),
     ),

@@ -74,7 +74,7 @@ function stateOf(poll) {
   ];
 }
 
-function actions({ id, stage, voted }, path) {
+function actions({ id, stage }, path) {
   const preview = async () => {
     await saved();
     await get(`${path}/preview`); // which says what is wrong, if anything is
@@ -93,6 +93,6 @@ function actions({ id, stage, voted }, path) {
     button("preview", "", "Preview", preview),
     button("copy", "", "Duplicate", duplicate),
     ["draft", "complete", "failed"].includes(stage) && button("delete", "", "Delete", remove),
-    stage === "open" && voted === 0 && button("cancel", "", "Cancel poll", cancel),
+    stage === "open" && button("cancel", "", "Cancel poll", cancel),
   );
 }

@@ -80,7 +80,7 @@ function voterDialog(voter, id, path, latest) {
   const replace = async () => {
     await api("POST", `${path}/replace`, asked);
     closeDialog();
-    return `The old link no longer works. ${next(await latest(), asked.email)}`;
+    return `The old link can no longer vote. ${next(await latest(), asked.email)}`;
   };
   dialog(`The link of ${labelOf(voter)}`,
     h("h3", "Have they mislaid it?"),
@@ -91,7 +91,7 @@ function voterDialog(voter, id, path, latest) {
     h("hr"),
     h("h3", "Is the address wrong, or could someone else have it?"),
     form("replace", "Replace the link", replace,
-      h("p.small", "The old link stops working, unless it has voted already. The public record shows that a link was replaced, but not whose."),
+      h("p.small", "The old link is revoked, unless it has voted already. The public record shows that a link was replaced, but not whose."),
       editing(asked, "replace").text("email", "Send the new link to")),
   );
 }

@@ -34,7 +34,7 @@ export class Booth {
   enter = this.#guarded(async () => {
     const { poll, serial } = this.#voter;
     // If this look-up fails or lies, casting will still find the earlier ballot.
-    const earlier = this.#pass && this.#network.findReceipt(poll, serial, { firstWord: true }).catch(() => null);
+    const earlier = this.#pass && this.#network.findReceipt(poll, serial, { firstWord: true }).catch((error) => error.reason === "Revoked" && error);
     // The form does not wait for the prover. But it is fetched now, while this gateway is known to be up.
     if (this.#pass) this.#network.prepare();
     this.#poll = await this.#network.poll(poll, retrying);
@@ -48,7 +48,7 @@ export class Booth {
     if (!this.#pass || this.#poll.stage !== "Voting") return this.#lookUp();
 
     this.#voter = this.#poll.checkPass(this.#pass);
-    const noticed = earlier.then((receipt) => receipt && !this.#isCast && this.#finish("used", receipt));
+    const noticed = earlier.then((fate) => fate && !this.#isCast && this.#preclude(fate));
     await Promise.race([noticed, pause(lookupWaitMs)]);
     this.#draft = this.#drawer.readDraft() ?? newDraft(this.#poll);
     addEventListener("popstate", this.#showStep);
@@ -56,6 +56,14 @@ export class Booth {
     // A prover that did not load is tried again for the real ballot.
     await this.#poll.warmUp().catch(() => {});
   });
+
+  /** Takes the receipt or the proved revocation that leaves this link no vote. */
+  #preclude(fate) {
+    if (!(fate instanceof Refusal)) return this.#finish("used", fate);
+    this.#isCast = true;
+    this.#forget();
+    screens.refused(fate, this.#poll);
+  }
 
   /** Wraps an action so that whatever goes wrong ends in plain words. */
   #guarded(action) {

@@ -106,6 +106,18 @@ func (s *State) BatchOf(job uint64, serial uint32) (*Counted, error) {
 	})
 }
 
+// IsRevoked reports whether the registrar has withdrawn a serial.
+func (s *State) IsRevoked(job uint64, serial uint32) (bool, error) {
+	return read(s, func(db pebble.Reader) (bool, error) {
+		leaf, found, err := getNumber(db, serialLeaves.at(job, uint64(serial)))
+		if !found {
+			return false, err
+		}
+		batch, err := batchAt(db, leaf)
+		return batch == nil && err == nil, err
+	})
+}
+
 func batchAt(db pebble.Reader, leaf uint64) (*api.Batch, error) {
 	data, err := merklelog.Leaf(db, leaf)
 	if err != nil {
