@@ -3,6 +3,7 @@ package ledgerclient
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
@@ -200,6 +201,27 @@ func (c *Client) AtLeader(ctx context.Context) context.Context {
 		return hedge.Prefer(ctx, uint64(*leader))
 	}
 	return ctx
+}
+
+// nearby is a round trip that is too short to be worth choosing a replica for.
+const nearby = 10 * time.Millisecond
+
+// followerFirst keeps a distant watch away from the leader. A follower has the
+// leader's signature along with the commit, and the leader waits a hop longer for one
+// of theirs. Besides, the leader is busy with the distant writes.
+func (c *Client) followerFirst(ctx context.Context, order []int) []int {
+	leader := c.leader.Load()
+	if leader == nil || *leader != order[0] || len(order) == 1 || c.RoundTrip() < nearby {
+		return order
+	}
+	return c.Pool.Order(hedge.Prefer(ctx, uint64(*leader+1+rand.IntN(len(order)-1))))
+}
+
+// findLeader asks one replica, once, who leads. That also measures the round trip.
+func (c *Client) findLeader(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, keepaliveSlack/2)
+	defer cancel()
+	c.status(hedge.Pin(ctx, c.Pool.Order(ctx)[0]))
 }
 
 // MeetLeader finds out who leads and connects to it, ahead of calls that must be quick.

@@ -44,6 +44,7 @@ func (c *Client) Watch(ctx context.Context, request *api.WatchJobsRequest, handl
 // stream begins again with the open jobs, and says which response is its first;
 // jobs that ended in between are not shown. No refusal ends it.
 func (c *Client) Stand(ctx context.Context, request *api.WatchJobsRequest, handle func(response *api.WatchJobsResponse, first bool) error) error {
+	c.findLeader(ctx)
 	return c.run(ctx, &watch{client: c, request: proto.CloneOf(request), handle: handle, standing: true})
 }
 
@@ -53,6 +54,9 @@ func (c *Client) run(ctx context.Context, w *watch) error {
 	for attempt, worked := 0, time.Now(); ; attempt++ {
 		// The best server first; but in an outage all are suspect, so take turns.
 		order := c.Pool.Order(ctx)
+		if w.request.WithProof {
+			order = c.followerFirst(ctx, order)
+		}
 		server := order[0]
 		if c.Pool.Down(server) == nil {
 			server = order[attempt%len(order)]

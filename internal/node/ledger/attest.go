@@ -113,7 +113,7 @@ func (n *node) askPeers(ctx context.Context, w *rulespb.Write, attachment []byte
 	var attestations []*rulespb.Attestation
 
 	question := replica.Question{Text: signed, Want: n.genesis.Attesters() - 1, Patience: attestPatience}
-	if w.Write.GetGiveShare() != nil {
+	if w.Write.GetGiveShare() != nil && !n.turnstile.crowded() {
 		question.Spares = 1 // a tally is waiting, and a share is quick to check
 	}
 	question.Accept = func(peer int, answer []byte) bool {

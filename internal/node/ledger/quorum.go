@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -69,11 +70,23 @@ func (n *node) propose(ctx context.Context, command *rulespb.Command) (rules.Res
 	if err != nil {
 		return rules.Result{}, err
 	}
-	result, err := n.replica.Propose(ctx, data)
+	propose := n.replica.Propose
+	if n.canWait(command) {
+		propose = n.replica.ProposeUnhurried
+	}
+	result, err := propose(ctx, data)
 	if err != nil {
 		return rules.Result{}, named(err)
 	}
 	return result.(rules.Result), nil
+}
+
+// canWait picks out the batches and anchors of polls that have yet to close. They are
+// most of all commands, and no tally waits for them.
+func (n *node) canWait(command *rulespb.Command) bool {
+	job := cmp.Or(command.GetBatch().GetJob(), command.GetWrite().GetWrite().GetSetAnchor().GetJob())
+	record := n.state.Hub().Open(job).Job
+	return record != nil && n.replica.Now().UnixMilli() < record.Spec().ClosesMs
 }
 
 func (n *node) leads() bool {

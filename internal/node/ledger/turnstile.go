@@ -20,6 +20,8 @@ type turnstile struct {
 	distrusted map[string]bool
 }
 
+const fewRounds = 8
+
 // A round is the collection of one job's dealings, anchors or shares.
 type round struct {
 	job   uint64
@@ -78,6 +80,13 @@ func (t *turnstile) leave(c claim) {
 	if delete(in.operators, c.member); len(in.operators) == 0 {
 		delete(t.rounds, c.round)
 	}
+}
+
+// crowded reports whether so many jobs have work here that more would slow them all.
+func (t *turnstile) crowded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.rounds) > fewRounds
 }
 
 func (t *turnstile) trusts(operator string) bool {

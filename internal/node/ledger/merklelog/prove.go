@@ -91,6 +91,7 @@ func byteSlices(hashes []tlog.Hash) [][]byte {
 type hashReader struct {
 	db   pebble.Reader
 	read map[int64]tlog.Hash
+	memo *Memo // or nil
 }
 
 func newHashReader(db pebble.Reader) *hashReader {
@@ -102,12 +103,16 @@ func (r *hashReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	for i, index := range indexes {
 		hash, ok := r.read[index]
 		if !ok {
+			hash, ok = r.memo.get(index)
+		}
+		if !ok {
 			level, n := tlog.SplitStoredHashIndex(index)
 			var err error
 			if hash, err = r.subtree(level, uint64(n)); err != nil {
 				return nil, err
 			}
 			r.read[index] = hash
+			r.memo.put(index, hash)
 		}
 		hashes[i] = hash
 	}

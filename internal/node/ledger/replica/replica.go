@@ -100,10 +100,20 @@ func (r *Replica) Handler() http.Handler {
 // ErrOverloaded or ErrTooLarge, the command may or may not be applied.
 // The caller must not modify command afterward.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
+	return r.propose(ctx, command, (*core.Node).Propose)
+}
+
+// ProposeUnhurried is [Replica.Propose] for a command that may wait some tens of
+// milliseconds to be committed with others.
+func (r *Replica) ProposeUnhurried(ctx context.Context, command []byte) (any, error) {
+	return r.propose(ctx, command, (*core.Node).ProposeUnhurried)
+}
+
+func (r *Replica) propose(ctx context.Context, command []byte, start func(*core.Node, []byte) (uint64, error)) (any, error) {
 	if len(command) > MaxCommandSize {
 		return nil, ErrTooLarge
 	}
-	return r.ask(ctx, r.loop.proposals, func(n *core.Node) (uint64, error) { return n.Propose(command) })
+	return r.ask(ctx, r.loop.proposals, func(n *core.Node) (uint64, error) { return start(n, command) })
 }
 
 // Barrier returns once this replica has applied all that was committed anywhere

@@ -26,6 +26,7 @@ func (s *State) Load(db *pebble.DB) error {
 	if s.log, err = merklelog.Open(db); err != nil {
 		return err
 	}
+	s.memo.Store(new(merklelog.Memo))
 	if leaves := rules.Stats().Leaves; leaves != s.log.Size() {
 		return fmt.Errorf("the rules have counted %d leaves, and the log has %d", leaves, s.log.Size())
 	}

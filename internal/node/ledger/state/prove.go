@@ -20,7 +20,7 @@ type Cosigned struct {
 // Prove returns leaves under a checkpoint that covers them.
 func (s *State) Prove(under Cosigned, leaves ...uint64) (*api.LogProof, error) {
 	return read(s, func(db pebble.Reader) (*api.LogProof, error) {
-		proved, err := merklelog.At(db, under.Size).Prove(leaves...)
+		proved, err := s.memo.Load().At(db, under.Size).Prove(leaves...)
 		return &api.LogProof{Checkpoint: under.Checkpoint, Leaves: proved}, err
 	})
 }

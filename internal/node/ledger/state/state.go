@@ -40,6 +40,7 @@ type State struct {
 	hub     *watch.Hub
 	summary atomic.Pointer[Summary]
 	undrawn chan struct{}
+	memo    atomic.Pointer[merklelog.Memo]
 
 	dbMu sync.RWMutex
 	db   *pebble.DB // nil while the replica has taken it away

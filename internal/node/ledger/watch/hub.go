@@ -101,8 +101,8 @@ func (h *Hub) Publish(position Position, changed []Update) {
 		}
 		h.notify(h.unfiltered, update, change)
 		h.notify(h.byID[job.Id], update, change)
-		for _, member := range job.GetDrawn().GetCommittee() {
-			h.notify(h.byOperator[string(member.Operator)], update, change)
+		for i, member := range job.GetDrawn().GetCommittee() {
+			h.notify(h.byOperator[string(member.Operator)], update, change.seenBy(i+1, job))
 		}
 	}
 }
@@ -113,7 +113,25 @@ const (
 	ofTurnout change = iota
 	ofDetail
 	ofStage
+	// ofOthers is a change of stage that asks nothing of its reader yet.
+	ofOthers
 )
+
+// firstPublishers is the combiner and its first two backups.
+const firstPublishers = 3
+
+// seenBy spares most members the news that a job has its shares, which would come in
+// the busiest second of its life. They get it, or the result, with their next message.
+func (c change) seenBy(member int, job *api.Job) change {
+	if c != ofStage || job.Stage != api.Stage_STAGE_PUBLISHING {
+		return c
+	}
+	first := job.Shares[:min(len(job.Shares), firstPublishers)]
+	if slices.ContainsFunc(first, func(share *api.Share) bool { return int(share.Member) == member }) {
+		return ofStage
+	}
+	return ofOthers
+}
 
 func classify(before, after *api.Job) change {
 	switch {

@@ -91,16 +91,20 @@ func (w *Watcher) Close() {
 
 // offer notes a change, and reports whether the watcher is keeping up.
 func (w *Watcher) offer(update Update, change change) bool {
-	if _, unsent := w.unsent[update.Job.Id]; !unsent && !w.filter.Detail && change != ofStage {
+	_, unsent := w.unsent[update.Job.Id]
+	if !unsent && !w.filter.Detail && change < ofStage {
 		return true
 	}
 	if w.unsent == nil {
 		w.unsent = map[uint64]Update{}
 	}
 	w.unsent[update.Job.Id] = update
-	if change == ofTurnout {
+	switch {
+	case change == ofTurnout:
 		sleep.Wake(w.soon)
-	} else {
+	case !w.filter.Detail && len(w.filter.IDs) == 0 && (change == ofOthers || unsent):
+		// What takes the place of an unsent record leaves when that would have.
+	default:
 		sleep.Wake(w.now)
 	}
 	return len(w.unsent) <= maxUnsent

@@ -243,6 +243,10 @@ func (s *Seat) finishWork(kind Kind, done Done) {
 		s.lost = true
 	case errors.Is(done.Err, ErrAnswered):
 		s.answered = true
+	case kind == Share && api.ReasonOf(done.Err) == api.Reason_REASON_TOO_LATE:
+		// Others were quicker. If that is a lie, it does no more than a dropped write.
+		s.round.done[kind] = true
+		s.planToConfirm(kind)
 	case done.Err != nil:
 		s.putOff(&s.work)
 		s.doubt, s.fetch.notBefore = kind != Forget, s.work.notBefore

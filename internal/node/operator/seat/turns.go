@@ -120,6 +120,10 @@ func (s *Seat) inAnchoringTurn() Kind {
 func (s *Seat) noteNeed(kind Kind, done Done) {
 	t, missing := &s.round.turn, int(done.Need.GetMissing())
 	switch {
+	case kind == AskNeed && done.Err == nil && missing == 0 && s.round.stage == api.Stage_STAGE_DECRYPTING:
+		// The news of that is in no hurry, so this is taken as a share that was too late.
+		s.round.done[Share], t.called = true, true
+		s.planToConfirm(Share)
 	case kind == AskNeed:
 		t.at, t.called = s.now, true
 		if done.Err == nil && (missing == 0 || t.spare > missing) {

@@ -23,6 +23,14 @@ const (
 // signs its state at ticks, so this trades a proof's delay against signing.
 const tickSpacing = 10 * time.Millisecond
 
+// Commands that can wait are gathered for up to gatherFor after a tick, or until there
+// are enoughGathered. They then share one round of messages, syncs and signatures,
+// which costs several times what a command does.
+const (
+	gatherFor      = 50 * time.Millisecond
+	enoughGathered = 32
+)
+
 // maxQueuedBytes bounds what a stalled leader holds. It drops the rest, which
 // their proposers send again.
 const maxQueuedBytes = 2 * maxPendingBytes
@@ -35,6 +43,7 @@ type leadership struct {
 	term        uint64
 	queue       []record // waiting for their stamps
 	queuedBytes int
+	unhurried   int                              // how many of the queue can wait
 	proposers   [MaxMembers]map[uint64]*proposer // by boot id
 	markers     [MaxMembers]uint64               // the latest that each member has asked for, until it is appended
 	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
@@ -102,6 +111,9 @@ func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 	}
 	if l.enqueue(record{kind: kindCommand, origin: p.GetBoot(), id: p.GetId(), sender: byte(member), command: p.GetCommand()}) {
 		from.taken[p.GetId()] = true
+		if p.GetUnhurried() {
+			l.unhurried++
+		}
 	}
 }
 
@@ -145,10 +157,17 @@ func (n *Node) untilDeadline() (time.Duration, bool) {
 	return n.deadline.Sub(time.Unix(0, n.clock.at(n.now))), true
 }
 
+// gathering reports whether all that is queued can wait for the next tick.
+func (l *leadership) gathering() bool {
+	return len(l.queue) > 0 && len(l.queue) == l.unhurried && len(l.queue) < enoughGathered
+}
+
 // tickIsDue reports whether a tick must follow what is queued.
 func (n *Node) tickIsDue() bool {
 	l := n.leading
-	if len(l.queue) > 0 {
+	if l.gathering() {
+		l.nextTick = min(l.nextTick, l.lastTick+gatherFor)
+	} else if len(l.queue) > 0 {
 		l.nextTick = min(l.nextTick, l.lastTick+tickSpacing)
 	}
 	wait, pending := n.untilDeadline()
@@ -175,7 +194,7 @@ func (n *Node) appendQueued() {
 		l.queue = append(l.queue, record{kind: kindTick})
 		l.lastTick, l.nextTick = n.now.Mono, n.now.Mono+tickEvery
 	}
-	if len(l.queue) == 0 {
+	if len(l.queue) == 0 || l.gathering() {
 		return
 	}
 
@@ -185,7 +204,7 @@ func (n *Node) appendQueued() {
 		r.stamp = l.lastStamp
 		entries[i] = &raftpb.Entry{Data: r.encode()}
 	}
-	l.queue, l.queuedBytes = nil, 0
+	l.queue, l.queuedBytes, l.unhurried = nil, 0, 0
 	if !probing {
 		l.probeIndex, l.probeAt = n.log.last.Index+1, n.now.Mono
 	}

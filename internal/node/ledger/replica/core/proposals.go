@@ -23,12 +23,13 @@ const (
 // a later term than the last attempt's has been applied: terms never fall along
 // the log, so that attempt can then no longer commit.
 type proposal struct {
-	id       uint64
-	command  []byte
-	made     time.Duration
-	term     uint64 // of the last attempt, or zero
-	resendAt time.Duration
-	claimed  bool // its entry has been handed out
+	id        uint64
+	command   []byte
+	unhurried bool
+	made      time.Duration
+	term      uint64 // of the last attempt, or zero
+	resendAt  time.Duration
+	claimed   bool // its entry has been handed out
 }
 
 // proposals holds this node's unfinished proposals. Ids count up from one.
@@ -72,7 +73,14 @@ func (ps *proposals) remove(id uint64) {
 
 // Propose starts to commit a command. Its id comes back once, either in an
 // Apply or, if this node stops waiting for it, in Output.Failed.
-func (n *Node) Propose(command []byte) (id uint64, err error) {
+func (n *Node) Propose(command []byte) (id uint64, err error) { return n.propose(command, false) }
+
+// ProposeUnhurried is [Node.Propose] for a command that may wait a little for others.
+func (n *Node) ProposeUnhurried(command []byte) (id uint64, err error) {
+	return n.propose(command, true)
+}
+
+func (n *Node) propose(command []byte, unhurried bool) (id uint64, err error) {
 	if err := n.unavailable(); err != nil {
 		return 0, err
 	}
@@ -81,7 +89,7 @@ func (n *Node) Propose(command []byte) (id uint64, err error) {
 	if ps.bytes+size > maxPendingBytes || len(ps.window) >= maxWindow {
 		return 0, ErrOverloaded
 	}
-	p := &proposal{id: ps.finished + uint64(len(ps.window)) + 1, command: command, made: n.now.Mono}
+	p := &proposal{id: ps.finished + uint64(len(ps.window)) + 1, command: command, unhurried: unhurried, made: n.now.Mono}
 	ps.window = append(ps.window, p)
 	ps.bytes += size
 	n.attempt(p)
@@ -98,7 +106,7 @@ func (n *Node) attempt(p *proposal) {
 	}
 	p.term = term
 	p.resendAt = n.now.Mono + resendAfter + (n.now.Mono-p.made)/2
-	message := &peerpb.Proposal{Term: term, Boot: n.boot, Id: p.id, Oldest: n.proposals.finished + 1, Command: p.command}
+	message := &peerpb.Proposal{Term: term, Boot: n.boot, Id: p.id, Oldest: n.proposals.finished + 1, Command: p.command, Unhurried: p.unhurried}
 	if n.leader == n.cfg.Self {
 		n.acceptProposal(n.cfg.Self, message)
 	} else {

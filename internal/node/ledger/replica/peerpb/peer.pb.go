@@ -705,6 +705,7 @@ type Proposal struct {
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	Oldest        uint64                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"` // the sender has finished with every lower id
 	Command       []byte                 `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	Unhurried     bool                   `protobuf:"varint,6,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // the leader may keep it back a little, to append it with others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +773,13 @@ func (x *Proposal) GetCommand() []byte {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *Proposal) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
 }
 
 type Ping struct {
@@ -958,13 +966,14 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\"/\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"t\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x92\x01\n" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\x04R\x06oldest\x12\x18\n" +
-	"\acommand\x18\x05 \x01(\fR\acommand\".\n" +
+	"\acommand\x18\x05 \x01(\fR\acommand\x12\x1c\n" +
+	"\tunhurried\x18\x06 \x01(\bR\tunhurried\".\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xb8\x01\n" +
