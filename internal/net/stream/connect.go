@@ -47,6 +47,11 @@ func NewDialer(identity ed25519.PrivateKey, socks *url.URL, allowPrivate bool) *
 // Dial returns a stream on which nothing has been said yet, so that the gateway
 // does not use it in place of an earlier one until [Stream.Hello].
 func (d *Dialer) Dial(ctx context.Context, gateway *api.Gateway) (*Stream, error) {
+	return d.dial(ctx, gateway, func(*socket) {})
+}
+
+// dial shows the connection to connected, before the handshake.
+func (d *Dialer) dial(ctx context.Context, gateway *api.Gateway, connected func(*socket)) (*Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
 	conn, err := d.connect(ctx, gateway.GetAddress())
@@ -56,6 +61,7 @@ func (d *Dialer) Dial(ctx context.Context, gateway *api.Gateway) (*Stream, error
 	config := transport.ClientTLS(gateway.GetKey(), nil)
 	config.Certificates, config.NextProtos = []tls.Certificate{d.identity}, []string{protocol}
 	w := &socket{Conn: conn}
+	connected(w)
 	secured := tls.Client(w, config)
 	err = secured.HandshakeContext(ctx)
 	if err == nil && secured.ConnectionState().NegotiatedProtocol != protocol {
@@ -90,11 +96,28 @@ func (d *Dialer) connect(ctx context.Context, address string) (net.Conn, error) 
 		control := func(_, resolved string, _ syscall.RawConn) error { return d.check(resolved) }
 		return (&net.Dialer{Control: control}).DialContext(ctx, "tcp", address)
 	}
-	socks, err := proxy.FromURL(d.proxy, new(net.Dialer))
+	direct := new(lastDialer)
+	socks, err := proxy.FromURL(d.proxy, direct)
 	if err != nil {
 		return nil, err
 	}
-	return socks.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+	_, err = socks.(proxy.ContextDialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return direct.conn, nil
+}
+
+// A lastDialer keeps its connection, which the SOCKS library hides in one of its own.
+type lastDialer struct{ conn net.Conn }
+
+func (d *lastDialer) Dial(network, address string) (net.Conn, error) {
+	return d.DialContext(context.Background(), network, address)
+}
+
+func (d *lastDialer) DialContext(ctx context.Context, network, address string) (conn net.Conn, err error) {
+	d.conn, err = new(net.Dialer).DialContext(ctx, network, address)
+	return d.conn, err
 }
 
 // carrier is the range that providers use behind their own address translation.

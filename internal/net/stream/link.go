@@ -30,6 +30,10 @@ const (
 	beat = 500 * time.Millisecond
 	// pingEvery is a compromise: every ping wakes two processes.
 	pingEvery = 2 * beat
+	// busyFor is how long a gateway may be silent though its machine has the ping.
+	// It is short of processors then, and thousands of handshakes would finish it.
+	// Only behind a proxy can it be gone.
+	busyFor = greetTimeout / 2
 )
 
 var longestPause = [...]time.Duration{Idle: 16, Open: 4, Closing: 1}
@@ -89,6 +93,10 @@ type running struct {
 	received int64
 	looked   time.Time
 	pinged   bool
+	heard    time.Time
+
+	// greeting is the connection of the latest try, during its handshake.
+	greeting atomic.Pointer[socket]
 }
 
 // Run keeps the stream open until ctx ends, and then waits for its handlers.
@@ -146,8 +154,9 @@ func (r *running) answers(s *Stream, now time.Time) bool {
 	news := s.socket.received.Load() - r.received
 	r.received, r.looked = r.received+news, now
 	if news == 0 && r.pinged {
-		return false
+		return now.Sub(r.heard) < busyFor && s.socket.delivered()
 	}
+	r.heard = now
 	r.pause, r.pinged = 0, news < maxGreeting
 	if r.pinged {
 		s.ping()
@@ -155,13 +164,22 @@ func (r *running) answers(s *Stream, now time.Time) bool {
 	return true
 }
 
+// try dials, unless the last try has reached the gateway's machine and is waiting its turn.
 func (r *running) try(ctx context.Context) {
+	if last := r.greeting.Load(); r.tries != nil && last != nil && last.delivered() {
+		return
+	}
 	if r.tries == nil {
 		r.tries, r.stopTries = context.WithCancel(ctx)
 	}
 	tries := r.tries
 	r.work.Go(func() {
-		s, err := r.dialer.Dial(tries, r.gateway)
+		var own *socket
+		s, err := r.dialer.dial(tries, r.gateway, func(connected *socket) {
+			own = connected
+			r.greeting.Store(own)
+		})
+		r.greeting.CompareAndSwap(own, nil)
 		switch {
 		case err == nil:
 			select {
@@ -195,6 +213,7 @@ func (r *running) use(ctx context.Context, s *Stream) {
 	}
 	r.abandonTries()
 	r.received, r.looked, r.pinged = s.socket.received.Load(), time.Now(), true
+	r.heard = r.looked
 	s.Hello(r.gateway.GetAddress())
 	if old := r.current.Swap(s); old != nil {
 		old.Close()

@@ -101,6 +101,9 @@ func (b *Batch) sign(now time.Time, member int, took time.Duration) {
 	b.signers = append(b.signers, member)
 	b.race.Answered(member)
 	b.race.Patience = pause + max(took, b.lane.committee.typical)
+	if b.lane.lines.starved {
+		b.race.Patience *= 2 // its answer may be here already, unread
+	}
 	done := len(b.signers) == b.lane.Threshold
 	for seat, asked := range b.asked {
 		if !asked.IsZero() {

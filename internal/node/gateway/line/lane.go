@@ -272,8 +272,12 @@ func (l *lane) review(now time.Time) {
 	due := len(l.queue) > 0 && len(l.batches) < maxUnderWay
 	if due && len(l.queue) < ballot.MaxBatch && !l.closed {
 		// Otherwise the batch can still grow.
-		due = len(l.batches) < few && !now.Before(l.lastBatch.Add(spacing))
-		l.wakeAt(now, l.lastBatch.Add(spacing))
+		most, gap := few, spacing
+		if l.lines.starved {
+			most, gap = 2, slow // it is worth a voter's wait to make fewer batches
+		}
+		due = len(l.batches) < most && !now.Before(l.lastBatch.Add(gap))
+		l.wakeAt(now, l.lastBatch.Add(gap))
 	}
 	switch listed := !l.dueSince.IsZero(); {
 	case due && listed:
