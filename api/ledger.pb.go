@@ -1498,8 +1498,10 @@ func (x *ListJobsResponse) GetNext() uint64 {
 type WatchJobsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// With neither filter, all jobs are watched.
-	Ids      []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Operator []byte   `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Unless its share is among a job's first three, what follows the last share
+	// comes only with the stream's next response.
+	Operator []byte `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
 	// The stream begins with the matching jobs that changed after this revision.
 	// With zero, it begins with those that are open or named in ids.
 	AfterRevision uint64 `protobuf:"varint,3,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`

@@ -81,3 +81,38 @@ func TestAWatcherThatWouldMissSomethingIsEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstPublishersAreWokenAfterTheShares(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, drawn := NewHub(), new(api.Drawn)
+		var watchers []*Watcher
+		for member := range byte(5) {
+			drawn.Committee = append(drawn.Committee, &api.Member{Operator: []byte{member}})
+			watchers = append(watchers, watcher(t, h, Filter{Operator: []byte{member}}))
+		}
+		shares := []*api.Share{{Member: 4}, {Member: 1}, {Member: 2}, {Member: 3}}
+		reach := func(stage api.Stage) {
+			revision := h.Position().Revision + 1
+			h.Publish(Position{Revision: revision}, []Update{{Job: &api.Job{Id: 1, Revision: revision, Stage: stage, Drawn: drawn, Shares: shares}}})
+		}
+		want := func(stage api.Stage, wait time.Duration, members ...int) {
+			t.Helper()
+			for _, member := range members {
+				updates, waited := next(t, watchers[member-1])
+				if len(updates) != 1 || updates[0].Job.Stage != stage || waited != wait {
+					t.Errorf("member %d got %v after %v; want %v after %v", member, updates, waited, stage, wait)
+				}
+			}
+		}
+
+		reach(api.Stage_STAGE_DECRYPTING)
+		want(api.Stage_STAGE_DECRYPTING, 0, 1, 2, 3, 4, 5)
+		reach(api.Stage_STAGE_PUBLISHING)
+		want(api.Stage_STAGE_PUBLISHING, 0, 4, 1, 2)
+		want(api.Stage_STAGE_PUBLISHING, time.Minute, 3)
+		// Whoever has heard of the shares would publish, and so must hear of the result.
+		reach(api.Stage_STAGE_COMPLETE)
+		want(api.Stage_STAGE_COMPLETE, 0, 4, 1, 2, 3)
+		want(api.Stage_STAGE_COMPLETE, time.Minute, 5)
+	})
+}

@@ -33,3 +33,28 @@ func TestATickFollowsEveryCommandSoonAndTicksAreSpaced(t *testing.T) {
 		}
 	})
 }
+
+func TestUnhurriedCommandsShareATick(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		from, leader := len(w.judge.entries), w.leader()
+		for range 100 {
+			leader.step(func(n *Node) {
+				id, _ := n.ProposeUnhurried(w.judge.newCommand(w.now))
+				leader.proposals[id] = true
+			})
+			w.run(gatherFor / 10)
+		}
+		w.run(2 * gatherFor)
+
+		commands, stamps := 0, map[time.Time]bool{}
+		for _, e := range w.judge.entries[from:] {
+			stamps[e.Time] = true
+			if len(e.Command) > 0 {
+				commands++
+			}
+		}
+		if commands != 100 || len(stamps) > 13 {
+			violated("%d commands were committed, in %d rounds", commands, len(stamps))
+		}
+	})
+}
