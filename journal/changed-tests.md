@@ -361,3 +361,8 @@ The tests of the door, the gate, the line, the lobby and the gateway's limiter w
 | `rpc.TestGivenRequestsArriveWhole` | the same | its flood is 5,000 nested entries, which used to pass, and not 1,025 empty hashes, which are now charged for and refused by the handler |
 
 `TestPages/Revoked` revoked a pass, then filled in the form and cast. A revoked link no longer shows the form, so it now revokes just before the cast, wants the same refusal, and wants it again at the next opening.
+
+## The `upgrade` trial runs alone
+
+On a machine of two cores, beside three other trials, it failed as "the run does not count": the lab sent 943 of 1,277 ballots over 5 s late, so two polls
+had too few. No promise was broken and no owed ballot lost. `TestTrials` now runs it by itself, as it does the soak. Its workload, seed and limits are the same.

@@ -31,13 +31,13 @@ func TestTrials(t *testing.T) {
 	}
 	start("dishonest-replica", nil, "dishonest-replica", "--profile", "toy", "--members", "5", "--casts", "1 of 3 following,2 of 5 leading")
 	start("a fork", nil, "dishonest-replica", "--profile", "toy", "--members", "3", "--casts", "1 of 3 leading", "--acts", "split")
-	start("upgrade", nil, "upgrade", "--profile", "toy")
 	start("whale", nil, "whale", "testdata/whale.json", "--committees", "3")
 	start("rush", nil, "rush", "testdata/rush.json")
 	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")
 	group.Wait()
-	// These go alone. The flood and the siege take all the cores that there are, and the soak's
-	// many timed faults would come late while other networks were starting.
+	// These go alone. The flood and the siege take all the cores that there are. The soak's many
+	// timed faults, and the upgrade's ballots, would come late while other networks were starting.
+	try("upgrade", nil, "upgrade", "--profile", "toy")
 	try("flood", nil, "flood", "--profile", "toy")
 	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false")
 	try("soak", nil, "soak", "--length", "15s", "--polls", "12", "--operators", "20", "--seed", "1")
