@@ -1,0 +1,75 @@
+# Speed after sealing and cosigning
+
+Sealing, cosigning, streams and the smaller ballot arrived together, untuned. This is one hour's work on them, and most targets are still missed.
+Figures are from a quiet 32-core machine unless marked. "Cut" is `rush` closing at 40 s with a third of its ballots, which keeps the surge's rate.
+
+| One run each | Version 1 | After this work | Target |
+|---|--:|--:|--:|
+| `rush`: worst tally wait | 0.77 s | 1.41 s | no slower |
+| receipt wait, p99 | 0.52 s | 0.30 s | |
+| CPU a poll | 1.79 s | 2.33 s | 0.85 times |
+| of which replicas, operators, gateways, in all | 154, 312, 70 s | 218, 379, 103 s | |
+| network a poll | 54.4 MB | 45.4 MB | 44 MB |
+| fewest cores for the nodes on which `rush` passes | | 10 | 4 |
+
+The profile is flat. No function of ours has a tenth of a replica, and a sampling profiler saw only a third of the time that the kernel charged to it.
+We take the rest to be wake-ups, which are dear on a virtual machine. So we looked for messages that could go away.
+
+## The second after the close
+
+Nearly all 300 polls are verified within 30 ms of one another, so the wait is the sum of the work and not any one poll's path.
+A third of the operators' part was hearing news: each of 3,000 seats got three records, and checked a proof of each.
+
+- **Most members hear only of the total at once.** The combiner and two backups are told of the last share. The others get it, or the result, with their next
+  keepalive. So a member told that its share is too late now believes that until it would have confirmed an accepted one; a liar could already accept a share and drop it.
+  The price is that a fourth publisher starts up to 2.5 s late.
+- A replica with many polls under way asks no spare peer to attest a share.
+- Proofs share the log's hashes through a small table, where each had read its own from the database.
+
+## A round of consensus for every batch
+
+Most batches hold one ballot, and each had a round of raft, often another for its tick, a sync of the floor at every replica and six messages of signatures.
+The leader now gathers the batches and anchors of open polls for 50 ms. That does what many batches in one entry would, with no change of format.
+Gathering every command would have put 50 ms on each of a tally's three writes.
+
+| Cut, alternately; both changes together | Before | After |
+|---|--:|--:|
+| worst tally wait, s (version 1: 0.82) | 1.69, 1.52 | 1.34, 1.16 |
+| replicas' CPU, s (version 1: 129) | 207, 186 | 156, 165 |
+| receipt wait, p50, s | 0.12, 0.08 | 0.11, 0.11 |
+
+The first run before was disturbed by the host. The parts were not measured apart.
+
+## Round trips
+
+A quiet tally at 80 ms took 10.5 round trips: 0.5 to the seal, 3.5 to the first share, 0.5 to the last, 2.5 to publishing and 3 to the observer.
+Two of those halves were watches on the leader. With two signers of three, a follower has the leader's signature along with the commit, and the leader waits a hop for a follower's.
+Distant watches now avoid it. Sixteen quiet polls on a shared machine, median and worst: 0.85 and 0.88 s before; 0.81 and 0.82 s with gateways' watches moved.
+Moving members' too cut the wait for the last share from 41 to 14 ms, in a run whose other steps were disturbed (0.81 and 0.85 s). Sharing acknowledgements was not tried.
+
+## Six cores
+
+`rush-tight` fails. The surge asks for about eleven cores, half the polls are sealed only by their time limit, and thousands of owed ballots are lost. No answer was wrong.
+
+Our guess was a storm of handshakes: a member redialled, twice a second, any gateway that left a ping unanswered for a second, and there are 5,000 streams.
+A busy machine's kernel still acknowledges what it is sent, and a dead one's does not, so members now look at that. A starved gateway also sends fewer batches.
+Afterwards its profile shows no handshakes, but we have no profile from before, and **the run still fails**: 1,842 owed ballots were lost on six cores (a shared machine), and 15 on eight.
+On ten it passes, with a tally of 7.3 s. The runs on eight and ten shared a machine with each other.
+
+What is left there, by the profile and the counters:
+
+- A gateway read about three uploads for each ballot, since voters who are not told "in line" within 0.4 s try the next.
+- Members stored a sixth more than on a free machine, for a tenth fewer ballots: copies, and spare members.
+- 5,000 pings a second go on until the seal.
+- Polls that are sealed decrypt at once, in competition with the ballots of those that are not.
+
+The network carried 60 MB a poll against 45, so the repeated uploads are the first thing to look at.
+We also tried keeping copies on standby, and waiting two seconds more for a slow member, while a gateway is starved. The one run was worse (3,214 owed ballots lost, on a busier machine), so it is out.
+
+## Not settled
+
+- **A large poll.** `full-poll` cut to 11,500 ballots, before these changes: 6.7 ms of CPU a ballot against version 1's 6.1, 256 KB of network against 399, and 82 KB kept against 122.
+  Three quarters of a member's time is the batch itself: proofs, signatures and the pieces' root. The gateway's own check of proofs is 3% of the whole, so it stays.
+- **Spacing of 200 or 500 ms.** Version 1, at 500, made 12,500 batches where we make 14,900. Our one direct comparison was on a machine at load 200 to 300, and shows nothing.
+- **`procpace`, `timerslack`, `heappace`, the ballast and the governor** were each taken out for one run on that same machine. Its load swamped the CPU figures. Only one result stands out:
+  without `heappace` a replica reached 1.8 GB, against 1.2 to 1.4. All of them stay, unjudged.
