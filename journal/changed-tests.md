@@ -362,7 +362,13 @@ The tests of the door, the gate, the line, the lobby and the gateway's limiter w
 
 `TestPages/Revoked` revoked a pass, then filled in the form and cast. A revoked link no longer shows the form, so it now revokes just before the cast, wants the same refusal, and wants it again at the next opening.
 
-## The `upgrade` trial runs alone
+## On two cores
 
-On a machine of two cores, beside three other trials, it failed as "the run does not count": the lab sent 943 of 1,277 ballots over 5 s late, so two polls
+On a machine of two cores, beside three other trials, `upgrade` failed as "the run does not count": the lab sent 943 of 1,277 ballots over 5 s late, so two polls
 had too few. No promise was broken and no owed ballot lost. `TestTrials` now runs it by itself, as it does the soak. Its workload, seed and limits are the same.
+
+`threshold` now runs alone too, and is otherwise the same. It passed there once and failed once: its poll failed rightly, but no member had dealt within the window of two seconds, where the trial wants five.
+So it still asserts some speed, and a busy enough machine will fail it.
+
+The ledger's `unchangedBy` compared two checkpoints as text, which since cosigning includes whichever replicas have signed. `TestBadDealings` failed on it once, with every job unchanged.
+It now compares the trees' sizes and roots, and says what changed. We infer the cause; that run did not print the two checkpoints.

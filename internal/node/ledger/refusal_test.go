@@ -44,10 +44,14 @@ type refusedWrite struct {
 func (w *world) unchangedBy(f func()) {
 	w.t.Helper()
 	jobs := func() proto.Message { return must(w.client.ListJobs(w.ctx, new(api.ListJobsRequest))) }
-	checkpoint, balance, before := w.checkpoint(), w.balance(w.treasury), jobs()
+	// Checkpoints of one tree differ in which replicas have signed them.
+	tree, balance, before := w.tree(w.checkpoint()), w.balance(w.treasury), jobs()
 	f()
-	if w.checkpoint() != checkpoint || w.balance(w.treasury) != balance {
-		w.t.Error("a refused write changed the log or a balance")
+	if got := w.tree(w.checkpoint()); got != tree {
+		w.t.Errorf("a refused write changed the log from %v to %v", tree, got)
+	}
+	if got := w.balance(w.treasury); got != balance {
+		w.t.Errorf("a refused write changed the balance from %d to %d", balance, got)
 	}
 	wantEqual(w.t, "the jobs after refused writes", jobs(), before)
 }
