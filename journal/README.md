@@ -94,4 +94,5 @@ before this repository and is not in it.
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |
 | [last-check](last-check.md) | the promises, checked after the last fixes; 35 of 40 runs passed, and no answer was wrong |
 | [newcomer](newcomer.md) | six tasks in the console with only the README, and what got in the way |
+| [check-of-version-2](check-of-version-2.md) | version 2's changed tests, promises and workloads, checked by somebody who wrote none of it |
 | [bugs](bugs.md) | a line for each bug that testing found |

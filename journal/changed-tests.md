@@ -297,7 +297,7 @@ Somebody who wrote none of them compared each with what it replaced.
 
 ## When members began to dial out
 
-Nobody who did not write these changes has checked them yet.
+These have [been checked](check-of-version-2.md#1-tests-that-changed).
 
 | Test | Change, and why |
 |---|---|
@@ -310,7 +310,7 @@ Nobody who did not write these changes has checked them yet.
 
 ## Limits on time that moved to the simulation
 
-Nobody but their author has checked these yet. The new limits are in `internal/lab/sim/limits_test.go`, as seconds plus round trips. They are given here
+These have [been checked](check-of-version-2.md#1-tests-that-changed). The new limits are in `internal/lab/sim/limits_test.go`, as seconds plus round trips. They are given here
 at 0 ms, as the old ones ran, and they count all time, where the old ones counted only idle time or excused stalls.
 
 | Test of real processes | Old limit, or excuse | It now asserts | New limit, in the simulation |

@@ -33,16 +33,18 @@ planted histories and the simulation, so for two minutes every run failed on a f
 | `TestAnEntryOfLaterRulesIsNotApplied` | removed | It asserted that one replica could halt the others. The forged commands' test and the `upgrade` trial replace it |
 | `TestARecordOfALaterVersionIsLeftAlone` | a later format must take another file name | Two flipped bits gave the same bytes, and that file was never mended |
 | The checker: `TooLate` from a gateway that restarted; a lone replica that is cut off | two excuses | Both are narrow and sound. The first loosens a check that version 1 never had, and no workload has a lone replica |
+| `TestBurstBeyondTheBudgetTakesTurns` | some of a burst may now be refused, by name and with a time to retry | It needed charging by declared length, which let a stalled body hold memory. The burst must still drain |
+| `TestStalledCallersLeaveRoom` | 80 stalls from each address, not 400 | It has a fifth of the room, and real HTTP |
 | The checker: `CommitteeUnreachable` for `TooFewBallots` | allowed after any fault on the poll's nodes | A new failure. The checker does not look at whom it names; the audit does |
 
 ### As strict, or stricter
 
 The trials `secrecy` (two more thefts), `repair`, `flood` (members have no port left to besiege), `dishonest-members` and `dishonest-gateway`. The replica's simulation: its new excuses
 apply only to plots with liars. `TestSnapshots`, `TestCorruptionFoundLater`, `TestPresence`, `TestRolledBackLedgerGetsNoSecondDecryption`, and the operator's tests of keys and anchors.
-The hedging tests: each renamed constant has its old value. Receipts are compared by leaf, since the signers may differ. `TestChurnReachesEveryCase` kept its limit, and its generator gained a case.
+The browser's `TamperedResult` lost four cases for an hour, and has them back, with three more. The hedging tests: each renamed constant has its old value. Receipts are compared by leaf, since the signers may differ. `TestChurnReachesEveryCase` kept its limit, and its generator gained a case.
 
-About twenty tests of the gateway went with the timers that they tested. The lane's tests cover what replaced them, but for two things: nothing now tests that a gateway forgets
-an ended poll (it does, by reading; the soak would show a leak), or that a request waiting at a stopping replica gets 503.
+About twenty tests of the gateway went with the timers that they tested. The lane's tests cover what replaced them, but I found none that a gateway forgets
+an ended poll. By reading, it does.
 
 ### The checker against the rule
 
@@ -50,3 +52,46 @@ It implements each clause. Where the words can be read two ways, it twice takes 
 
 - **The backlog** counts from the start of the outage, and not from the ballot's sending. The stricter reading changed no verdict.
 - **"It must have been sent 3 s early instead"** overrides "was told that it was in line". This one matters: see the promise on receipts below.
+
+## 2. The promises
+
+The lab recorded each run, and its checker judged it. I then judged every history again with a script that shares no code with the checker; it takes only each poll's closing time from the lab's plan.
+It caught each of five faults that I planted in a real history: a changed vote, a dropped ballot, a changed balance, a second final record, and a lost ballot that was owed.
+It works the fault log out more coarsely than the checker, and does not time failures. It disagreed once, by 1 in 254 billion: my weight for one voter was rounded otherwise than the lab's.
+
+Two workloads are my own, and nobody tuned for them: [`mixed-4-of-5`](../workloads/mixed-4-of-5.json) and [`mixed-5-of-7`](../workloads/mixed-5-of-7.json). Each has all seven kinds of question, groups and weights,
+and twelve faults, most of them within a second or two of a close: leaders wiped and rolled back, all replicas or all operators down, gateways killed, wiped and cut off.
+
+| Promised | Found |
+|---|---|
+| One final state | held in every run: the watch, the signed log and every replica, twice, gave one record |
+| A result is the sum of the acknowledged ballots and nothing else | held in every run, digest for digest, by weight and by group. TOTALS |
+| Fewer than t members learn nothing; no single node holds the key | no share came before a seal or under a minimum, and no small group was shown. `secrecy` and the three dishonest trials pass. No record can prove this |
+| With t members live a poll completes; otherwise it fails on time | **broken when the machine is starved**: see the failures below. It held otherwise |
+| The fee moves once | held in every run, for every account |
+| A ballot that is owed a receipt gets one | **broken in those same runs**, and held otherwise |
+| None is both counted and refused; no late one is counted; each gets an answer | held in every run |
+| "Whoever is in line at the close is counted" | **true of the rule, and not of the slogan.** A ballot that is in line at just one gateway, which fails within about a second of the close, is lost, and the rule excuses it: 23 of 1,080 in `gateway-at-close`, 71 on a crowded machine, and 19 of 6,215 in `mixed-4-of-5`. Each voter was told `NotCounted`. Those polls are not marked as cut short. If that gateway was killed it cannot count its line, and by docs/sealing.md the result then carries no warning |
+| A node with an old or empty disk catches up before it answers; nothing confirmed is lost | held through wiped and rolled-back leaders, followers, gateways and members. No replica claimed another state, and no node panicked |
+| Ballots survive three lost disks | held. Every "unavailable" audit followed four or more. `disks` wipes poll 0's whole committee; cut to 60 operators, other polls share four of those members, which explains the extra ones (3 of 20 here) |
+| One lying replica takes no key, ballot or money | `dishonest-replica` passes. I added no attack of my own |
+| An upgrade fails no poll; a siege costs no honest voter | `upgrade` passes. SIEGE |
+
+Not checked: README.md's figures, which were still version 1's; SECURITY.md's bounds for two or more liars; the cryptography; the page and the console; anything on many machines.
+
+### By hand
+
+With the real program, on a devnet of 3 replicas and 14 operators at the standard profile.
+
+| What a user should be able to do | Seen |
+|---|---|
+| Check a roll with no network | yes: commas, semicolons and tabs; UTF-8 with a mark, UTF-16 and Windows-1252; headings in any order and case. A column of ages was not taken for weights |
+| Have a bad roll refused, with the row and the cure | yes: an address repeated in other capitals, no header, and weights of `1,5` and `1.000` |
+| Replace a pass and keep its weight; see turnout of the roll | yes; "3 of 5 voted", with a spare number. This was before replacing began to revoke |
+| Know what a check established | yes. `results` and `--quick` list what they trusted. With the pieces gone, the audit said "not established", named eight signers and exited with 4. `--receipt` and `--counted` work |
+| Leave without losing ballots | yes. Five holders left within 20 s, and three more were wiped. The full audit passed from the three that remained |
+| Recover from a damaged disk | yes. One replica had a bit flipped in a table and in its blobs, while another was wiped: both came back. A bit flipped in one of the last three pieces was mended from others |
+| Bring a network back from one copy | yes, by the runbook's reset, with two of three data folders gone. The receipt, the balance and `audit log` held |
+| Get safe defaults | yes: a week's poll of 1,000 got a minimum of 50 and a window of 12 h. `found` has a least window of 10 s by its help; `devnet` allows less, and took 5 s |
+| Read true claims about one replica | SECURITY.md, yes. README.md still described version 1 when I read it |
+| Rely on the layout | `go test ./internal` passes |
