@@ -35,13 +35,14 @@ planted histories and the simulation, so for two minutes every run failed on a f
 | The checker: `TooLate` from a gateway that restarted; a lone replica that is cut off | two excuses | Both are narrow and sound. The first loosens a check that version 1 never had, and no workload has a lone replica |
 | `TestBurstBeyondTheBudgetTakesTurns` | some of a burst may now be refused, by name and with a time to retry | It needed charging by declared length, which let a stalled body hold memory. The burst must still drain |
 | `TestStalledCallersLeaveRoom` | 80 stalls from each address, not 400 | It has a fifth of the room, and real HTTP |
+| `TestTrials` runs `upgrade` alone | it has less load beside it, which no test had asked for | Sound. It had failed because the lab itself sent ballots late, and its workload, seed and limits are the same |
 | The checker: `CommitteeUnreachable` for `TooFewBallots` | allowed after any fault on the poll's nodes | A new failure. The checker does not look at whom it names; the audit does |
 
 ### As strict, or stricter
 
 The trials `secrecy` (two more thefts), `repair`, `flood` (members have no port left to besiege), `dishonest-members` and `dishonest-gateway`. The replica's simulation: its new excuses
 apply only to plots with liars. `TestSnapshots`, `TestCorruptionFoundLater`, `TestPresence`, `TestRolledBackLedgerGetsNoSecondDecryption`, and the operator's tests of keys and anchors.
-The browser's `TamperedResult` lost four cases for an hour, and has them back, with three more. The hedging tests: each renamed constant has its old value. Receipts are compared by leaf, since the signers may differ. `TestChurnReachesEveryCase` kept its limit, and its generator gained a case.
+The browser's `TamperedResult` lost four cases for an hour, and has them back, with three more. `TestPages/Revoked` keeps its refusal and adds one; `rolls.txtar` follows the new way of replacing a pass. The hedging tests: each renamed constant has its old value. Receipts are compared by leaf, since the signers may differ. `TestChurnReachesEveryCase` kept its limit, and its generator gained a case.
 
 About twenty tests of the gateway went with the timers that they tested. The lane's tests cover what replaced them, but I found none that a gateway forgets
 an ended poll. By reading, it does.
@@ -65,7 +66,7 @@ and twelve faults, most of them within a second or two of a close: leaders wiped
 | Promised | Found |
 |---|---|
 | One final state | held in every run: the watch, the signed log and every replica, twice, gave one record |
-| A result is the sum of the acknowledged ballots and nothing else | held in every run, digest for digest, by weight and by group. TOTALS |
+| A result is the sum of the acknowledged ballots and nothing else | held in every run, digest for digest, by weight and by group. That is 299,626 receipts in 2,462 polls |
 | Fewer than t members learn nothing; no single node holds the key | no share came before a seal or under a minimum, and no small group was shown. `secrecy` and the three dishonest trials pass. No record can prove this |
 | With t members live a poll completes; otherwise it fails on time | **broken when the machine is starved**: see the failures below. It held otherwise |
 | The fee moves once | held in every run, for every account |
@@ -75,7 +76,7 @@ and twelve faults, most of them within a second or two of a close: leaders wiped
 | A node with an old or empty disk catches up before it answers; nothing confirmed is lost | held through wiped and rolled-back leaders, followers, gateways and members. No replica claimed another state, and no node panicked |
 | Ballots survive three lost disks | held. Every "unavailable" audit followed four or more. `disks` wipes poll 0's whole committee; cut to 60 operators, other polls share four of those members, which explains the extra ones (3 of 20 here) |
 | One lying replica takes no key, ballot or money | `dishonest-replica` passes. I added no attack of my own |
-| An upgrade fails no poll; a siege costs no honest voter | `upgrade` passes. SIEGE |
+| An upgrade fails no poll; a siege costs no honest voter | `upgrade` and `siege` pass. But under siege most results could not be checked from outside until the siege ended: see below |
 
 Not checked: README.md's figures, which were still version 1's; SECURITY.md's bounds for two or more liars; the cryptography; the page and the console; anything on many machines.
 
@@ -95,3 +96,79 @@ With the real program, on a devnet of 3 replicas and 14 operators at the standar
 | Get safe defaults | yes: a week's poll of 1,000 got a minimum of 50 and a window of 12 h. `found` has a least window of 10 s by its help; `devnet` allows less, and took 5 s |
 | Read true claims about one replica | SECURITY.md, yes. README.md still described version 1 when I read it |
 | Rely on the layout | `go test ./internal` passes |
+
+## 3. The runs
+
+Every run that I made is here, but for two of `race` that only tried my own change to the checker. All had 18 cores of a machine of 32, which others shared, and often two or three ran at once.
+So the times say little. The last build, c0ae78a, has the final product. No run was repeated to make it pass: the repeats are on later builds, and the failures stand.
+Some workloads are meant to fail polls. The load is the machine's average at the start and the end, my own nodes included.
+
+| Run | Build | Load | Steal, % | Verdict | Polls complete | Ballots lost (owed) | Worst tally, s |
+|---|---|--:|--:|---|--:|--:|--:|
+| `race` | e00ff40 | 467, 454 | 0.1 | passes | 1 of 1 | 0 (0) of 12 | 0.8 |
+| `orphan` | e00ff40 | 454, 403 | 0.2 | passes | 1 of 1 | 0 (0) of 12 | 8.0 |
+| `threshold` | e00ff40 | 403, 305 | 0.1 | passes | 1 of 3 | 0 (0) of 24 | 0.0 |
+| `repair` | e00ff40 | 305, 295 | 0.0 | passes | 1 of 1 | 0 (0) of 30 | 0.1 |
+| `loss` | e00ff40 | 295, 271 | 0.0 | passes | 1 of 1 | 0 (0) of 30 | 0.1 |
+| `mixed-4-of-5` | e00ff40 | 467, 238 | 0.1 | passes | 19 of 19 | 98 (0) of 6,215 | 3.7 |
+| `secrecy` | e00ff40 | 271, 183 | 0.1 | passes | 2 of 2 | 0 (0) of 24 | 0.4 |
+| `dishonest-members` | e00ff40 | 183, 245 | 0.1 | passes | 8 of 9 | 0 (0) of 81 | 1.2 |
+| `mixed-5-of-7` | e00ff40 | 238, 268 | 0.1 | passes | 19 of 19 | 27 (0) of 6,215 | 3.7 |
+| `dishonest-gateway` | e00ff40 | 245, 255 | 0.1 | passes | 2 of 2 | 0 (0) of 60 | 0.3 |
+| `flood` | e00ff40 | 255, 226 | 0.1 | passes | 1 of 1 | 0 (0) of 12 | 0.1 |
+| `dishonest-replica` | e00ff40 | 226, 252 | 0.1 | passes |  |  |  |
+| `storm` | 206b404 † | 215, 226 | 0.2 | passes | 34 of 34 | 8 (0) of 1,315 | 1.2 |
+| `disks`, cut down, on 5 of 7 | e00ff40 | 268, 281 | 0.2 | passes | 20 of 20 | 0 (0) of 5,392 | 1.0 |
+| `deadlines-80` | 206b404 † | 226, 308 | 0.3 | **FAILS** | 3 of 12 | 14 (0) of 308 | 2.6 |
+| `disks` | 206b404 † | 215, 285 | 0.2 | passes | 60 of 60 | 0 (0) of 6,996 | 1.7 |
+| `replica-at-close` | 206b404 † | 308, 541 | 0.1 | passes | 48 of 48 | 0 (0) of 1,002 | 6.1 |
+| `combiners` | 206b404 † | 285, 380 | 0.3 | passes | 20 of 21 | 5 (0) of 744 | 6.7 |
+| `anchors` | 9b84e4d | 541, 378 | 0.3 | passes | 48 of 48 | 0 (0) of 3,033 | 0.4 |
+| `power-cuts` | 9b84e4d | 380, 294 | 0.1 | passes | 25 of 25 | 14 (0) of 5,400 | 2.6 |
+| `survey` | 9b84e4d | 378, 341 | 0.1 | passes | 15 of 15 | 4 (0) of 14,665 | 0.3 |
+| `gateway-at-close` | 9b84e4d | 294, 287 | 0.1 | passes | 32 of 32 | 85 (0) of 1,080 | 3.1 |
+| `backlog` | 9b84e4d | 287, 212 | 0.3 | passes | 24 of 24 | 10 (0) of 4,040 | 3.0 |
+| `quiet` | 9b84e4d | 212, 156 | 0.1 | passes | 2 of 2 | 0 (0) of 5,010 | 0.2 |
+| `line` | 9b84e4d | 268, 105 | 0.2 | passes | 57 of 57 | 134 (0) of 33,841 | 7.9 |
+| `split-at-close` | 9b84e4d | 105, 72 | 0.4 | passes | 24 of 24 | 0 (0) of 810 | 1.1 |
+| `gateways-hung` | 9b84e4d | 72, 59 | 0.4 | passes | 8 of 8 | 17 (0) of 814 | 0.3 |
+| `upgrade` | 42698df | 59, 76 | 0.7 | passes | 25 of 25 | 0 (0) of 1,560 | 0.4 |
+| `full-poll` | 42698df | 66, 49 | 0.5 | passes | 21 of 21 | 1 (0) of 50,714 | 0.1 |
+| `rush-7` | 42698df | 49, 273 | 0.4 | **FAILS** | 0 of 300 | 2,903 (2,155) of 23,836 |  |
+| `rush-leader` | 42698df | 273, 56 | 0.6 | passes | 300 of 300 | 4 (0) of 23,836 | 2.4 |
+| `whale` | 42698df | 56, 46 | 0.3 | passes | 150 of 150 | 0 (0) of 2,390 | 0.1 |
+| `rush-7` | 8f3aef8 | 46, 66 | 0.2 | passes | 300 of 300 | 2 (0) of 23,836 | 3.2 |
+| `gateway-at-close` | ab3f21c | 56, 34 | 0.5 | passes | 32 of 32 | 42 (0) of 1,080 | 1.5 |
+| `deadlines-80` | ab3f21c | 56, 20 | 0.3 | passes | 3 of 12 | 11 (0) of 308 | 1.8 |
+| `siege` | ab3f21c | 12, 83 | 0.5 | passes | 10 of 10 | 0 (0) of 3,420 | 27.9 |
+| `rush-tight` | c0ae78a | 115, 134 | 0.4 | **FAILS** | 300 of 300 | 945 (543) of 23,836 | 19.2 |
+| `rush-20` | c0ae78a | 134, 35 | 0.6 | passes | 300 of 300 | 5 (0) of 23,836 | 4.0 |
+| `race` | c0ae78a | 38, 33 | 3.6 | passes | 1 of 1 | 0 (0) of 12 | 3.0 |
+| `dishonest-replica` | c0ae78a | 33, 20 | 1.3 | passes |  |  |  |
+| `deadlines-80` | c0ae78a | 38, 20 | 1.8 | passes | 3 of 12 | 14 (0) of 308 | 1.8 |
+| `combiners` | c0ae78a | 38, 21 | 2.8 | passes | 20 of 21 | 4 (0) of 744 | 0.2 |
+| `storm` | c0ae78a | 20, 18 | 3.4 | passes | 34 of 34 | 5 (0) of 1,315 | 1.3 |
+| `mixed-4-of-5`, another seed | c0ae78a | 20, 17 | 2.4 | passes | 19 of 19 | 34 (0) of 6,215 | 3.7 |
+| `power-cuts` | c0ae78a | 18, 14 | 0.5 | passes | 25 of 25 | 10 (0) of 5,400 | 1.2 |
+| `mixed-5-of-7`, another seed | c0ae78a | 17, 15 | 0.8 | passes | 19 of 19 | 26 (0) of 6,215 | 3.3 |
+| `gateway-at-close` | c0ae78a | 14, 14 | 1.1 | passes | 32 of 32 | 42 (0) of 1,080 | 1.5 |
+| `disks` | c0ae78a | 21, 16 | 0.7 | passes | 60 of 60 | 0 (0) of 6,996 | 0.3 |
+
+Not run: `rush`, `rush-80`, `deadlines-200`, `gateway-dies`, `smoke` and the soak. `rush-7` was not run on the last build.
+
+### The failures
+
+None gave a wrong answer, lost an acknowledged ballot or moved a fee wrongly, and every audit in them passed. I mended none of them.
+
+- **`rush-tight` fails on the last build.** It lost 543 ballots that were owed a receipt, and 80 polls were cut short. Others were using its cores too, but it also [fails on a quiet machine](speed-after-sealing.md).
+  Six cores are too few.
+- **`rush-7` collapsed: all 300 polls failed, with no share given.** Two replicas were down, so all five others had to answer. The 18 cores were full, and the run got about eight of them. The replicas lost touch with each
+  other for some 20 s, the seals came only at the close + G, and 1,902 operators reported that they were not ready. It passed on 8f3aef8, which redials less, but the machine was quiet by then.
+  **So it is not known that the collapse is mended**, and I did not find what kept it going. Assume that a starved network with no replica to spare can fail every poll that is closing.
+- **`deadlines-80` missed a limit by 0.04 s** at a load of over 200. Its replicas took 1.2 s to read their folders, where on a quieter machine one took 0.13 s. It passed on two later builds.
+
+### Passed, and worth knowing
+
+- **A siege keeps results from being checked.** In the first run every poll was published within 0.1 s of its close, but seven of the ten were verified from outside only at 124 to 125 s, just after the attack stopped.
+  So the 28 s is how long the siege had left, and may be no bound. All ten observers share one address. The trial does not judge this. Its comparison of receipts was weak too, since the run with no attack had a p99 of 1.4 s.
+- With 2,000 operators the last key took 7 s in `rush-leader`, 12 s in `rush-7` and 19 s in `rush-20`.
