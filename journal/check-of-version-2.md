@@ -66,7 +66,7 @@ and twelve faults, most of them within a second or two of a close: leaders wiped
 | Promised | Found |
 |---|---|
 | One final state | held in every run: the watch, the signed log and every replica, twice, gave one record |
-| A result is the sum of the acknowledged ballots and nothing else | held in every run, digest for digest, by weight and by group. That is 299,626 receipts in 2,462 polls |
+| A result is the sum of the acknowledged ballots and nothing else | held in every run, digest for digest, by weight and by group. That is 303,046 receipts in 2,472 polls |
 | Fewer than t members learn nothing; no single node holds the key | no share came before a seal or under a minimum, and no small group was shown. `secrecy` and the three dishonest trials pass. No record can prove this |
 | With t members live a poll completes; otherwise it fails on time | **broken when the machine is starved**: see the failures below. It held otherwise |
 | The fee moves once | held in every run, for every account |
@@ -153,6 +153,7 @@ Some workloads are meant to fail polls. The load is the machine's average at the
 | `mixed-5-of-7`, another seed | c0ae78a | 17, 15 | 0.8 | passes | 19 of 19 | 26 (0) of 6,215 | 3.3 |
 | `gateway-at-close` | c0ae78a | 14, 14 | 1.1 | passes | 32 of 32 | 42 (0) of 1,080 | 1.5 |
 | `disks` | c0ae78a | 21, 16 | 0.7 | passes | 60 of 60 | 0 (0) of 6,996 | 0.3 |
+| `siege` | c0ae78a | 16, 24 | 0.4 | passes | 10 of 10 | 0 (0) of 3,420 | 25.4 |
 
 Not run: `rush`, `rush-80`, `deadlines-200`, `gateway-dies`, `smoke` and the soak. `rush-7` was not run on the last build.
 
@@ -170,5 +171,5 @@ None gave a wrong answer, lost an acknowledged ballot or moved a fee wrongly, an
 ### Passed, and worth knowing
 
 - **A siege keeps results from being checked.** In the first run every poll was published within 0.1 s of its close, but seven of the ten were verified from outside only at 124 to 125 s, just after the attack stopped.
-  So the 28 s is how long the siege had left, and may be no bound. All ten observers share one address. The trial does not judge this. Its comparison of receipts was weak too, since the run with no attack had a p99 of 1.4 s.
+  So the 28 s is how long the siege had left, and may be no bound. All ten observers share one address. The trial does not judge this. The second run was the same, seven of ten at 123 s. Receipts did not suffer in it: 0.246 s at p99, against 0.245.
 - With 2,000 operators the last key took 7 s in `rush-leader`, 12 s in `rush-7` and 19 s in `rush-20`.
