@@ -8,14 +8,16 @@ Everything in the design is built, and runs on real processes. What is left is m
 ## In order
 
 1. **Overload still ends in a cliff.** See the [known misses](../docs/promises.md#known-misses). When the nodes are far short of CPU at a close, the seal comes at the end
-   of the grace and then the shares miss the window too. Find what feeds it before tuning anything else. The simulation has no model of the streams or of the watches, where it was last found.
-2. **The tally is slower than version 1's**, and CPU and bytes miss most of their targets. Profile the second after the close of `rush`.
+   of the grace and then the shares miss the window too. Find what feeds it before tuning anything else: [the best lead](speed-after-sealing.md) is that voters upload again to every slow gateway.
+   `rush-tight` fails every time; `rush-7` collapsed once, starved. The simulation has no model of the streams, of message sizes or of the leader's gathering.
+2. **The tally is slower than version 1's**, and CPU and bytes miss most of their targets. See [speed-after-sealing](speed-after-sealing.md).
 3. **The runs that have never been made:** `day`; `rush-10000` on 40 machines; `rush-80` with 1,500-byte packets; a poll of a million voters on a network, with its audit; 5,000 idle operators;
    the final build against version 1 and the baseline, three times each; a soak, and the promise checks again, after the last change.
 4. **The limits that were broken and left:** [breaking-the-limits](breaking-the-limits.md). Refused writes are free, and polls that stand still squeeze a gateway's line.
-   Setting aside has been tested on the rules only. The siege does not fill members' disks.
-5. **Durations.** The gateway has 13, but the product about 254, against a target of 120.
-6. **The console:** what [the newcomer](newcomer.md) tripped on and is not marked as mended.
+   Under siege, observers at one address cannot check results. Setting aside has been tested on the rules only. The siege does not fill members' disks.
+5. **A ballot in line at one gateway that dies** is lost, and its poll carries no warning. Decide whether one lapse should mark it.
+6. **Durations.** The gateway has 13, but the product about 254, against a target of 120.
+7. **The console:** what [the newcomer](newcomer.md) tripped on and is not marked as mended.
 
 ## Smaller things
 
