@@ -367,8 +367,9 @@ The tests of the door, the gate, the line, the lobby and the gateway's limiter w
 On a machine of two cores, beside three other trials, `upgrade` failed as "the run does not count": the lab sent 943 of 1,277 ballots over 5 s late, so two polls
 had too few. No promise was broken and no owed ballot lost. `TestTrials` now runs it by itself, as it does the soak. Its workload, seed and limits are the same.
 
-`threshold` now runs alone too, and is otherwise the same. It passed there once and failed once: its poll failed rightly, but no member had dealt within the window of two seconds, where the trial wants five.
-So it still asserts some speed, and a busy enough machine will fail it.
+`threshold` passed there once and failed once: its poll failed rightly, but no member had dealt within the window of two seconds, where the trial wants five. We made it run alone, and it passed.
+A reviewer found that less strict, since the load might be showing a stalled watch or scheduler and not only a want of CPU. So it is **back as it was, and can fail on two cores**. The cause is not known.
 
 The ledger's `unchangedBy` compared two checkpoints as text, which since cosigning includes whichever replicas have signed. `TestBadDealings` failed on it once, with every job unchanged.
 It now compares the trees' sizes and roots, and says what changed. We infer the cause; that run did not print the two checkpoints.
+The same reviewer found that as strict, and found that each of the three tests which [the check](check-of-version-2.md) restored can fail.

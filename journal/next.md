@@ -21,6 +21,7 @@ Everything in the design is built, and runs on real processes. What is left is m
 
 ## Smaller things
 
+- The `threshold` trial [failed once on two cores](changed-tests.md#on-two-cores), beside three others. Time the draw, the notice and the dealing under that load.
 - A leader counts a replica that answers as one that can sign. If its keys' disk hangs, deadlines run while no proof comes, and no outage is logged.
 - A returning replica fetches the history before it opens, not afterwards. Nothing above 1 GiB has been tried.
 - The cost of savepoints and of scrubbing under `rush` and `day` is not measured.

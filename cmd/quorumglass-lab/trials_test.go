@@ -25,7 +25,7 @@ func TestTrials(t *testing.T) {
 		group.Go(func() error { try(name, want, args...); return nil })
 	}
 	for _, s := range staged {
-		if s.name != "flood" && s.name != "threshold" {
+		if s.name != "flood" {
 			start(s.name, nil, s.name, "--profile", "toy")
 		}
 	}
@@ -36,9 +36,7 @@ func TestTrials(t *testing.T) {
 	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")
 	group.Wait()
 	// These go alone. The flood and the siege take all the cores that there are. The soak's many
-	// timed faults, the upgrade's ballots and the threshold's dealings, which have two seconds,
-	// would come late while other networks were starting.
-	try("threshold", nil, "threshold", "--profile", "toy")
+	// timed faults, and the upgrade's ballots, would come late while other networks were starting.
 	try("upgrade", nil, "upgrade", "--profile", "toy")
 	try("flood", nil, "flood", "--profile", "toy")
 	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false")
