@@ -12,7 +12,7 @@ Everything in the design is built, and runs on real processes. What is left is m
    `rush-tight` fails every time; `rush-7` collapsed once, starved. The simulation has no model of the streams, of message sizes or of the leader's gathering.
 2. **The tally is slower than version 1's**, and CPU and bytes miss most of their targets. See [speed-after-sealing](speed-after-sealing.md).
 3. **The runs that have never been made:** `day`; `rush-10000` on 40 machines; `rush-80` with 1,500-byte packets; a poll of a million voters on a network, with its audit; 5,000 idle operators;
-   the final build against version 1 and the baseline, three times each; a soak, and the promise checks again, after the last change.
+   the round's final build against version 1 and the baseline, three times each; a soak, and the promise checks again, after the last change.
 4. **The limits that were broken and left:** [breaking-the-limits](breaking-the-limits.md). Refused writes are free, and polls that stand still squeeze a gateway's line.
    Under siege, observers at one address cannot check results. Setting aside has been tested on the rules only. The siege does not fill members' disks.
 5. **A ballot in line at one gateway that dies** is lost, and its poll carries no warning. Decide whether one lapse should mark it.
