@@ -22,6 +22,9 @@ Everything in the design is built, and runs on real processes. What is left is m
 ## Smaller things
 
 - The `threshold` trial [failed once on two cores](changed-tests.md#on-two-cores), beside three others. Time the draw, the notice and the dealing under that load.
+- Damage that applying, raft or the blob index meets makes a replica rebuild at once, even when it is needed.
+- An audit of an archive names a fork's signers only if the two checkpoints have one size. The command line's output on a real fork has no test.
+- The two proof engines repeat a few lines of their provers. Nobody has read the whole of version 2's change in one sitting.
 - A leader counts a replica that answers as one that can sign. If its keys' disk hangs, deadlines run while no proof comes, and no outage is logged.
 - A returning replica fetches the history before it opens, not afterwards. Nothing above 1 GiB has been tried.
 - The cost of savepoints and of scrubbing under `rush` and `day` is not measured.
