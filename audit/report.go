@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // A Verdict sums up a check, or a whole audit.

@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"cmd", "examples", "deploy", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
-	{"audit", "polls"},
+	{"audit"},
 	{"client"},
 	{"internal/node"},
 	{"web"},

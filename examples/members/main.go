@@ -15,7 +15,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 type config struct {

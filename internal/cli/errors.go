@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/organiser"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/skip2/go-qrcode"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // revoke withdraws the pass with a voter number, unless it has voted, and enters its voter

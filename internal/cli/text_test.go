@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // The ledger refuses control characters, but a list or an archive is unproven.

@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 func writeTrusted(w io.Writer, trusted []string) {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 const delivered = addressed - undeliverable

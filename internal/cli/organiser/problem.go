@@ -10,9 +10,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // A Problem says in whole sentences what is wrong, and what to do.

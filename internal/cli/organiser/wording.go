@@ -9,8 +9,8 @@ import (
 	"net/mail"
 	"strings"
 
-	"github.com/quorumglass/quorumglass/client"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // The kinds of message.

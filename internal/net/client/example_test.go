@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // This votes with a pass, and trusts nothing but the genesis file. Here must is a

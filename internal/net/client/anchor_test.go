@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // What a gateway says of anchors before the close has no proof, and may cost only time.

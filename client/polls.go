@@ -1,9 +1,8 @@
-// Package polls is the short way for a Go program to create a poll, vote in it and read
-// its result. It checks all that package client checks, and has only types of its own.
-// For receipts, revoking, audits and every setting, use package client.
+// Package client is the short way for a Go program to create a poll, vote in it and read
+// its result.
 //
 // Calls retry until they have an answer, so give their context a deadline.
-package polls
+package client
 
 import (
 	"context"
@@ -14,19 +13,19 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/client"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // A Network is safe for concurrent use.
-type Network struct{ client *client.Client }
+type Network struct{ client *inner.Client }
 
 // Connect trusts a genesis file, and nothing that the gateways at these URLs cannot prove from it.
 func Connect(genesisPath string, gateways ...string) (*Network, error) {
-	genesis, err := client.LoadGenesis(genesisPath)
+	genesis, err := inner.LoadGenesis(genesisPath)
 	if err != nil {
 		return nil, err
 	}
-	c, err := client.New(client.Config{Genesis: genesis, Gateways: gateways})
+	c, err := inner.New(inner.Config{Genesis: genesis, Gateways: gateways})
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +33,7 @@ func Connect(genesisPath string, gateways ...string) (*Network, error) {
 }
 
 // LoadKey reads a key file made by "quorumglass key new".
-func LoadKey(path string) (ed25519.PrivateKey, error) { return client.LoadKey(path) }
+func LoadKey(path string) (ed25519.PrivateKey, error) { return inner.LoadKey(path) }
 
 // Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.
 func Reason(err error) string {
@@ -120,7 +119,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	}
 	for serial, v := range poll.Voters {
 		group := max(slices.Index(spec.Groups, v.Group), 0)
-		link, _ := client.Links(gateways, n.client.DerivePass(key, number, uint32(serial), max(v.Weight, 1), uint32(group)))
+		link, _ := inner.Links(gateways, n.client.DerivePass(key, number, uint32(serial), max(v.Weight, 1), uint32(group)))
 		links = append(links, link)
 	}
 	return number, links, nil
@@ -129,7 +128,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 // Vote waits for the poll to open, and returns nil once the ballot is proved to be counted. There is an answer for each
 // question: the indexes of the options picked, or else a value for each option, which in a ranking is its place from 1.
 func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) error {
-	pass, err := client.ParsePass(link[strings.LastIndex(link, "#")+1:])
+	pass, err := inner.ParsePass(link[strings.LastIndex(link, "#")+1:])
 	if err != nil {
 		return fmt.Errorf("this is not a voting link: %w", err)
 	}
@@ -137,7 +136,7 @@ func (n *Network) Vote(ctx context.Context, link string, answers ...[]int) error
 	if err != nil {
 		return err
 	}
-	given := make([]client.Answer, len(answers))
+	given := make([]inner.Answer, len(answers))
 	for i, answer := range answers {
 		given[i] = answer
 	}

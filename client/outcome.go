@@ -1,9 +1,9 @@
-package polls
+package client
 
 import (
 	"context"
 
-	"github.com/quorumglass/quorumglass/client"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
 )
 
 // A Result is in the network's signed log, and is proved to be the decryption of the total there.
@@ -51,7 +51,7 @@ func (n *Network) Result(ctx context.Context, number uint64) (*Result, error) {
 	return result, nil
 }
 
-func tally(ballots uint32, questions []client.QuestionResult) Tally {
+func tally(ballots uint32, questions []inner.QuestionResult) Tally {
 	t := Tally{Ballots: ballots}
 	for _, q := range questions {
 		outcome := Outcome{Totals: q.Totals, Places: q.Places}
