@@ -160,3 +160,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: one replica's unproved word that a poll had ended stopped its release, so that it could be cut short. Test: `TestOneReplicaCannotKeepAPollFromItsRelease`.
 - ledger: one release, named 256 times in a message, was checked 256 times, in a call that waits for no turn. Test: `TestAMessageReleasesAPollOnce`.
 - stream: members began a new handshake twice a second with a gateway that was [only busy](speed-after-sealing.md#six-cores). Test: `TestABusyGatewayIsDialledOnce`.
+- gateway: a new gateway that dialled its fellows before they had the settings that name it stayed a stranger to them for good, and its requests for pieces hung. [Found by CI](ci.md#a-no-that-was-remembered). Test: `members.TestAKeyThatWasUnknownWhenItDialledIsServedOnceItIsKnown`.

@@ -88,3 +88,14 @@ So we loaded everything in that way, on a host that was stealing over half of wh
 | three of `make test`, with the new `TestRunbook`, on a quieter host | 5 | none |
 
 Do this after adding a test that runs in real time. What is known to remain: the lab's trials fail if the machine stands still for over a second at the wrong moment.
+
+## A no that was remembered
+
+`.ci/run` failed a fourth time, in `TestReplacingEveryGateway`: for three minutes a new gateway could not get a batch. It was no matter of speed. Of 24 copies
+on four cores, 4 hung, and the rest passed in their usual time. With the fix, 40 of 40 passed.
+
+A gateway looked a caller's key up once, when it dialled. New gateways learn of the settings up to half a second apart, so the first to learn dialled fellows that did not know it yet, and they held
+its calls for as long as the stream lived. That shows only if no member has a home at that gateway, which is one time in eight in this test. A replica that lagged could do the same to an operator's repair.
+
+Asking again on a timer would have mended it, at the price of a lookup for each idle stranger, for ever. Instead a stranger's *call* has its key looked up, and ends the stream if the answer is still no.
+So no answer is remembered, the caller hears at once, and a connection costs at most two lookups.

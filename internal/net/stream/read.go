@@ -36,9 +36,9 @@ type Handler func(ctx context.Context, call *Call) error
 // Handlers are the methods that one end serves. A call of any other ends the stream.
 type Handlers map[Method]Handler
 
-// HoldCalls makes Serve stop reading at the other end's first call, until release
-// is closed. So a peer that may be a stranger costs no more than its connection.
-func (s *Stream) HoldCalls(release <-chan struct{}) { s.release = release }
+// VetCalls makes Serve ask allowed before it reads a call's body, and end the stream
+// at a no. So a peer that may be a stranger costs no more than its connection.
+func (s *Stream) VetCalls(allowed func() bool) { s.allowed = allowed }
 
 // Serve reads the stream until it ends, waits for the handlers, and returns why it ended.
 func (s *Stream) Serve(handlers Handlers) error {
@@ -146,12 +146,8 @@ func (s *Stream) readCall(h header, handler Handler, running *sync.WaitGroup) er
 	if handler == nil {
 		return fmt.Errorf("stream: this end does not serve method %d", h.method)
 	}
-	if s.release != nil {
-		select {
-		case <-s.release:
-		case <-s.ctx.Done():
-			return errClosed
-		}
+	if s.allowed != nil && !s.allowed() {
+		return errors.New("stream: a call from a stranger")
 	}
 	ctx, err := s.admit(h)
 	if err != nil {

@@ -37,7 +37,7 @@ type Stream struct {
 
 	ctx     context.Context
 	end     context.CancelCauseFunc
-	release <-chan struct{}
+	allowed func() bool
 	// room is what is left of the windows for this end's calls.
 	room [methods]*semaphore.Weighted
 	// A pong is owed for any number of pings, and a ping that has yet to leave need not be repeated.

@@ -32,7 +32,7 @@ type Config struct {
 	// the connections on, and stall them. Such a stream must not replace the true one.
 	Address string
 	// Known reports whether a key is that of an operator or a gateway. Until it has,
-	// that key's stream works, but may be closed to make room for another.
+	// that key's stream may be closed to make room for another, and a call of its own ends it.
 	Known func(ctx context.Context, key ed25519.PublicKey) (bool, error)
 	// Strangers holds connections until their keys are known, and Members from then on.
 	Strangers, Members *limit.Budget
@@ -55,8 +55,8 @@ type Hub struct {
 type guest struct {
 	*limit.Conn
 	stream *stream.Stream // nil until it has said hello
-	// admitted is closed once its key is known.
-	admitted chan struct{}
+	// admitted is done once its key is known.
+	admitted context.Context
 	admit    func()
 }
 
@@ -102,10 +102,11 @@ func (h *Hub) Serve(ctx context.Context, listener net.Listener, handlers stream.
 }
 
 func (h *Hub) newGuest(conn *limit.Conn) *guest {
-	g := &guest{Conn: conn, admitted: make(chan struct{})}
+	admitted, done := context.WithCancel(context.Background())
+	g := &guest{Conn: conn, admitted: admitted}
 	g.admit = sync.OnceFunc(func() {
 		conn.Keep(h.config.Members, limit.Key(g.stream.Peer()))
-		close(g.admitted)
+		done()
 	})
 	return g
 }
@@ -123,11 +124,9 @@ func (h *Hub) host(ctx context.Context, g *guest, handlers stream.Handlers) {
 		return
 	}
 	h.join(g, s)
-	if h.config.Known != nil {
-		go h.lookUp(ctx, g)
-	}
+	go h.isKnown(ctx, g)
 	context.AfterFunc(ctx, s.Close)
-	s.HoldCalls(g.admitted)
+	s.VetCalls(func() bool { return h.isKnown(ctx, g) })
 	s.Serve(handlers)
 }
 
@@ -150,7 +149,18 @@ func (h *Hub) part(g *guest) {
 	}
 }
 
-// lookUp leaves an unknown key among the strangers, since a "no" is only one replica's word.
+// isKnown looks a key up unless it has been admitted. A "no" is never remembered: it is
+// one replica's word, and a new gateway may dial before this one has the settings that name it.
+func (h *Hub) isKnown(ctx context.Context, g *guest) bool {
+	if g.admitted.Err() == nil && h.config.Known != nil {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(g.admitted, cancel)()
+		h.lookUp(ctx, g)
+	}
+	return g.admitted.Err() != nil
+}
+
 func (h *Hub) lookUp(ctx context.Context, g *guest) {
 	select {
 	case h.lookups <- struct{}{}:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,8 @@ type fixture struct {
 	operator ed25519.PublicKey
 	dialer   *stream.Dialer
 	changes  chan bool
+	// doubts is how many more times the hub will be told that the operator is not one.
+	doubts atomic.Int32
 }
 
 // start serves a hub that has room for few strangers, and knows one operator.
@@ -33,7 +36,9 @@ func start(t *testing.T) *fixture {
 	f.gateway = &api.Gateway{Key: key, Address: listener.Addr().String()}
 	f.Hub = New(Config{
 		Identity: identity, Address: f.gateway.Address, Strangers: limit.NewBudget(8, 8), Members: limit.NewBudget(8, 8),
-		Known: func(_ context.Context, key ed25519.PublicKey) (bool, error) { return key.Equal(operator), nil },
+		Known: func(_ context.Context, key ed25519.PublicKey) (bool, error) {
+			return key.Equal(operator) && f.doubts.Add(-1) < 0, nil
+		},
 		Changed: func(key ed25519.PublicKey, connected bool) {
 			if key.Equal(operator) {
 				f.changes <- connected
@@ -120,10 +125,25 @@ func TestStrangersCannotCrowdOutMembers(t *testing.T) {
 	f.expectSignature('a')
 
 	_, key, _ := ed25519.GenerateKey(nil)
-	stranger, _ := f.connect(stream.NewDialer(key, nil, true), f.gateway.Address, 's')
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	stranger, ended := f.connect(stream.NewDialer(key, nil, true), f.gateway.Address, 's')
+	if _, err := stranger.Call(t.Context(), stream.Rebuild); err == nil {
+		t.Fatal("a stranger's call was served")
+	}
+	<-ended
+}
+
+// A new gateway may dial this one before this one has the settings that name it,
+// and a replica that lags may not know of an operator.
+func TestAKeyThatWasUnknownWhenItDialledIsServedOnceItIsKnown(t *testing.T) {
+	f := start(t)
+	f.doubts.Store(1)
+	s, _ := f.connect(f.dialer, f.gateway.Address, 'a')
+	for f.doubts.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if _, err := stranger.Call(ctx, stream.Rebuild); err == nil {
-		t.Error("a stranger's call was served")
+	if _, err := s.Call(ctx, stream.Rebuild); err != nil {
+		t.Fatal(err)
 	}
 }
