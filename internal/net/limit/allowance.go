@@ -41,6 +41,9 @@ type Allowance struct {
 	Memory *Budget
 	// Rate, if set, is for replies, in bytes a second. Each also costs PerRequest.
 	Rate *Rate
+	// Waste, if set, takes the place of Rate for the bytes that were fetched for a reply and
+	// not read. Those who read nothing then run into it, and leave Rate to those who do.
+	Waste *Rate
 	// Queue, if set, is where requests wait for a processor once they have been read.
 	Queue *Queue
 
@@ -173,13 +176,40 @@ func Unreserve(ctx context.Context, bytes int) {
 // CallerOf returns who is charged for ctx's request.
 func CallerOf(ctx context.Context) Caller { return cmp.Or(ticketOf(ctx), new(ticket)).caller }
 
-// Promote moves ctx's request to a budget of those that have proved their right to
-// wait, where it holds only PerRequest. It must be called on the handler's goroutine.
-func Promote(ctx context.Context, to *Budget) {
+// Evicted returns a channel that is closed if ctx's request must give way. That ends ctx
+// too, but so does a caller that hangs up.
+func Evicted(ctx context.Context) <-chan struct{} {
+	t := ticketOf(ctx)
+	if t == nil {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.evicted = make(chan struct{})
+	if t.refusal != nil {
+		close(t.evicted)
+	}
+	return t.evicted
+}
+
+// Meter is for a request with no rate that turns out to need one: it is charged that of
+// another allowance. It must be called on the handler's goroutine, before [Reserve].
+func Meter(ctx context.Context, as *Allowance) error {
+	t := ticketOf(ctx)
+	if t == nil {
+		return nil
+	}
+	t.rate = as.Rate
+	return t.take(PerRequest)
+}
+
+// Promote moves ctx's request to a budget of those that have proved their right to wait,
+// where it holds only so many bytes and its headers. It must be called on the handler's goroutine.
+func Promote(ctx context.Context, to *Budget, bytes int) {
 	if t := ticketOf(ctx); t != nil {
 		t.hold.Release()
 		t.hold = to.Hold(t.caller, t.evict)
-		t.hold.Seize(PerRequest)
+		t.hold.Seize(bytes + t.headers)
 	}
 }
 

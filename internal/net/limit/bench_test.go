@@ -15,7 +15,7 @@ import (
 func BenchmarkCast(b *testing.B) {
 	uploads, inLine := &Allowance{Memory: NewBudget(1<<30, 1<<30)}, NewBudget(1<<30, 1<<30)
 	answer := func(w http.ResponseWriter, r *http.Request, _ []byte) {
-		Promote(r.Context(), inLine)
+		Promote(r.Context(), inLine, PerRequest)
 		rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
 			inLine()
 			return &api.Receipt{BallotDigest: make([]byte, 3000)}, nil

@@ -16,16 +16,21 @@ type ticket struct {
 	allowance  *Allowance
 	caller     Caller
 	hold       *Hold
+	rate       *Rate
+	ctx        context.Context
 	cancel     context.CancelFunc
 
 	// Only the handler's goroutine uses these.
-	status   int // held back until the reply is known to fit
-	flushed  bool
-	deadline time.Time
+	status    int // held back until the reply is known to fit
+	flushed   bool
+	headers   int // their size
+	delivered int // the bytes that the connection has taken
+	deadline  time.Time
 
 	mu sync.Mutex
 	// refusal is why the request was ended, if it was.
 	refusal          error
+	evicted          chan struct{} // made only if the handler asks
 	replying, closed bool
 	// The rate is charged the most of these.
 	deposit, reserved, sent int
@@ -35,7 +40,7 @@ type ticketKey struct{}
 
 func newTicket(w http.ResponseWriter, r *http.Request, a *Allowance, caller Caller) (*ticket, context.Context) {
 	ctx, cancel := context.WithCancel(r.Context())
-	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), conn: ConnOf(ctx), allowance: a, caller: caller, cancel: cancel}
+	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), conn: ConnOf(ctx), allowance: a, caller: caller, rate: a.Rate, ctx: ctx, cancel: cancel}
 	t.hold = a.Memory.Hold(caller, t.evict)
 	return t, context.WithValue(ctx, ticketKey{}, t)
 }
@@ -48,11 +53,14 @@ func ticketOf(ctx context.Context) *ticket {
 // serve returns an error if the handler's reply, or some of it, was not sent.
 func (t *ticket) serve(r *http.Request, route Route) error {
 	defer t.close()
+	if wait := t.allowance.Waste.Take(t.caller, 0); wait > 0 {
+		return t.end(Overloaded("the rate for "+t.allowance.Name+" that are left unread", wait))
+	}
 	if err := t.take(PerRequest + route.Deposit); err != nil {
 		return err
 	}
-	t.deposit = route.Deposit
-	if err := t.grow(PerRequest + route.Memory + headerSize(r)); err != nil {
+	t.deposit, t.headers = route.Deposit, headerSize(r)
+	if err := t.grow(PerRequest + route.Memory + t.headers); err != nil {
 		return err
 	}
 	// The body is read before any wait, since HTTP/2 would hold it meanwhile at nobody's charge.
@@ -102,7 +110,7 @@ func (t *ticket) read(r *http.Request, most int) ([]byte, error) {
 }
 
 func (t *ticket) take(bytes int) error {
-	if wait := t.allowance.Rate.Take(t.caller, bytes); wait > 0 {
+	if wait := t.rate.Take(t.caller, bytes); wait > 0 {
 		return t.end(Overloaded("the rate for "+t.allowance.Name, wait))
 	}
 	return nil
@@ -110,14 +118,14 @@ func (t *ticket) take(bytes int) error {
 
 // spend adds to one of the ticket's counts of bytes.
 func (t *ticket) spend(count *int, bytes int) {
-	if t.allowance.Rate == nil {
+	if t.rate == nil {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	before := max(t.deposit, t.reserved, t.sent)
 	*count += bytes
-	t.allowance.Rate.Spend(t.caller, max(t.deposit, t.reserved, t.sent)-before)
+	t.rate.Spend(t.caller, max(t.deposit, t.reserved, t.sent)-before)
 }
 
 func (t *ticket) grow(bytes int) error {
@@ -139,6 +147,9 @@ func (t *ticket) end(refusal error) error {
 	}
 	t.refusal = refusal
 	t.cancel()
+	if t.evicted != nil {
+		close(t.evicted)
+	}
 	past := time.Unix(1, 0)
 	t.controller.SetReadDeadline(past)
 	if t.replying {
@@ -168,12 +179,20 @@ func (t *ticket) ended() error {
 func (t *ticket) close() {
 	t.mu.Lock()
 	t.closed = true
+	gaveUp := t.ctx.Err() != nil || t.delivered < t.sent
 	unused := t.refusal == nil || t.reserved+t.sent == 0
 	t.mu.Unlock()
 	t.cancel()
 	t.hold.Release()
 	if unused {
 		t.spend(&t.deposit, -t.deposit)
+	}
+	if gaveUp && t.allowance.Waste != nil {
+		t.mu.Lock()
+		unread := max(t.deposit, t.reserved, t.sent) - t.delivered
+		t.mu.Unlock()
+		t.rate.Spend(t.caller, -unread)
+		t.allowance.Waste.Spend(t.caller, unread)
 	}
 }
 
@@ -225,7 +244,9 @@ func (t *ticket) Write(data []byte) (int, error) {
 	if err := t.begin(); err != nil {
 		return 0, err
 	}
-	return t.ResponseWriter.Write(data)
+	n, err := t.ResponseWriter.Write(data)
+	t.delivered += n
+	return n, err
 }
 
 // Flush implements [http.Flusher]. What is written after it has a deadline of its own.

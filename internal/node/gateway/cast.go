@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -28,7 +29,7 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	p, timely, err := g.arrive(limit.CallerOf(ctx), credential.Job)
+	p, timely, err := g.arrive(ctx, credential.Job)
 	if err != nil {
 		return nil, err
 	}
@@ -50,9 +51,11 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 	if err != nil {
 		return nil, err
 	}
-	// From here on no stranger can take this voter's memory or connection.
-	limit.Promote(ctx, g.limits.inLine)
-	limit.ConnOf(ctx).Keep(g.limits.voters, limit.CallerOf(ctx))
+	if !b.Repeat() {
+		// From here on no stranger can take this voter's memory or connection.
+		limit.Promote(ctx, g.limits.inLine, perWaiting)
+		limit.ConnOf(ctx).Keep(g.limits.voters, limit.CallerOf(ctx))
+	}
 	if waitsInLine {
 		inLine()
 	}
@@ -72,28 +75,44 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 
 // arrive notes when a ballot came, before any work is done on it, and then waits for
 // its poll to be known. If it succeeds, the lane awaits Admit or Reject.
-func (g *gateway) arrive(caller limit.Caller, id uint64) (p *poll, timely bool, err error) {
+func (g *gateway) arrive(ctx context.Context, id uint64) (p *poll, timely bool, err error) {
 	var arrived time.Time
 	g.step(func(now time.Time) {
-		p, err = g.seekFor(caller, id)
+		p, err = g.seekFor(limit.CallerOf(ctx), id)
 		switch {
 		case err != nil:
 		case p.open():
 			p.arrivals++
 			timely = g.lines.Arrive(now, id)
-		case g.early.try():
+		default:
 			p.arrivals++
 			p.early, arrived = append(p.early, now), now
-		default:
-			err = api.Refuse(api.Reason_REASON_OVERLOADED, "too many ballots wait for this gateway to learn of their polls")
 		}
 	})
 	if err != nil || arrived.IsZero() {
 		return p, timely, err
 	}
-	defer g.early.release()
-	<-p.fetched
+	// Meanwhile it is a stranger's upload like any other, and may have to give way.
+	select {
+	case <-p.fetched:
+	case <-limit.Evicted(ctx):
+		if g.withdraw(p, arrived) {
+			return nil, false, ctx.Err()
+		}
+	}
 	return p, arrived.Before(time.UnixMilli(p.record.Spec().GetClosesMs())), p.err
+}
+
+// withdraw takes back an early arrival, unless the poll's lane has counted it already.
+func (g *gateway) withdraw(p *poll, arrived time.Time) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if p.open() {
+		return false
+	}
+	at := slices.Index(p.early, arrived)
+	p.early, p.arrivals = slices.Delete(p.early, at, at+1), p.arrivals-1
+	return true
 }
 
 // checkSigned checks all of a ballot but its proof, which costs most and can wait.

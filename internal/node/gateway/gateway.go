@@ -56,8 +56,8 @@ type Config struct {
 	CertFile, KeyFile string
 	// Line is the most ballots that may wait at once.
 	Line int
-	// Rate is the calls a second that all clients share, with each 16 KiB of a reply
-	// counted as a call. Ballots and pages are free. Zero means no limit.
+	// Rate is the calls a second that all clients share, with each 16 KiB of a reply counted as
+	// a call. Downloads have as much again. Ballots, pages and open polls are free. Zero means no limit.
 	Rate float64
 	// ClientHeader names the header in which a reverse proxy gives the client's address.
 	ClientHeader string
@@ -94,7 +94,7 @@ type gateway struct {
 	members *members.Hub
 	reader  *members.Reader
 
-	early, fetching slots
+	fetching slots
 
 	mu    sync.Mutex
 	lines *line.Lines
@@ -175,7 +175,6 @@ func newGateway(ctx context.Context, config Config) (*gateway, error) {
 		relayed:  ledger(relay, false),
 		watched:  ledger(relay, true),
 		clockSet: make(chan struct{}),
-		early:    make(slots, maxEarly),
 		fetching: make(slots, maxFetching),
 		// One processor is left for reading ballots.
 		lines:     line.New(line.Config{Capacity: config.Line, Workers: max(1, runtime.GOMAXPROCS(0)-1)}),

@@ -36,8 +36,12 @@ type fixture struct {
 func open(t *testing.T, duration time.Duration) *fixture { return openFor(t, duration, time.Minute) }
 
 func openFor(t *testing.T, duration, decryptWindow time.Duration) *fixture {
+	return openAt(t, duration, decryptWindow, nil)
+}
+
+func openAt(t *testing.T, duration, decryptWindow time.Duration, flags func(*devnet.Node) []string) *fixture {
 	t.Parallel()
-	f := &fixture{T: t, network: devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(5)})}
+	f := &fixture{T: t, network: devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(5), Flags: flags})}
 	for _, url := range f.network.GatewayURLs() {
 		f.gateways = append(f.gateways, apiconnect.NewGatewayServiceClient(http.DefaultClient, url, rpc.ClientOptions()))
 	}

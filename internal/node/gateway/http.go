@@ -28,20 +28,23 @@ const (
 // handler returns all that the gateway serves. Streams end when serving does.
 func (g *gateway) handler(serving context.Context) http.Handler {
 	l, mux := g.limits, http.NewServeMux()
-	call := func(pattern string, route limit.Route) {
-		route.MaxBody, route.Memory = cmp.Or(route.MaxBody, maxQuestion), perCall
-		mux.Handle(pattern, l.crossOrigin(l.calls, route))
+	from := func(allowance *limit.Allowance) func(pattern string, route limit.Route) {
+		return func(pattern string, route limit.Route) {
+			route.MaxBody, route.Memory = cmp.Or(route.MaxBody, maxQuestion), perCall
+			mux.Handle(pattern, l.crossOrigin(allowance, route))
+		}
 	}
+	call, download := from(l.calls), from(l.downloads)
 	root, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions())
 	call(root, limit.Route{Serve: limit.Decoded(service)})
-	call(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
+	download(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
 	call("/"+apiconnect.LedgerServiceName+"/", limit.Route{Serve: g.relay})
 	for _, procedure := range rpc.BulkyProcedures {
-		call(procedure, limit.Route{Deposit: limit.Bulky, Serve: g.relay})
+		download(procedure, limit.Route{Deposit: limit.Bulky, Serve: g.relay})
 	}
 	getJob, submit, watch := apiconnect.LedgerServiceGetJobProcedure, apiconnect.LedgerServiceSubmitProcedure, apiconnect.LedgerServiceWatchJobsProcedure
 	byGet := connect.WithIdempotency(connect.IdempotencyNoSideEffects)
-	call(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions(), byGet))})
+	from(l.polls)(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions(), byGet))})
 	call(submit, limit.Route{MaxBody: maxWrite, Serve: limit.Decoded(connect.NewUnaryHandlerSimple(submit, g.relayWrite, rpc.HandlerOptions()))})
 	watcher := connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())
 	mux.Handle(watch, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)}))

@@ -16,6 +16,8 @@ const (
 	// so much memory that their budgets are full before it is.
 	perCall, callMemory   = 128 << 10, 256 * mib
 	perWatch, watchMemory = 48 << 10, 96 * mib
+	// perWaiting is what a request holds while it waits for a receipt: 26 KB by measurement.
+	perWaiting = 32 << 10
 	// perWatchedID is several times what an id costs a replica, which serves many gateways.
 	perWatchedID = 1 << 10
 
@@ -31,6 +33,9 @@ type limits struct {
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
 	uploads, pages, calls, watches *limit.Allowance
+	// These two are calls, and share their memory. Downloads have a rate of their own, so
+	// that whoever is over their share of it can still ask and write. Polls have none.
+	downloads, polls *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
 	inLine  *limit.Budget
 	lookups *limit.Rate
@@ -41,22 +46,24 @@ type limits struct {
 
 func newLimits(config Config) *limits {
 	whole := func(size int) *limit.Budget { return limit.NewBudget(size, size) }
-	rate := func() *limit.Rate {
+	rate := func(part float64) *limit.Rate {
 		if config.Rate <= 0 {
 			return nil
 		}
-		return limit.NewRate(config.Rate*limit.PerRequest, config.Rate*limit.PerRequest)
+		return limit.NewRate(part*config.Rate*limit.PerRequest, part*config.Rate*limit.PerRequest)
 	}
-	queue := limit.NewQueue()
+	queue, forCalls := limit.NewQueue(), whole(callMemory)
 	l := &limits{
 		header:  config.ClientHeader,
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
-		pages:   &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
-		calls:   &limit.Allowance{Name: "calls to this gateway", Memory: whole(callMemory), Rate: rate(), Queue: queue},
-		watches: &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(), Queue: queue},
-		// A voter who has waited long sends the ballot again.
-		inLine:  whole(2 * max(config.Line, 1) * limit.PerRequest),
+		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
+		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue},
+		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue},
+		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
+		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
+		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
+		inLine:  whole((config.Line + 1024) * perWaiting),
 		lookups: limit.NewRate(lookupsPerSecond, lookupsPerSecond),
 
 		public: whole(8192), voters: whole(16384),
@@ -67,7 +74,7 @@ func newLimits(config Config) *limits {
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.pages.Refused() + l.calls.Refused() + l.watches.Refused())
+	return float64(l.uploads.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
 }
 
 // charge serves a route from an allowance.

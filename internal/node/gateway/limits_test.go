@@ -15,3 +15,14 @@ func TestOnlyTheProxysEntryNamesAClient(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsThatWaitForReceiptsFitInAGibibyte(t *testing.T) {
+	const measured = 26_000
+	inLine, full, waiting := newLimits(Config{Line: DefaultLine}).inLine, false, 0
+	for ; !full; waiting++ {
+		inLine.Hold(limit.Caller{}, func() { full = true }).Seize(perWaiting)
+	}
+	if waiting < DefaultLine || waiting*measured > 1<<30 {
+		t.Errorf("%d may wait", waiting)
+	}
+}

@@ -8,10 +8,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A carrier's phones share an address, and with it an allowance.
@@ -88,4 +92,24 @@ func TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare(t *testing.T) {
 	if status := cast("192.0.2.2"); !refused.Load() || status != http.StatusNotFound {
 		t.Errorf("the flood was refused: %v; then another address got status %d", refused.Load(), status)
 	}
+}
+
+func TestAVoterOpensAPollWhateverItsAddressHasUsed(t *testing.T) {
+	f := openAt(t, time.Hour, time.Minute, func(node *devnet.Node) []string {
+		if node.Kind != devnet.Gateway || node.Index == 0 {
+			return nil
+		}
+		return []string{"--rate", "0.001"}
+	})
+	_, err := f.cast(1, f.ballot(0, 0)) // so it knows the poll
+	f.must(err)
+	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, f.network.GatewayURLs()[1], rpc.ClientOptions())
+	for range 3 {
+		_, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: f.poll.Job.Id})
+	}
+	if api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
+		t.Errorf("a question that is passed on to the ledger got %v", err)
+	}
+	_, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: f.poll.Job.Id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+	f.must(err)
 }

@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// maxEarly bounds the ballots that wait, with no pass checked, for their polls to be fetched.
-	maxEarly = 2048
 	// maxPolls bounds what a lying replica can have this gateway look up. It is far above the most that can be open.
 	maxPolls = 1 << 16
 	// maxFetching is how many polls are asked of the ledger at a time.
@@ -253,7 +251,11 @@ func (g *gateway) cutOff(p *poll, sealed *api.Sealed) bool {
 // sweep forgets the polls that ended a while ago. A later ballot has one fetched anew.
 func (g *gateway) sweep(now time.Time) {
 	for id, p := range g.polls {
-		if !p.open() || p.arrivals > 0 || now.Before(p.dropAt) || !g.lines.Drop(id) {
+		if !p.open() || p.arrivals > 0 || now.Before(p.dropAt) {
+			continue
+		}
+		if !g.lines.Drop(now, id) {
+			p.dropAt = now.Add(callTimeout)
 			continue
 		}
 		delete(g.polls, id)
@@ -268,7 +270,7 @@ func (g *gateway) sweep(now time.Time) {
 }
 
 // getJob answers a voter who opens a poll from this gateway's own copy, so that they
-// can vote while the ledger is out. It passes on any other question.
+// can vote while the ledger is out. Like a page, that has no rate. It passes on any other question.
 func (g *gateway) getJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
 	if request.AtLeast == api.Stage_STAGE_VOTING && request.WithKey && !request.WithTotal && !request.WithSerials {
 		g.mu.Lock()
@@ -278,6 +280,9 @@ func (g *gateway) getJob(ctx context.Context, request *api.GetJobRequest) (*api.
 		if voting {
 			return p.answer, nil
 		}
+	}
+	if err := limit.Meter(ctx, g.limits.calls); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(hedge.Prefer(ctx, g.relayTurn.Add(1)), relayTimeout)
 	defer cancel()

@@ -12,8 +12,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
 func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
@@ -54,5 +58,37 @@ func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 		synctest.Wait()
 		wantThrough("a ballot behind stalled ones", 53_001)
 		hangUp.Close()
+	})
+}
+
+func TestBallotsThatWaitForAPollAreSharedByCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const flood = 3000
+		unknown := &poll{id: 1, fetched: make(chan struct{}), err: api.Refuse(api.Reason_REASON_NOT_FOUND, "no")}
+		g := &gateway{limits: newLimits(Config{}), lines: line.New(line.Config{}), polls: map[uint64]*poll{1: unknown}}
+		g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
+		route := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, newMetrics(prometheus.NewRegistry(), nil, nil))}
+		pass := ballot.Credential{Terms: ballot.Terms{Job: 1, Weight: 1}}
+		data := append(pass.Bytes(), make([]byte, 100<<10)...)
+		post := func(from string) *httptest.ResponseRecorder {
+			r, w := httptest.NewRequest(http.MethodPost, rpc.CastPath, bytes.NewReader(data)), httptest.NewRecorder()
+			r.RemoteAddr = from
+			go g.limits.charge(g.limits.uploads, route).ServeHTTP(w, r)
+			synctest.Wait()
+			return w
+		}
+		for range flood {
+			post("192.0.2.1:1")
+		}
+		waiting := unknown.arrivals
+		other := post("192.0.2.2:1")
+		if waiting == flood || unknown.arrivals > waiting || len(unknown.early) != unknown.arrivals {
+			t.Errorf("%d of the flood waited; then there were %d arrivals, with %d times", waiting, unknown.arrivals, len(unknown.early))
+		}
+		close(unknown.fetched)
+		synctest.Wait()
+		if other.Code != http.StatusNotFound {
+			t.Errorf("another caller's ballot did not wait for the answer, and got status %d", other.Code)
+		}
 	})
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// placesPerSerial leaves a voter room to mend a ballot whose proof fails.
 	placesPerSerial = 2
-	// The last quarter of the line is kept for polls that have fewer places than shortLine.
-	shortLine = 32
 	// A lane sends a part-filled batch only while fewer than few are under way.
 	few         = 3
 	maxUnderWay = 16
@@ -35,7 +33,12 @@ type Ballot struct {
 	state   state
 	inLine  bool // it came in time, with a serial that could still vote
 	alone   bool // it must have a batch to itself
+	repeat  bool // its serial was known to be spent when it came
+	stalls  bool // an organiser could keep it waiting
 }
+
+// Repeat reports whether the ballot may be only a copy of a counted one, which anybody can send.
+func (b *Ballot) Repeat() bool { return b.repeat }
 
 // InLine reports whether the ballot was given a place in line. If not, it only waits to be told its fate.
 func (b *Ballot) InLine() bool { return b.inLine }
@@ -120,41 +123,34 @@ func (ls *Lines) Admit(now time.Time, poll uint64, timely bool, b *Ballot) (*Bal
 	if at := slices.IndexFunc(others, func(other *Ballot) bool { return other.Digest == b.Digest }); at >= 0 {
 		return l.readmit(others[at], timely, b.Copy), nil
 	}
+	fresh := timely && !l.spent.has(b.Serial)
 	switch {
 	case len(others) >= placesPerSerial:
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "voter %d already has %d other ballots in line", b.Serial, placesPerSerial)
-	case l.full(timely):
-		if timely {
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "voter %d already has %d other ballots in line; try again in 1 s", b.Serial, placesPerSerial)
+	case l.full(fresh):
+		if fresh {
 			l.turnedAway++
 		}
-		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway's line for poll %d is full", poll)
+		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway's line for poll %d is full; try another gateway, or again in 1 s", poll)
 	}
 	b.arrived, b.state = now, settled
 	l.places[b.Serial] = append(others, b)
 	l.ballots = append(l.ballots, b)
 	l.waiting++
 	ls.places++
-	if timely && !l.spent.has(b.Serial) {
+	b.stalls = !fresh || l.fragile()
+	if b.stalls {
+		ls.stalling++
+	}
+	if fresh {
 		l.enter(b)
 	}
 	if l.ended {
 		l.conclude(b)
 	}
+	b.repeat = l.spent.has(b.Serial)
 	l.lookNow = l.lookNow || (b.state == settled && (l.spent.has(b.Serial) || l.toldOfEnd))
 	return b, nil
-}
-
-// full reports whether the line has no place for one more of this poll's ballots.
-// Nobody is evicted, so it must be hard for polls that stand still to take every place.
-func (l *lane) full(timely bool) bool {
-	capacity, taken := l.lines.config.Capacity, l.lines.places
-	switch {
-	case !timely && 2*taken >= capacity:
-		return true // late ballots wait for the seal, which an organiser can put off
-	case l.waiting >= shortLine && 4*taken >= 3*capacity:
-		return true
-	}
-	return l.waiting >= capacity-taken
 }
 
 // readmit is for a ballot that is sent again.
@@ -219,6 +215,9 @@ func (l *lane) answer(b *Ballot, proof *api.LogProof, err error) {
 	}
 	l.waiting--
 	l.lines.places--
+	if b.stalls {
+		l.lines.stalling--
+	}
 	l.lines.act(Answer{b, proof, err})
 }
 

@@ -59,6 +59,7 @@ type Lines struct {
 	due    []*lane // those that want a worker
 
 	places, working int
+	stalling        int // of the places, those that an organiser could keep
 	starved         bool
 	// congestedUntil is pushed back whenever batches are seen to be slow.
 	congestedUntil time.Time
@@ -97,9 +98,16 @@ func (ls *Lines) Open(now time.Time, poll Poll, early []time.Time) {
 	ls.advance(now, l)
 }
 
-// Drop forgets a poll, unless some ballot or call is under way for it.
-func (ls *Lines) Drop(id uint64) (dropped bool) {
+// Drop forgets a poll, unless some ballot or call is under way for it. If the poll could
+// still be voting, it first asks for proof of its end: a lane that was opened anew would
+// have forgotten whom it had turned away.
+func (ls *Lines) Drop(now time.Time, id uint64) (dropped bool) {
 	l := ls.lane(id)
+	if !l.ended && now.Before(l.SealsBy) {
+		l.lookNow = true
+		ls.advance(now, l)
+		return false
+	}
 	if l.holding > 0 || l.waiting > 0 || l.looking || len(l.batches) > 0 {
 		return false
 	}
