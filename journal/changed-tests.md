@@ -368,8 +368,15 @@ On a machine of two cores, beside three other trials, `upgrade` failed as "the r
 had too few. No promise was broken and no owed ballot lost. `TestTrials` now runs it by itself, as it does the soak. Its workload, seed and limits are the same.
 
 `threshold` passed there once and failed once: its poll failed rightly, but no member had dealt within the window of two seconds, where the trial wants five. We made it run alone, and it passed.
-A reviewer found that less strict, since the load might be showing a stalled watch or scheduler and not only a want of CPU. So it is **back as it was, and can fail on two cores**. The cause is not known.
+A reviewer found that less strict, since the load might be showing a stalled watch or scheduler and not only a want of CPU. So it went back as it was, until [the cause](ci.md#the-threshold-trial) was found.
 
 The ledger's `unchangedBy` compared two checkpoints as text, which since cosigning includes whichever replicas have signed. `TestBadDealings` failed on it once, with every job unchanged.
 It now compares the trees' sizes and roots, and says what changed. We infer the cause; that run did not print the two checkpoints.
 The same reviewer found that as strict, and found that each of the three tests which [the check](check-of-version-2.md) restored can fail.
+
+## Chance failures of version 2
+
+| Test | Why it was wrong | Now |
+|---|---|---|
+| the trial `threshold` in `TestTrials` | It asserted [the speed of a crowded machine](ci.md#the-threshold-trial) | It runs twice: unchanged but alone, and beside the same three trials with windows of 6 s. That misses only a delay of 2 to 6 s that needs a crowded machine |
+| `expectBallots`, in the operator's tests | It found "25 of 24 ballots". A slow voter's copy had been certified by a second gateway, and logged as skipped, which is right | It fetches and checks every ballot as before, and the sum leaves out the skipped |

@@ -99,3 +99,18 @@ its calls for as long as the stream lived. That shows only if no member has a ho
 
 Asking again on a timer would have mended it, at the price of a lookup for each idle stranger, for ever. Instead a stranger's *call* has its key looked up, and ends the stream if the answer is still no.
 So no answer is remembered, the caller hears at once, and a connection costs at most two lookups.
+
+## The threshold trial
+
+It had failed once on two cores, beside three other trials: no member dealt within the window of 2 s. We suspected a stalled watch or scheduler, and logged each step of a dealing.
+All of these runs shared their cores with five packages' tests as well.
+
+| Four trials at once | Runs | From the draw to the fifth dealing |
+|---|--:|---|
+| four of `threshold`, on two cores | 8 | 0.27 to 0.85 s |
+| `TestTrials`' first four, on two cores | 3 | 0.60 to 1.51 s |
+| the same, on one core | 5 | 0.5 to 1.2 s in two; in three, over 2 s |
+
+In the run that we traced, where again nobody dealt, nothing stalled and no timer was waited for. The news of the draw took 0.46 s, fetching the keys 0.45 s, dealing 0.29 s, sending 0.23 s, attesting 0.51 s and committing 0.83 s.
+The four trials start together and request their polls at 1 s, so some sixty processes have their busiest moment at once.
+No order of work inside one network would have helped, for that poll was already first in every queue. So the cause is a want of processor time, and [the test was replaced](changed-tests.md#chance-failures-of-version-2).

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,6 @@ var staged = []struct {
 	{"dishonest-gateway", "Have a gateway lie to voters, readers, members and the ledger", rogue.Gateway},
 	{"flood", "Have five members tie up every other node with stalled requests", rogue.Flood},
 	{"secrecy", "Steal folders and logs, and try to open single ballots", trial.Secrecy},
-	{"threshold", "Have exactly t members live, others in each window, and then one too few", trial.Quorate},
 	{"race", "Kill a combiner, and have three backups publish at the same instant", trial.Race},
 	{"orphan", "Kill every member as soon as the last share is in", trial.Orphan},
 	{"repair", "Wipe three members, wait, wipe three others, and audit", trial.Repair},
@@ -34,7 +34,7 @@ func trialCommands() []*cobra.Command {
 	whale := scaleCommand("whale", "Pause an operator that is on 40 or more committees", workloads.Whale,
 		func(w *workload.Workload) *trial.Trial { return trial.Whale(w, committees) })
 	whale.Flags().IntVar(&committees, "committees", 40, "how many committees the operator must be on")
-	commands := []*cobra.Command{whale, scaleCommand("rush", "Start 300 polls in one second and close them in one second", workloads.Rush, trial.Rush), replicaCommand(), upgradeCommand(), siegeCommand()}
+	commands := []*cobra.Command{whale, scaleCommand("rush", "Start 300 polls in one second and close them in one second", workloads.Rush, trial.Rush), thresholdCommand(), replicaCommand(), upgradeCommand(), siegeCommand()}
 
 	for _, s := range staged {
 		var r runner
@@ -46,6 +46,20 @@ func trialCommands() []*cobra.Command {
 		commands = append(commands, cmd)
 	}
 	return commands
+}
+
+func thresholdCommand() *cobra.Command {
+	var r runner
+	var profile string
+	var window time.Duration
+	cmd := &cobra.Command{Use: "threshold", Short: "Have exactly t members live, others in each window, and then one too few", Args: cobra.NoArgs}
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		return r.try(cmd, trial.Quorate(profile, window.Seconds()))
+	}
+	r.addFlags(cmd)
+	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
+	cmd.Flags().DurationVar(&window, "window", 2*time.Second, "how long the live members of a poll that must fail have for their part")
+	return cmd
 }
 
 // scaleCommand makes the command of a trial that judges a public workload, or another like it.

@@ -24,6 +24,7 @@ func TestTrials(t *testing.T) {
 	start := func(name string, want error, args ...string) {
 		group.Go(func() error { try(name, want, args...); return nil })
 	}
+	start("threshold, crowded", nil, "threshold", "--profile", "toy", "--window", "6s")
 	for _, s := range staged {
 		if s.name != "flood" {
 			start(s.name, nil, s.name, "--profile", "toy")
@@ -36,7 +37,8 @@ func TestTrials(t *testing.T) {
 	start("no whale", errDoesNotCount, "whale", "testdata/rush.json")
 	group.Wait()
 	// These go alone. The flood and the siege take all the cores that there are. The soak's many
-	// timed faults, and the upgrade's ballots, would come late while other networks were starting.
+	// timed faults, the upgrade's ballots and dealings with a window of 2 s would come late while other networks were starting.
+	try("threshold", nil, "threshold", "--profile", "toy")
 	try("upgrade", nil, "upgrade", "--profile", "toy")
 	try("flood", nil, "flood", "--profile", "toy")
 	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false")

@@ -22,11 +22,13 @@ const (
 )
 
 // Quorate never has more than t members live, and has another t in each window.
-// Each of the two windows begins with t-1, until a poll has failed for it.
-func Quorate(profile string) *Trial {
-	const closes, changeOfShift = 16, 3
+// Each of the two windows begins with t-1, until a poll has failed for it. Those
+// must all do their part within so many seconds.
+func Quorate(profile string, window float64) *Trial {
+	const changeOfShift = 3
+	closes := 12 + 2*window
 	polls := []workload.Group{Polls(1, 12, closes), Polls(1, 12, closes), Polls(1, 12, closes)}
-	polls[shortOfDealers].Windows.KeyGen, polls[shortOfShares].Windows.Decrypt = 2, 2
+	polls[shortOfDealers].Windows.KeyGen, polls[shortOfShares].Windows.Decrypt = window, window
 	t := New("threshold", profile, polls...)
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		shift := shift{scene, map[*faults.Node]*faults.Fault{}}

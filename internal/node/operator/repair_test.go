@@ -58,13 +58,14 @@ func (p *testPoll) awaitPiecesOfAll(nodes []*devnet.Node) {
 }
 
 // expectBallots fetches every batch as an auditor would, which checks its digests.
+// A ballot that went to two gateways may be in two batches, of which only one counts it.
 func (p *testPoll) expectBallots() {
 	p.t.Helper()
 	found := 0
 	for _, batch := range p.batches() {
 		ballots, err := p.client.Ballots(p.ctx, p.id, batch)
 		p.check(err)
-		found += len(ballots)
+		found += len(ballots) - len(batch.Skipped)
 	}
 	if found != int(p.votes) {
 		p.t.Fatalf("found %d of %d ballots", found, p.votes)
