@@ -40,6 +40,7 @@ type weighing struct{ own, soFar uint64 }
 type batchCount struct {
 	check
 	logged      *api.Batch // nil unless it is in the log
+	checkpoint  string     // under which it is
 	skips       []skip
 	verified    []*ballot.Ballot
 	unavailable []uint32
@@ -81,29 +82,30 @@ func (e *examination) checkBallots(ctx context.Context, c *check, s source, repo
 }
 
 // loggedBatch returns the batch that a folder's proof shows.
-func (r *recount) loggedBatch(files folder) (batch *api.Batch, leaf uint64, err error) {
-	proof := new(api.LogProof)
+func (r *recount) loggedBatch(files folder) (batch *api.Batch, proof *api.LogProof, err error) {
+	proof = new(api.LogProof)
 	if err := files.getJSON(proofFile, proof); err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	events, err := r.network.Events(proof)
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	if len(events) != 1 || events[0].GetBatch() == nil || events[0].GetJob() != r.record.GetId() {
-		return nil, 0, errors.New("its proof is not of a batch of this poll")
+		return nil, nil, errors.New("its proof is not of a batch of this poll")
 	}
-	return events[0].GetBatch(), events[0].Index, nil
+	return events[0].GetBatch(), proof, nil
 }
 
 func (r *recount) countBatch(name string, files folder) *batchCount {
 	count := new(batchCount)
-	logged, leaf, err := r.loggedBatch(files)
+	logged, proof, err := r.loggedBatch(files)
 	if err != nil {
 		count.find(BallotAdded, "batch %q was never acknowledged: %v", name, err)
 		return count
 	}
-	count.logged = logged
+	count.logged, count.checkpoint = logged, proof.GetCheckpoint()
+	leaf := proof.GetLeaves()[0].GetIndex()
 	// The third milestone is the key, and the seal follows it.
 	if leaves := r.record.GetLeaves(); r.record.GetSealed() != nil && len(leaves) > 3 && leaf > leaves[3] {
 		count.find(BallotAdded, "batch %d was taken after the seal", logged.GetNumber())
@@ -186,6 +188,7 @@ func (r *recount) add(count *batchCount) {
 		r.check.find(BallotAdded, "batch %d appears twice", number)
 		return
 	}
+	r.search.pass(number, count.checkpoint)
 	before := r.turnout.Weight
 	if counted := r.record.GetFinal().GetTurnout().GetBatches(); number >= counted {
 		r.check.find(BallotDropped, "the log acknowledges a batch %d, and the record counts only %d batches, from 0", number, counted)

@@ -19,6 +19,9 @@ var ErrBadReceipt = errors.New("not a receipt of this poll")
 type search struct {
 	receipt *api.Receipt
 	found   *api.Batch
+	// number is that of the receipt's batch, and rival the checkpoint under which the audited history has that number.
+	number uint32
+	rival  string
 }
 
 func (e *examination) startSearch(receipt *api.Receipt) error {
@@ -30,11 +33,19 @@ func (e *examination) startSearch(receipt *api.Receipt) error {
 	case receipt.GetJob() != e.record.GetId():
 		return fmt.Errorf("%w: it is for poll %d, and this is poll %d", ErrBadReceipt, receipt.GetJob(), e.record.GetId())
 	}
-	if _, err := e.network.Receipt(receipt); err != nil {
+	batch, err := e.network.Receipt(receipt)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadReceipt, err)
 	}
-	e.search.receipt = receipt
+	e.search.receipt, e.search.number = receipt, batch.GetNumber()
 	return nil
+}
+
+// pass takes one batch that is proved to be in the log.
+func (s *search) pass(number uint32, checkpoint string) {
+	if number == s.number {
+		s.rival = checkpoint
+	}
 }
 
 // see takes one counted entry of a batch.
@@ -50,9 +61,9 @@ func (e *examination) checkReceipt(c *check) {
 	case e.record.GetKeyed() != nil && e.report.Counted == nil:
 		c.cannot("the poll's batches could not be gone through")
 	case batch == nil && slices.Contains(e.report.Counted, serial):
-		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history counts another ballot for voter number %d", serial)
+		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history counts another ballot for voter number %d%s", serial, e.blame())
 	case batch == nil:
-		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history has no ballot for voter number %d", serial)
+		c.find(ReceiptNotCounted, "the ledger signed this receipt, and the audited history has no ballot for voter number %d%s", serial, e.blame())
 	case !e.complete():
 		c.show("voter number %d's ballot is in batch %d; the poll failed, so it is in no result", serial, batch.GetNumber())
 	case e.report.Verdict != OK:
@@ -60,4 +71,22 @@ func (e *examination) checkReceipt(c *check) {
 	default:
 		c.show("voter number %d's ballot is in batch %d, and so in the result", serial, batch.GetNumber())
 	}
+}
+
+// blame names the replicas that signed a receipt whose ballot was not counted, and also a log
+// that rules its batch out: by another of that number, or by ending the poll with fewer. No honest
+// log has both, so the checkpoints' sizes do not matter. A batch that is merely missing blames nobody.
+func (e *examination) blame() string {
+	rival, proof := e.search.rival, new(api.LogProof)
+	if rival == "" && e.files.getJSON(proofFile, proof) == nil {
+		logged, _ := e.network.Record(e.record.GetId(), proof)
+		if final := logged.GetFinal(); final != nil && e.search.number >= final.GetTurnout().GetBatches() {
+			rival = proof.GetCheckpoint()
+		}
+	}
+	both := e.network.SignedBoth(e.search.receipt.GetProof().GetCheckpoint(), rival)
+	if len(both) == 0 {
+		return ""
+	}
+	return "; both histories are signed by " + both.String()
 }

@@ -3,12 +3,15 @@ package audit_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"testing/fstest"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 // declareOutage has the ledger fail the poll, this long after its decryption window ended.
@@ -83,6 +86,18 @@ func (f *fixture) testReceipt(t *testing.T) {
 		if report.Verdict != audit.Faulty || report.Findings[0].Fault != audit.ReceiptNotCounted || !strings.Contains(report.Findings[0].Detail, want) {
 			t.Errorf("got %+v, want %q", report, want)
 		}
+		signers := must(must(evidence.NewNetwork(f.network.Genesis)).Signers(receipt.Proof.Checkpoint)) // all sign a forgery
+		if detail := report.Findings[0].Detail; !strings.HasSuffix(detail, "both histories are signed by "+evidence.Replicas(signers).String()) {
+			t.Errorf("got %q, want replicas %v named", detail, signers)
+		}
+	}
+
+	// Whoever made the archive could have left the batch out.
+	g := f.forge()
+	maps.DeleteFunc(g.files, func(name string, _ *fstest.MapFile) bool { return strings.HasPrefix(name, "batches/000003") })
+	report := must(audit.Archive(t.Context(), f.network.Genesis, g.files, audit.Options{Receipt: receipt}))
+	if findings := fmt.Sprint(report.Findings); !strings.Contains(findings, "no ballot for voter number 3") || strings.Contains(findings, "signed by replica") {
+		t.Errorf("with a batch left out: %s", findings)
 	}
 
 	receipt.Serial = 2

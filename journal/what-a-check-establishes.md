@@ -30,3 +30,10 @@ ignores shares until the deadline leaves the same log. The report lists that, an
 **A receipt** is checked against its own checkpoint, so it says nothing of the history that was tallied. The audit looks for the voter
 number and digest among the batches that it added up. Asking for a consistency proof between the two checkpoints would need a gateway, and
 so fail on an archive. A receipt that does not verify is an error and not a finding, or anybody could make a sound poll look faulty.
+
+## Naming a fork's signers from an archive
+
+Two checkpoints of different sizes can be joined only by a proof, which an archive has no gateway to ask for. We thought of comparing the subtrees that a receipt's path and the archive's paths
+have in common, but they need have none. What the leaves say is enough: no honest log has two batches of one number in a poll, or a batch beyond the count in its final leaf. So whoever signed
+both checkpoints is named. A batch that is only missing names nobody, for the archive's maker could have dropped it. A fork that leaves the receipt's ballot counted still needs a gateway.
+The second verifier finds the same fault, and names no signers. `fork.txtar` makes a real fork, by restoring a whole network from a copy.

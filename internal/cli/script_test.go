@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -74,6 +75,12 @@ func TestScripts(t *testing.T) {
 					"certify-false-sum": func(ts *testscript.TestScript, _ bool, args []string) {
 						ts.Check(certifyFalseSum(t.Context(), network, args))
 					},
+					"back-up": func(ts *testscript.TestScript, _ bool, _ []string) {
+						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return copyFolder(dir, dir+".copy") }))
+					},
+					"restore": func(ts *testscript.TestScript, _ bool, _ []string) {
+						ts.Check(whileStopped(t.Context(), network, func(dir string) error { return copyFolder(dir+".copy", dir) }))
+					},
 					"stop-ledger": func(*testscript.TestScript, bool, []string) {
 						network.Ledgers[0].Stop()
 					},
@@ -84,6 +91,19 @@ func TestScripts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// whileStopped does something to every node's keys and data, and starts the network again.
+func whileStopped(ctx context.Context, network *devnet.Network, do func(dir string) error) (err error) {
+	network.Stop()
+	for _, node := range slices.Concat(network.Ledgers, network.Operators) {
+		err = errors.Join(err, do(node.KeysDir), do(node.DataDir))
+	}
+	return errors.Join(err, network.Start(ctx))
+}
+
+func copyFolder(from, to string) error {
+	return errors.Join(os.RemoveAll(to), exec.Command("cp", "-Rp", from, to).Run())
 }
 
 // certify-false-sum POLL SERIAL AMOUNT... has t members add amounts to the options' counts.

@@ -31,11 +31,7 @@ type ForkError struct {
 }
 
 func (e *ForkError) Error() string {
-	names := make([]string, len(e.Signers))
-	for i, number := range e.Signers {
-		names[i] = "replica " + strconv.Itoa(number)
-	}
-	return fmt.Sprintf("%v within their first %d events; both are signed by %s", ErrFork, e.Size, strings.Join(names, ", "))
+	return fmt.Sprintf("%v within their first %d events; both are signed by %s", ErrFork, e.Size, Replicas(e.Signers))
 }
 
 func (e *ForkError) Unwrap() []error { return []error{ErrFork, ErrNotInLog} }
@@ -46,13 +42,38 @@ type opened struct {
 	signed string
 }
 
+// Replicas are numbered from 1.
+type Replicas []int
+
+func (r Replicas) String() string {
+	names := make([]string, len(r))
+	for i, number := range r {
+		names[i] = "replica " + strconv.Itoa(number)
+	}
+	return strings.Join(names, ", ")
+}
+
+// SignedBoth returns the replicas that signed two checkpoints, or none unless both are valid.
+func (n *Network) SignedBoth(a, b string) Replicas {
+	first, firstErr := n.format.Open(a)
+	second, secondErr := n.format.Open(b)
+	if firstErr != nil || secondErr != nil {
+		return nil
+	}
+	return signedBoth(first, second)
+}
+
+func signedBoth(a, b checkpoint.Checkpoint) []int {
+	return slices.DeleteFunc(a.Signers(), func(number int) bool { return b.Signatures[number-1] == nil })
+}
+
 // noteFork keeps the first fork that is found, and returns that one.
 func (n *Network) noteFork(earlier, later opened, sinceRoot tlog.Hash, consistency [][]byte) error {
 	n.fork.CompareAndSwap(nil, &ForkError{
 		Earlier: earlier.signed,
 		Later:   &api.GetCheckpointResponse{Checkpoint: later.signed, SinceRoot: sinceRoot[:], Consistency: consistency},
 		Size:    earlier.Head.N,
-		Signers: slices.DeleteFunc(earlier.Signers(), func(number int) bool { return later.Signatures[number-1] == nil }),
+		Signers: signedBoth(earlier.Checkpoint, later.Checkpoint),
 	})
 	return n.fork.Load()
 }
