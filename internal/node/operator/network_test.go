@@ -123,11 +123,16 @@ type testPoll struct {
 
 func (n *network) open(committee, threshold uint32, voting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
 	n.t.Helper()
+	return n.openFor(200, committee, threshold, voting, decrypting, own...)
+}
+
+func (n *network) openFor(voters, committee, threshold uint32, voting, decrypting time.Duration, own ...*api.Gateway) *testPoll {
+	n.t.Helper()
 	id, err := n.client.Request(n.ctx, n.Treasury, &api.JobSpec{
 		Title:     "A test",
 		Questions: []*api.Question{{Text: "Which?", Options: []string{"this", "that"}, Min: 1, Max: 1}},
 		Committee: committee, Threshold: threshold, Registrar: keyfile.Public(n.Treasury),
-		MaxVoters: 200, MaxWeight: 200, MinBallots: 1, Fee: 100, Gateways: own,
+		MaxVoters: voters, MaxWeight: uint64(voters), MinBallots: 1, Fee: 100, Gateways: own,
 		ClosesMs:       time.Now().Add(voting).UnixMilli(),
 		KeygenWindowMs: voting.Milliseconds(), DecryptWindowMs: decrypting.Milliseconds(),
 	})
