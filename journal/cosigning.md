@@ -63,3 +63,12 @@ The core's own test shows honest replicas either of two histories, and crashes t
 - The library for cosignatures brings X.509 and ML-DSA with it, which took the voting page's WebAssembly from 2.32 to 2.54 MB, and past its limit. That build had a verifier of its own until it went.
 - Replicas whose floors have split still agree on entries, so they said that they were ready while no proof could be had. Found by reading; now they say why not.
 - Several tests compared receipts byte for byte. They compare leaves, as users must.
+
+## Answering is not signing
+
+Ledger time stops while fewer than Q replicas can sign, and at first a leader counted those that answered. A replica whose keys' disk hangs answers. So does one that has copied a long log
+and is applying it: on a crowded machine `TestRunbook` showed 40 s in which deadlines ran and no proof came, and in another run such a replica led for 30 s, and two polls were never drawn.
+
+Each now says in its pongs that it cannot sign, after a second of its own running time. The other way was for the leader to watch for checkpoints, which would also catch a liar or split floors. But signatures
+are repeated only at ticks, so a leader that stopped ticking for want of one might wait for ever, and in overload it would call slowness an outage. So deadlines still run while floors are split, and while
+a replica that is needed applies what it missed in a pause or a partition.

@@ -32,6 +32,11 @@ Blobs got a 12-byte header, so that their index can be made again. Without it a 
 **The manifest and write-ahead log are scrubbed by rehearsing a start**, read-only, on the live folder. We did not want a second reader of Pebble's
 formats. A rehearsal can trip over a flush, so a failure counts only if it repeats with no table added or removed meanwhile.
 
+**Damage that stops the process condemns the database, and does not give it up.** At first, damage that applying, raft or the blob index met meant a rebuild at once. If that replica alone had the
+last confirmed entries, because one peer lagged and the other had lost its disk, they were lost to a reset. We thought of running on without applying, but that needs a second mode for
+the leader's duties, reads and snapshots, over an application whose memory is half changed. A replica at the gate already applies nothing and serves copies. So it starts again and stays there, and
+asks the gate's own question of each poll: would too many count as blank without this log? That costs one more start. A second failure gives the database up, so there is no loop.
+
 ## What the simulation found
 
 - Two damaged replicas rebuilt at once, since one took the other's restart for health. A peer that says it is at the gate now stops counting at once.
@@ -48,6 +53,7 @@ disk wiped before the repair: 132 cases. All ended serving, with no reset, and e
 ## What remains
 
 - If a leader loses its database with entries that nobody else has, while another disk is blank, the gate cannot tell that they were never confirmed. That takes a [reset](reset.md).
-- Damage that applying, raft or the blob index runs into stops the replica at once, needed or not.
+- A database that does not open or load is given up at once, needed or not. So is a condemned one whose damage a peer's copying runs into, in the unapplied log or the blob index.
+- A condemned replica's log is copied only at a gate. If the others are open, lag and lack a quorum, one of them must be restarted. The condemned one's log says so.
 - Tables are read through the page cache.
 - Two copies of the state that are damaged in different places are not merged. Their histories are.

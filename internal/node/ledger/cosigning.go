@@ -144,7 +144,7 @@ func (n *node) cosign(ctx context.Context) error {
 func (n *node) syncFloor(head cosign.Head) error {
 	began := time.Now()
 	defer func() { n.metrics.floorSyncs.Observe(time.Since(began).Seconds()) }()
-	return n.cosigning.floor.Write(head)
+	return n.replica.SyncFloor(func() error { return n.cosigning.floor.Write(head) })
 }
 
 func (c *cosigning) publish() {

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -71,13 +70,11 @@ func (s scrambler) value(field protoreflect.FieldDescriptor, zero protoreflect.V
 	}
 }
 
-// untilAvailable makes a call again, as any client would, until it gets another answer than
-// Unavailable, or than to wait because so many of its writes were refused.
+// untilAvailable makes a call again, as any client would, until it gets another answer than Unavailable.
 func untilAvailable(call func() error) error {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		err := call()
-		rationed := api.ReasonOf(err) == api.Reason_REASON_OVERLOADED && strings.Contains(err.Error(), "writes that are refused")
-		if (api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE && !rationed) || time.Now().After(deadline) {
+		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -31,6 +31,8 @@ type notebook struct {
 	fired    time.Time
 	outage   time.Duration
 	loads    int
+	// failure, if set, is what Apply fails with.
+	failure error
 }
 
 const (
@@ -64,6 +66,9 @@ func (b *notebook) Load(db *pebble.DB) error {
 func (b *notebook) Apply(tx *Tx, entries []Entry) ([]any, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.failure != nil {
+		return nil, b.failure
+	}
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		b.outage = max(b.outage, e.Outage)

@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -89,4 +91,43 @@ func TestATruncatedTable(t *testing.T) {
 	}
 	c.start(0)
 	c.check()
+}
+
+// Only replica 0 has the last notes, since 2 was down and 1 has lost its disk.
+// It once gave them up as soon as applying met damage, and the gate then waited for a reset.
+func TestDamageThatApplyingMeetsLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	c.write(0, 20, 1000)
+	p := c.processes[0]
+	p.book.mu.Lock()
+	p.book.failure = pebble.ErrCorruption
+	p.book.mu.Unlock()
+	c.awaitRestart(0)
+	c.stop(1)
+	c.wipe(1)
+	c.start(1)
+	c.start(2)
+
+	c.awaitRestart(0)
+	c.check()
+	if _, err := os.Stat(filepath.Join(c.configs[0].Dir, "db.corrupt")); err != nil {
+		t.Errorf("the database was not rebuilt: %v", err)
+	}
+}
+
+// awaitRestart does what the command line does for a replica that stops for damage.
+func (c *cluster) awaitRestart(i int) {
+	c.t.Helper()
+	p := c.processes[i]
+	select {
+	case <-p.done:
+	case <-time.After(time.Minute):
+		c.t.Fatalf("replica %d runs on: %+v", i, p.Status())
+	}
+	if !errors.Is(p.err, ErrDamaged) {
+		c.t.Fatalf("replica %d stopped with %v", i, p.err)
+	}
+	c.start(i)
 }

@@ -118,3 +118,18 @@ func TestPowerLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloorThatHangsMakesAnOutage(t *testing.T) {
+	t.Parallel()
+	p := newCluster(t, 1).processes[0]
+	p.SyncFloor(func() error {
+		return persist(func() error {
+			committed := p.Status().Committed
+			time.Sleep(1500 * time.Millisecond)
+			return unless(p.Status().Committed == committed, "time runs on")
+		})
+	})
+	if err := persist(func() error { return unless(locked(p.book, &p.book.outage) > 0, "no outage was logged") }); err != nil {
+		t.Error(err)
+	}
+}

@@ -37,8 +37,8 @@ var (
 	ErrWrongDisk = store.ErrWrongDisk
 	// ErrDisk wraps a failed write or fsync, a full disk, or corruption.
 	ErrDisk = store.ErrDisk
-	// ErrDamaged means that the replica has given up its database. It should be started
-	// again at once, and will then fetch a copy from its peers.
+	// ErrDamaged means that the replica cannot go on with its database. It should be started
+	// again at once, each time. It fetches a copy from its peers once they can spare its own.
 	ErrDamaged = store.ErrDamaged
 	// ErrSuperseded means that another process has taken over this identity.
 	ErrSuperseded = peer.ErrSuperseded

@@ -161,7 +161,9 @@ func (r *Replica) Run(ctx context.Context) error {
 	running.Go(func() { r.network.Run(r.stop) })
 	running.Go(func() { r.blobs.Run(r.ctx) })
 	running.Go(func() { r.shelf.Run(r.ctx) })
-	running.Go(r.scrubLoop)
+	if !r.store.Condemned() { // to read more than peers ask for could only end it sooner
+		running.Go(r.scrubLoop)
+	}
 	running.Go(r.reportDamage)
 
 	select {

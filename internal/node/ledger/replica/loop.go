@@ -138,6 +138,7 @@ func (l *loop) run() {
 func (l *loop) advance() core.Instant {
 	now := l.r.instant()
 	l.node.Advance(now)
+	l.node.SyncingFloor(l.r.floorSync.Load())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()
 	}

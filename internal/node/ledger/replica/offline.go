@@ -133,6 +133,7 @@ func Reset(cfg Config, restart Restart, source bool) error {
 		if state.Last != restart.last() || state.Vote.Term > vote.Term {
 			return errors.New("replica: the data folder has changed since it was inspected")
 		}
+		s.Acquit()
 		if state.Vote.Term < vote.Term {
 			s.Write([]core.Write{{Vote: &vote}})
 		}

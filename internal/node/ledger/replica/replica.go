@@ -36,6 +36,8 @@ type Replica struct {
 	network *peer.Network
 	loop    *loop
 	scrubs  atomic.Uint64
+	// floorSync is the number of the one under way, or zero.
+	floorSync, floorSyncs atomic.Uint64
 	// listeners are those of notes, by topic.
 	listeners map[string]func(from int, data []byte)
 
@@ -114,6 +116,14 @@ func (r *Replica) propose(ctx context.Context, command []byte, start func(*core.
 		return nil, ErrTooLarge
 	}
 	return r.ask(ctx, r.loop.proposals, func(n *core.Node) (uint64, error) { return start(n, command) })
+}
+
+// SyncFloor runs the sync that must come before this replica's next signature. While that
+// hangs the replica does not count among Config.Signers. Calls must not overlap.
+func (r *Replica) SyncFloor(sync func() error) error {
+	r.floorSync.Store(r.floorSyncs.Add(1))
+	defer r.floorSync.Store(0)
+	return sync()
 }
 
 // Barrier returns once this replica has applied all that was committed anywhere

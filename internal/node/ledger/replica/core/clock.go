@@ -124,6 +124,7 @@ func (n *Node) answerPing(from int, ping *peerpb.Ping) {
 		Damaged:       n.damage != nil,
 		Applied:       n.applied.Index,
 		LacksSnapshot: n.lacksSnapshot(),
+		CannotSign:    n.cannotSign(),
 	}
 	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
 }

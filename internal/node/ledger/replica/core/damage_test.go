@@ -1,6 +1,7 @@
 package core
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -114,4 +115,56 @@ func TestALogIsCopiedInPartsFromTwoSources(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 	}
+}
+
+// Only a has the last entry, since c lags and b has lost its disk. Damage that
+// applying met once had a give that entry up, which then took a reset.
+func TestACondemnedDatabaseIsKeptWhileItsLogIsNeeded(t *testing.T) {
+	for _, condemned := range [][]int{{a}, {a, c}} {
+		for seed := range uint64(10) {
+			err := newWorld(seed, 3).play(func(w *world) {
+				s := direct(w)
+				w.isolate(c)
+				w.machines[a].commit(moment)
+				w.run(moment)
+				w.machines[b].swapDisk(blankDisk)
+				w.cut = [MaxMembers][MaxMembers]bool{}
+				for _, member := range condemned {
+					w.machines[member].condemn()
+				}
+				w.run(5 * time.Second)
+				if w.judge.rebuilds > 0 {
+					violated("a database was given up before b had answered")
+				}
+				w.bootAll()
+				w.run(5 * time.Second)
+				if w.judge.rebuilds != len(condemned) {
+					violated("%d rebuilds; a says %+v", w.judge.rebuilds, w.machines[a].node.Status())
+				}
+				s.finish()
+			})
+			if err != nil {
+				t.Fatalf("%v condemned, seed %d: %v", condemned, seed, err)
+			}
+		}
+	}
+}
+
+// Any damage that the network can bear ends in rebuilding, whatever else is going on.
+func TestSimulationOfCondemnedDatabases(t *testing.T) {
+	sizes := append([]size{{2, 3}, {3, 5}}, otherSizes...)
+	var rebuilds atomic.Int64
+	partOfTheSeeds(8, func(seed uint64) {
+		size := sizes[seed%uint64(len(sizes))]
+		w := size.world(seed)
+		w.rot, w.condemns = true, true
+		if *schedules == 1 {
+			w.trace = t.Logf
+		}
+		if err := w.play(randomSchedule); err != nil {
+			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
+		}
+		rebuilds.Add(int64(w.judge.rebuilds))
+	})
+	t.Logf("%d rebuilds", rebuilds.Load())
 }

@@ -11,8 +11,9 @@ const stuckAfter = 5 * time.Second
 
 type pendingWrite struct {
 	issued time.Duration
-	first  uint64    // the index of its first entry, or zero
-	then   []Message // promises that may be made only once it is durable
+	awake  time.Duration // Node.awake at that moment
+	first  uint64        // the index of its first entry, or zero
+	then   []Message     // promises that may be made only once it is durable
 }
 
 type pendingApply struct {
@@ -23,7 +24,7 @@ type pendingApply struct {
 
 // write changes the Node's view at once, and asks for the disk to follow.
 func (n *Node) write(w Write) {
-	pending := pendingWrite{issued: n.now.Mono}
+	pending := pendingWrite{issued: n.now.Mono, awake: n.awake}
 	if w.Vote != nil {
 		n.vote, n.blank, n.owed = *w.Vote, false, Position{}
 	}

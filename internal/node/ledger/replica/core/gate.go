@@ -169,6 +169,8 @@ func (n *Node) status(id uint64) *peerpb.Status {
 		Blank: n.blank,
 		Owed:  n.owed.wire(),
 		Open:  n.gate == nil,
+
+		Condemned: n.condemned,
 	}
 }
 
@@ -192,7 +194,11 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 	case status.GetId() == g.marker:
 		// A majority without us stored an entry made after we started, so the
 		// leader's term and log cover whatever we forgot.
-		if n.openAnswers() >= n.majority() {
+		switch {
+		case n.openAnswers() < n.majority():
+		case n.condemned:
+			n.rebuildUnlessNeeded(false)
+		default:
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
 			n.copyFrom(n.log.last.Index)
 		}
@@ -245,13 +251,17 @@ func (n *Node) concludePoll() {
 		n.startPoll(secondPoll)
 		// A list of blobs is an answer like the second poll's, and need not wait for
 		// it. A blank disk gains little by that, and may be polling for a long time.
-		if !n.blank {
+		if !n.blank && !n.condemned {
 			n.copyBlobs(g.first)
 		}
 		n.tickGate()
 		return
 	}
 	g.answers[n.cfg.Self] = n.status(g.request)
+	if n.condemned {
+		n.rebuildUnlessNeeded(n.logIsNeeded())
+		return
+	}
 	for member, answer := range g.answers {
 		g.term = max(g.term, answer.GetTerm())
 		if last := position(answer.GetLast()); g.target.Behind(last) {
@@ -269,14 +279,19 @@ func (n *Node) concludePoll() {
 }
 
 // blankMembers lists those who may have acknowledged entries that the best log lacks.
-// One that lost its database, but knows where its log ended, may be able to rule that out.
 func (n *Node) blankMembers() (members []int) {
-	for member, answer := range n.gate.answers {
-		if n.barred(member) || answer.GetBlank() || n.gate.target.Behind(position(answer.GetOwed())) {
+	for member := range n.gate.answers {
+		if n.countsAsBlank(member, n.gate.target) {
 			members = append(members, member)
 		}
 	}
 	return members
+}
+
+// countsAsBlank spares a member that lost its database, but knows that its log ended no later than the best.
+func (n *Node) countsAsBlank(member int, best Position) bool {
+	answer := n.gate.answers[member]
+	return n.barred(member) || answer.GetBlank() || best.Behind(position(answer.GetOwed()))
 }
 
 // spendVote records a vote for itself in any term in which this replica may

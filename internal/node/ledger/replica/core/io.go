@@ -54,6 +54,8 @@ type State struct {
 	// Owed is where the log ended in a database that has been lost, if that is known.
 	// The first Write of a Vote clears it.
 	Owed Position
+	// Condemned says that an earlier run met damage that it could not work around.
+	Condemned bool
 }
 
 // A LogReader reads back entries from Writes that have been reported durable.
@@ -128,7 +130,7 @@ type Output struct {
 	BlobsFrom []int
 	Failed    []Outcome // proposals that will not be seen in an Apply
 	Reads     []Outcome
-	// Rebuild says that a Damaged replica can be spared, and should start again on an empty database.
+	// Rebuild says that a Damaged or Condemned replica can be spared, and should start again on an empty database.
 	Rebuild bool
 	// Fatal means that the Node must not be used again.
 	Fatal error

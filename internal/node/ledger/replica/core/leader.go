@@ -47,7 +47,7 @@ type leadership struct {
 	proposers   [MaxMembers]map[uint64]*proposer // by boot id
 	markers     [MaxMembers]uint64               // the latest that each member has asked for, until it is appended
 	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
-	enoughAt    time.Duration                    // on Node.awake: when it last heard Config.Signers members
+	enoughAt    time.Duration                    // on Node.awake: when Config.Signers members could last sign
 
 	saving    bool // a savepoint of its own has yet to be handed out
 	begun     bool // it has stamped an entry
@@ -186,7 +186,7 @@ func (n *Node) appendQueued() {
 		return
 	}
 	n.appendMarkers()
-	if !n.hears(n.cfg.Signers) {
+	if !n.enoughCanSign() {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()

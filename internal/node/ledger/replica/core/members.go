@@ -19,6 +19,7 @@ type member struct {
 	openUntil time.Duration
 	// By its own word.
 	damaged       bool
+	cannotSign    bool
 	lacksSnapshot bool
 	applied       uint64
 
@@ -37,7 +38,7 @@ func (n *Node) heardRaft(from int, m *raftpb.Message) {
 func (n *Node) heardPong(from int, pong *peerpb.Pong) {
 	m := &n.members[from]
 	m.damaged, m.applied, m.openUntil = pong.GetDamaged(), pong.GetApplied(), 0
-	m.lacksSnapshot = pong.GetLacksSnapshot()
+	m.lacksSnapshot, m.cannotSign = pong.GetLacksSnapshot(), pong.GetCannotSign()
 	if pong.GetOpen() {
 		n.heardOpen(from)
 	}
@@ -78,9 +79,10 @@ func (n *Node) cutOff() bool {
 
 // tickHandOver has a leader that hears too few pass the lead on, since the fault
 // may lie in its own links. Raft would keep it for as long as it hears a majority.
+// So does one that is catching up, since the application's leader must know the present state.
 func (n *Node) tickHandOver() {
 	l := n.leading
-	if n.hears(n.cfg.Signers) {
+	if n.enoughCanSign() && !n.catchingUp() {
 		l.enoughAt = n.awake
 	}
 	if n.awake-l.enoughAt > handOverAfter {
@@ -89,7 +91,7 @@ func (n *Node) tickHandOver() {
 }
 
 func (n *Node) handOver() {
-	heirs := n.answering()
+	heirs := slices.DeleteFunc(n.answering(), func(peer int) bool { return n.members[peer].cannotSign })
 	if len(heirs) == 0 {
 		return
 	}

@@ -46,15 +46,16 @@ type Node struct {
 	awake time.Duration
 	out   Output
 
-	blank   bool
-	owed    Position
-	damage  *damage // nil while the disk is thought sound
-	vote    Vote
-	log     *log
-	writes  []pendingWrite
-	applies []pendingApply
-	handed  Progress // the end of the last Apply given out
-	applied Progress // the end of the last Apply reported
+	condemned bool
+	blank     bool
+	owed      Position
+	damage    *damage // nil while the disk is thought sound
+	vote      Vote
+	log       *log
+	writes    []pendingWrite
+	applies   []pendingApply
+	handed    Progress // the end of the last Apply given out
+	applied   Progress // the end of the last Apply reported
 
 	// Exactly one of these is set: the engine does not exist until the gate opens.
 	gate *gate
@@ -80,6 +81,8 @@ type Node struct {
 	elections  uint64
 	lastLed    uint64 // the last term in which a leader was seen
 
+	floorSync  floorSync
+	opening    opening
 	savepoints savepoints
 	clock      clock
 	deadline   time.Time
@@ -92,24 +95,28 @@ type Node struct {
 func New(cfg Config, disk State, deadline time.Time, now Instant) *Node {
 	cfg.Signers = max(cfg.Signers, cfg.Members/2+1)
 	n := &Node{
-		cfg:      cfg,
-		boot:     cfg.Rand.Uint64(),
-		now:      now,
-		blank:    disk.Blank,
-		owed:     disk.Owed,
-		vote:     disk.Vote,
-		log:      newLog(cfg, disk),
-		handed:   disk.Applied,
-		applied:  disk.Applied,
-		leader:   -1,
-		polledBy: make([]uint64, cfg.Members),
-		heardAt:  make([]time.Duration, cfg.Members),
-		clock:    newClock(cfg.Members, disk.Applied.Time, now),
-		deadline: deadline,
+		cfg:       cfg,
+		boot:      cfg.Rand.Uint64(),
+		now:       now,
+		condemned: disk.Condemned,
+		blank:     disk.Blank,
+		owed:      disk.Owed,
+		vote:      disk.Vote,
+		log:       newLog(cfg, disk),
+		handed:    disk.Applied,
+		applied:   disk.Applied,
+		leader:    -1,
+		polledBy:  make([]uint64, cfg.Members),
+		heardAt:   make([]time.Duration, cfg.Members),
+		clock:     newClock(cfg.Members, disk.Applied.Time, now),
+		deadline:  deadline,
 
 		savepoints:   savepoints{lastAt: now.Mono, logBytes: (disk.Applied.Index - disk.Base.Index) * entryOverhead / 2},
 		endorsements: make([]*raftpb.Message, cfg.Members),
 		recoversBy:   now.Mono + recoveryTime,
+	}
+	if disk.Condemned {
+		n.Damaged()
 	}
 	n.startGate()
 	return n
@@ -205,7 +212,7 @@ func (n *Node) Output() Output {
 	n.appendQueued()
 	n.drainEngine()
 	n.releaseReads()
-	n.out.Rebuild = n.dueToRebuild()
+	n.out.Rebuild = n.out.Rebuild || n.dueToRebuild()
 	out := n.out
 	n.out = Output{}
 	return out

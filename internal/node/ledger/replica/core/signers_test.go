@@ -76,6 +76,81 @@ func TestTimeWithTooFewSignersIsAnOutage(t *testing.T) {
 	})
 }
 
+// Replicas that answered were once taken to sign, so deadlines ran while no proof could come.
+func TestTimeWithHungDisksIsAnOutage(t *testing.T) {
+	const hang = 20 * time.Second
+	for name, c := range map[string]struct {
+		size
+		hang func(*machine) *bool
+	}{
+		"keys, of three": {size{2, 3}, func(m *machine) *bool { return &m.floorHangs }},
+		"keys, of five":  {size{4, 5}, func(m *machine) *bool { return &m.floorHangs }},
+		"data, of five":  {size{4, 5}, func(m *machine) *bool { return &m.logHangs }},
+	} {
+		for seed := range uint64(10) {
+			w := c.world(seed)
+			w.cosign(0)
+			err := w.play(func(w *world) {
+				w.bootAll()
+				w.run(time.Second)
+				leader, seen := w.leader(), len(w.judge.entries)
+				*c.hang(w.past(leader, 1)) = true
+				leader.commit(time.Second)
+				w.run(5 * time.Second)
+				if w.outageSince(seen) > 0 || !leader.commit(time.Second) {
+					violated("one disk stopped the ledger")
+				}
+				*c.hang(w.past(leader, 2)) = true
+				leader.commit(time.Second)
+				w.run(hang)
+				*c.hang(w.past(leader, 2)) = false
+				w.run(time.Second)
+				if !leader.commit(time.Second) {
+					violated("nothing commits afterwards")
+				}
+				if marked := w.outageSince(seen); marked < hang-minOutage-2*pingInterval {
+					violated("only %v was marked", marked)
+				}
+			})
+			if err != nil {
+				t.Fatalf("%s, seed %d: %v", name, seed, err)
+			}
+		}
+	}
+}
+
+// A replica that had copied a long log was once taken to sign, and could lead, while it applied it.
+func TestAReplicaThatIsCatchingUpNeitherCountsNorLeads(t *testing.T) {
+	const lasts = 20 * time.Second
+	size{2, 3}.scenario(t, func(w *world) {
+		leader, seen := w.leader(), len(w.judge.entries)
+		slow, third := w.past(leader, 1), w.past(leader, 2)
+		leader.commit(time.Second)
+		slow.applyHangs = true
+		slow.restartWith(blankDisk)
+		w.run(2 * time.Second)
+		leader.step(func(n *Node) { n.raft.TransferLeader(raftID(slow.id)) })
+		if !w.runUntil(moment, func() bool { return slow.node.leading != nil }) {
+			violated("it was not given the lead")
+		}
+		w.run(handOverAfter + moment)
+		if w.leader() == slow || w.outageSince(seen) > 0 {
+			violated("it leads on, or stopped the others")
+		}
+
+		third.crash()
+		w.run(lasts)
+		slow.applyHangs = false
+		w.run(time.Second)
+		if !leader.commit(time.Second) {
+			violated("nothing commits afterwards")
+		}
+		if marked := w.outageSince(seen); marked < lasts-time.Second {
+			violated("only %v was marked", marked)
+		}
+	})
+}
+
 // A leader once passed for serving, and kept its watches, for 2 s after its peers had gone.
 func TestAReplicaThatIsCutOffSaysSo(t *testing.T) {
 	for _, size := range []size{{2, 3}, {5, 7}} {

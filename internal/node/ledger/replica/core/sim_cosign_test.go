@@ -109,13 +109,17 @@ func (m *machine) stepCosigner() {
 // syncFloor has a floor reach the disk at one moment, and be reported at a later one.
 func (m *machine) syncFloor(head cosign.Head) {
 	w := m.w
-	synced := func(*Node) { m.cosigner.Synced() }
+	m.node.SyncingFloor(uint64(head.N))
+	synced := func(n *Node) {
+		n.SyncingFloor(0)
+		m.cosigner.Synced()
+	}
 	if w.notary.lazyFloors {
 		m.later(0, synced)
 		m.later(time.Second, func(*Node) { m.floor = head })
 		return
 	}
-	m.later(w.delay(w.weather.diskDelay), func(*Node) {
+	m.afterDisk(&m.floorHangs, func(*Node) {
 		m.floor = head
 		m.later(w.delay(w.weather.diskDelay), synced)
 	})

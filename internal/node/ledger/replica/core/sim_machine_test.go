@@ -20,6 +20,8 @@ type machine struct {
 	floor     cosign.Head // what its keys folder holds
 	oldFloors []cosign.Head
 	barred    []int
+	// What hangs is not finished until it no longer does.
+	floorHangs, logHangs, applyHangs bool
 	*process
 	node *Node // nil while it is down
 }
@@ -146,6 +148,14 @@ func (m *machine) damage() {
 	m.step((*Node).Damaged)
 }
 
+// condemn is damage that the process runs into.
+func (m *machine) condemn() {
+	m.crash()
+	m.w.tracef("condemn the database of %d", m.id)
+	m.disk.changeAndSync(func(im *image) { im.Condemned = true })
+	m.boot()
+}
+
 func (m *machine) resume() {
 	if m.node == nil || !m.paused {
 		return
@@ -167,6 +177,15 @@ func (m *machine) later(d time.Duration, event func(*Node)) {
 			m.step(event)
 		}
 	})
+}
+
+// afterDisk runs an event once a disk has taken its time, and does not hang.
+func (m *machine) afterDisk(hangs *bool, event func(*Node)) {
+	if *hangs {
+		m.later(tickInterval, func(*Node) { m.afterDisk(hangs, event) })
+	} else {
+		m.later(m.w.delay(m.w.weather.diskDelay), event)
+	}
 }
 
 // step is one turn of the real driver's loop.
@@ -199,6 +218,9 @@ func (m *machine) step(event func(*Node)) {
 		m.boot()
 		return
 	}
+	if m.disk.Condemned && len(out.Writes)+len(out.Applies) > 0 {
+		violated("replica %d uses its condemned database", m.id)
+	}
 	m.write(out.Writes)
 	m.apply(out.Applies)
 	if out.Snapshot != nil {
@@ -223,7 +245,7 @@ func (m *machine) write(writes []Write) {
 			im.write(w)
 		}
 	})
-	m.later(m.w.delay(m.w.weather.diskDelay), func(n *Node) {
+	m.afterDisk(&m.logHangs, func(n *Node) {
 		m.disk.sync(version)
 		m.writing = false
 		n.Written(len(writes))
@@ -235,7 +257,7 @@ func (m *machine) apply(applies []Apply) {
 		return
 	}
 	applies, m.applies, m.applying = m.applies, nil, true
-	m.later(m.w.delay(m.w.weather.diskDelay), func(n *Node) {
+	m.afterDisk(&m.applyHangs, func(n *Node) {
 		m.disk.change(func(im *image) {
 			for _, a := range applies {
 				m.w.judge.apply(m, im, a)

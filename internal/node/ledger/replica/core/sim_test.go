@@ -161,7 +161,7 @@ func (s *storm) spoilDisk(m *machine) {
 func (s *storm) tolerates(m *machine) bool {
 	bad := 1
 	for _, other := range s.machines {
-		if other != m && (other.bad || other.disk.damaged) {
+		if other != m && (other.bad || other.disk.damaged || other.disk.Condemned) {
 			bad++
 		}
 	}
@@ -172,6 +172,8 @@ func (s *storm) tolerates(m *machine) bool {
 func (s *storm) damage(m *machine) {
 	switch {
 	case !s.tolerates(m):
+	case s.condemns && s.chance(0.7):
+		m.condemn()
 	case s.chance(0.5):
 		m.loseDatabase()
 		s.restart(m)

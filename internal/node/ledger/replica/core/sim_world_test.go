@@ -42,6 +42,7 @@ type world struct {
 	notary   *notary // if set, the machines cosign
 	signers  int
 	rot      bool // random schedules damage disks too
+	condemns bool // and some of that damage is run into
 
 	cut [MaxMembers][MaxMembers]bool // from, to
 	// handshakes tells each process of its peers' as it starts, as well as polls do.

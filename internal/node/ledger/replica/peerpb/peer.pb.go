@@ -423,9 +423,10 @@ type Status struct {
 	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random for each start of the process
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
-	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"` // never founded, and never through the gate
-	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`   // through the gate since it started
-	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`    // where its log ended before it lost its database, if it knows
+	Blank         bool                   `protobuf:"varint,5,opt,name=blank,proto3" json:"blank,omitempty"`         // never founded, and never through the gate
+	Open          bool                   `protobuf:"varint,6,opt,name=open,proto3" json:"open,omitempty"`           // through the gate since it started
+	Owed          *Position              `protobuf:"bytes,7,opt,name=owed,proto3" json:"owed,omitempty"`            // where its log ended before it lost its database, if it knows
+	Condemned     bool                   `protobuf:"varint,8,opt,name=condemned,proto3" json:"condemned,omitempty"` // its database will be given up, and until then can only be copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +508,13 @@ func (x *Status) GetOwed() *Position {
 		return x.Owed
 	}
 	return nil
+}
+
+func (x *Status) GetCondemned() bool {
+	if x != nil {
+		return x.Condemned
+	}
+	return false
 }
 
 type LogRequest struct {
@@ -842,6 +850,7 @@ type Pong struct {
 	Damaged       bool                   `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"` // part of its disk cannot be read
 	Applied       uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	LacksSnapshot bool                   `protobuf:"varint,6,opt,name=lacks_snapshot,json=lacksSnapshot,proto3" json:"lacks_snapshot,omitempty"` // it would like a savepoint
+	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is still applying what the gate copied
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -918,6 +927,13 @@ func (x *Pong) GetLacksSnapshot() bool {
 	return false
 }
 
+func (x *Pong) GetCannotSign() bool {
+	if x != nil {
+		return x.CannotSign
+	}
+	return false
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -944,7 +960,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\rStatusRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\"\x1f\n" +
 	"\rMarkerRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\"\xd0\x01\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\"\xee\x01\n" +
 	"\x06Status\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
@@ -952,7 +968,8 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04last\x12\x14\n" +
 	"\x05blank\x18\x05 \x01(\bR\x05blank\x12\x12\n" +
 	"\x04open\x18\x06 \x01(\bR\x04open\x121\n" +
-	"\x04owed\x18\a \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04owed\"2\n" +
+	"\x04owed\x18\a \x01(\v2\x1d.quorumglass.peer.v1.PositionR\x04owed\x12\x1c\n" +
+	"\tcondemned\x18\b \x01(\bR\tcondemned\"2\n" +
 	"\n" +
 	"LogRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
@@ -976,14 +993,16 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\tunhurried\x18\x06 \x01(\bR\tunhurried\".\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xb8\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xd9\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\bR\x04open\x12\x18\n" +
 	"\adamaged\x18\x04 \x01(\bR\adamaged\x12\x18\n" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12%\n" +
-	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshotBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshot\x12\x1f\n" +
+	"\vcannot_sign\x18\a \x01(\bR\n" +
+	"cannotSignBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once

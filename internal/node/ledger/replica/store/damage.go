@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrDamaged means that the database has been given up. The next Open sets it
-// aside, and begins an empty one for the peers to refill.
+// ErrDamaged means that the database has been condemned or given up. In the second
+// case the next Open sets it aside, and begins an empty one for the peers to refill.
 var ErrDamaged = errors.New("replica: the database is damaged, and will be copied afresh from the other replicas")
 
 var (
@@ -50,29 +50,55 @@ func (s *Store) noteDamage(err error) {
 // that the replica cannot go on without.
 func (s *Store) Check(err error) {
 	if isDamage(err) {
-		err = s.GiveUp(err)
+		err = s.condemn(err)
 	}
 	s.cfg.Disk.Check(err)
 }
 
-// Blame gives the database up if it is the cause of an error of the application's.
+// Blame condemns the database if it is the cause of an error of the application's.
 func (s *Store) Blame(err error) error {
 	if pebble.IsCorruptionError(err) || errors.Is(err, errCorrupt) || errors.Is(err, syscall.EIO) {
-		return s.GiveUp(err)
+		return s.condemn(err)
 	}
 	return err
 }
 
+// condemn has the next run keep the database only for others to copy. If even that
+// run cannot go on, the database is given up, so damage never makes a loop of restarts.
+func (s *Store) condemn(why error) error {
+	if s.condemned {
+		return s.GiveUp(why)
+	}
+	return s.stopWithNote(condemnedName, why)
+}
+
+// Condemned reports whether the database is kept only for others to copy.
+func (s *Store) Condemned() bool { return s.condemned }
+
+// Acquit is for a database that is new, or that has been read through and found sound.
+func (s *Store) Acquit() {
+	s.condemned = false
+	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(condemnedName)))
+	s.cfg.Disk.SyncDir(s.cfg.Dir)
+}
+
 // GiveUp leaves word for the next Open, and returns the error to stop with.
-func (s *Store) GiveUp(why error) error {
+func (s *Store) GiveUp(why error) error { return s.stopWithNote(corruptName, why) }
+
+func (s *Store) stopWithNote(name string, why error) error {
 	if !s.cfg.Replaceable {
 		return fmt.Errorf("the database is damaged, and no other replica has a copy: %w", why)
 	}
 	disk := s.cfg.Disk
-	note, _ := disk.Create(s.path(corruptName), vfs.WriteCategoryUnspecified)
+	note, _ := disk.Create(s.path(name), vfs.WriteCategoryUnspecified)
 	note.Close()
 	disk.SyncDir(s.cfg.Dir)
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
+}
+
+func (s *Store) hasNote(name string) bool {
+	_, err := s.cfg.Disk.Stat(s.path(name))
+	return err == nil
 }
 
 // setAside keeps the latest database to have been given up, for people to look at.

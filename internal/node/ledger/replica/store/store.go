@@ -28,7 +28,8 @@ const (
 	dbName          = "db"
 	asideName       = "db.corrupt"
 	beforeResetName = "db.before-reset"
-	corruptName     = "CORRUPT" // left by a run that gave the database up
+	condemnedName   = "CONDEMNED" // left by a run that could not go on with the database
+	corruptName     = "CORRUPT"   // left by a run that gave the database up
 	promisesName    = "PROMISES"
 	stagingName     = "history.staging"
 	incomingName    = "incoming"
@@ -67,6 +68,8 @@ type Store struct {
 	promised     promises
 	promisesFile vfs.File
 
+	// condemned is set if an earlier run left that word.
+	condemned  bool
 	damageOnce sync.Once
 	damaged    chan struct{}
 
@@ -84,6 +87,7 @@ func Open(cfg Config) (*Store, core.State, error) {
 	}
 	s.lock = lock
 
+	s.condemned = s.hasNote(condemnedName)
 	s.promised = s.readPromises()
 	promised := s.promised
 	if cfg.AsItIs {
@@ -104,6 +108,7 @@ func Open(cfg Config) (*Store, core.State, error) {
 	if !cfg.AsItIs {
 		s.promise()
 	}
+	state.Condemned = s.condemned
 	return s, state, nil
 }
 
@@ -161,13 +166,14 @@ func (s *Store) replace(aside string, vote core.Vote, owed core.Position) (core.
 	}
 	s.promise()
 	s.renewPromises()
+	s.Acquit()
 	disk.Check(disk.RemoveAll(s.path(corruptName)))
 	disk.SyncDir(s.cfg.Dir)
 	return state, nil
 }
 
 func (s *Store) open(promised promises) (core.State, error) {
-	if _, err := s.cfg.Disk.Stat(s.path(corruptName)); err == nil {
+	if s.hasNote(corruptName) {
 		return core.State{}, fmt.Errorf("%w, as an earlier run recorded in %s", errCorrupt, s.path(corruptName))
 	}
 	state, err := s.openDatabase(promised.Serial)
