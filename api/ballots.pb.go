@@ -28,7 +28,9 @@ type CastResponse struct {
 	Receipt *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Refusal *Refusal               `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Sent ahead of the rest, with status 202.
-	InLine        bool `protobuf:"varint,3,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	InLine bool `protobuf:"varint,3,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	// Sent ahead of the rest, with status 203.
+	Late          bool `protobuf:"varint,4,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *CastResponse) GetRefusal() *Refusal {
 func (x *CastResponse) GetInLine() bool {
 	if x != nil {
 		return x.InLine
+	}
+	return false
+}
+
+func (x *CastResponse) GetLate() bool {
+	if x != nil {
+		return x.Late
 	}
 	return false
 }
@@ -397,11 +406,12 @@ var File_quorumglass_v1_ballots_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ballots_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\"\x8d\x01\n" +
+	"\x1cquorumglass/v1/ballots.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\"\xa1\x01\n" +
 	"\fCastResponse\x121\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.quorumglass.v1.ReceiptR\areceipt\x121\n" +
 	"\arefusal\x18\x02 \x01(\v2\x17.quorumglass.v1.RefusalR\arefusal\x12\x17\n" +
-	"\ain_line\x18\x03 \x01(\bR\x06inLine\";\n" +
+	"\ain_line\x18\x03 \x01(\bR\x06inLine\x12\x12\n" +
+	"\x04late\x18\x04 \x01(\bR\x04late\";\n" +
 	"\x11GetBallotsRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05batch\x18\x02 \x01(\rR\x05batch\".\n" +

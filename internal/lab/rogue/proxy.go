@@ -77,14 +77,14 @@ func (l *liar) intercept(tell lie) connect.UnaryInterceptorFunc {
 
 func (l *liar) takeBallots(honestURL string, tell lie) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
+		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
 			data, err := io.ReadAll(r.Body)
 			if err != nil {
 				return nil, err
 			}
-			c := &casting{ballot: data, inLine: inLine}
+			c := &casting{ballot: data, inLine: func() { placed(rpc.InLine) }}
 			truth := func() (_ any, err error) {
-				c.receipt, err = rpc.Cast(r.Context(), http.DefaultClient, honestURL, data, rpc.IsCopy(r), inLine)
+				c.receipt, err = rpc.Cast(r.Context(), http.DefaultClient, honestURL, data, rpc.IsCopy(r), placed)
 				return c.receipt, err
 			}
 			lied, err := tell(r.Context(), c, truth)

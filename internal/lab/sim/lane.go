@@ -19,7 +19,7 @@ type place struct {
 
 func placeOf(b *line.Ballot) *place { return b.Tag.(*place) }
 
-func (g *gateway) cast(v *vote, isCopy bool, inLine func(), reply func(*api.LogProof, error)) {
+func (g *gateway) cast(v *vote, isCopy bool, placed func(inLine bool), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Garbage {
 		reply(nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is no ballot"))
 		return
@@ -27,7 +27,7 @@ func (g *gateway) cast(v *vote, isCopy bool, inLine func(), reply func(*api.LogP
 	p, arrived := g.seek(v.poll.job), g.w.time()
 	admit := func(timely bool) {
 		g.after(costPerBallot/4, func() {
-			g.step(func(now time.Time) { g.admit(now, timely, v, isCopy, inLine, reply) })
+			g.step(func(now time.Time) { g.admit(now, timely, v, isCopy, placed, reply) })
 		})
 	}
 	if p.record != nil {
@@ -44,7 +44,7 @@ func (g *gateway) cast(v *vote, isCopy bool, inLine func(), reply func(*api.LogP
 	})
 }
 
-func (g *gateway) admit(now time.Time, timely bool, v *vote, isCopy bool, inLine func(), reply func(*api.LogProof, error)) {
+func (g *gateway) admit(now time.Time, timely bool, v *vote, isCopy bool, placed func(inLine bool), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Forged || v.kind == plan.Ineligible {
 		g.lines.Reject(now, v.poll.job, timely)
 		reply(nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass or the signature does not hold"))
@@ -56,8 +56,8 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, isCopy bool, inLine
 		return
 	}
 	placeOf(b).replies = append(placeOf(b).replies, reply)
-	if b.InLine() {
-		inLine()
+	if b.InLine() || (!timely && !b.Answered()) {
+		placed(b.InLine())
 	}
 	if timely {
 		g.cheatOn(v, reply)

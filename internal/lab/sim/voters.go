@@ -142,8 +142,14 @@ func (c *casting) send(send voter.Send) {
 	current := func() bool { return !c.over && c.attempts[to.index] == attempt }
 	c.tracef("goes to %s", to.name)
 	c.cast.Try(to.name, w.seconds())
-	inLine := func() {
-		if current() {
+	placed := func(inLine bool) {
+		switch {
+		case !current():
+		case !inLine:
+			c.tracef("is late at %s", to.name)
+			c.policy.Late(to.index, w.time())
+			c.step()
+		default:
 			c.tracef("is in line at %s", to.name)
 			try := c.cast.Try(to.name, 0)
 			try.InLine = cmp.Or(try.InLine, new(w.seconds()))
@@ -153,7 +159,7 @@ func (c *casting) send(send voter.Send) {
 	}
 	call(w.public, to, func(reply func(*api.LogProof, error)) {
 		g := w.gateways[to.index]
-		g.cast(c.vote, send.Copy, func() { g.send(w.public, inLine) }, reply)
+		g.cast(c.vote, send.Copy, func(inLine bool) { g.send(w.public, func() { placed(inLine) }) }, reply)
 	}, func(proof *api.LogProof, err error) {
 		if current() {
 			c.hear(to, proof, err, w.time())

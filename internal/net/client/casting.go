@@ -33,11 +33,11 @@ type target struct {
 	err    error
 }
 
-// news is a word from an attempt: that the ballot is in line, or how it ended.
+// news is a word from an attempt: that the ballot has a place, or how it ended.
 type news struct {
 	attempt context.Context
 	gateway int
-	inLine  bool
+	place   rpc.Place
 	receipt *api.Receipt
 	err     error
 }
@@ -92,7 +92,7 @@ func (k *casting) send(ctx context.Context, send voter.Send) {
 		}
 	}
 	go func() {
-		receipt, err := rpc.Cast(ctx, k.client.http, t.url, k.data, send.Copy, func() { tell(news{inLine: true}) })
+		receipt, err := rpc.Cast(ctx, k.client.http, t.url, k.data, send.Copy, func(place rpc.Place) { tell(news{place: place}) })
 		if api.ReasonOf(err) == api.Reason_REASON_ALREADY_VOTED {
 			receipt, err = k.client.earlierReceipt(ctx, t.url, k.credential)
 		} else if err == nil {
@@ -111,7 +111,9 @@ func (k *casting) hear(n news) {
 		t.err, k.lastErr = n.err, fmt.Errorf("gateway %s: %w", t.url, n.err)
 	}
 	switch {
-	case n.inLine:
+	case n.place == rpc.Late:
+		k.policy.Late(n.gateway, now)
+	case n.place == rpc.InLine:
 		k.policy.InLine(n.gateway, now)
 		if k.trace.InLine != nil {
 			k.trace.InLine(t.url)

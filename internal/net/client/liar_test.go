@@ -91,8 +91,8 @@ func stalls(call string) lie {
 
 // swallowsInLine tells a voter that the ballot is in line, and no more.
 var swallowsInLine = lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-	rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
-		inLine()
+	rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
+		placed(rpc.InLine)
 		<-r.Context().Done()
 		return nil, r.Context().Err()
 	})

@@ -16,8 +16,8 @@ func BenchmarkCast(b *testing.B) {
 	uploads, inLine := &Allowance{Memory: NewBudget(1<<30, 1<<30)}, NewBudget(1<<30, 1<<30)
 	answer := func(w http.ResponseWriter, r *http.Request, _ []byte) {
 		Promote(r.Context(), inLine, PerRequest)
-		rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
-			inLine()
+		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
+			placed(rpc.InLine)
 			return &api.Receipt{BallotDigest: make([]byte, 3000)}, nil
 		})
 	}
@@ -39,7 +39,7 @@ func BenchmarkCast(b *testing.B) {
 			b.SetParallelism(16)
 			b.RunParallel(func(pb *testing.PB) {
 				for pb.Next() {
-					if _, err := rpc.Cast(b.Context(), client, server.URL, ballot, false, func() {}); err != nil {
+					if _, err := rpc.Cast(b.Context(), client, server.URL, ballot, false, func(rpc.Place) {}); err != nil {
 						b.Error(err)
 					}
 				}

@@ -28,10 +28,20 @@ const CastPath = "/cast"
 // maxCastAnswer is far more than any receipt.
 const maxCastAnswer = 256 << 10
 
-// Cast sends a ballot to one gateway, once, and calls inLine if the gateway says so.
+// A Place is a gateway's first answer, if the ballot has to wait for its last. It is the HTTP status.
+type Place int
+
+const (
+	// InLine is for a ballot that came in time.
+	InLine Place = http.StatusAccepted
+	// Late is for one that did not. It may yet be counted through another gateway, so it waits for the seal.
+	Late Place = http.StatusNonAuthoritativeInfo
+)
+
+// Cast sends a ballot to one gateway, once, and calls placed if the gateway gives it a place.
 // The receipt is unchecked. As with any call, an error that the gateway did not
 // name itself has a [*connect.Error] in its chain, and the reason Unavailable.
-func Cast(ctx context.Context, client connect.HTTPClient, gateway string, ballot []byte, isCopy bool, inLine func()) (*api.Receipt, error) {
+func Cast(ctx context.Context, client connect.HTTPClient, gateway string, ballot []byte, isCopy bool, placed func(Place)) (*api.Receipt, error) {
 	url := gateway + CastPath
 	if isCopy {
 		url += "?copy"
@@ -45,8 +55,8 @@ func Cast(ctx context.Context, client connect.HTTPClient, gateway string, ballot
 		return nil, broken(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode == http.StatusAccepted {
-		inLine()
+	if isPlace(response.StatusCode) {
+		placed(Place(response.StatusCode))
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxCastAnswer))
 	if err != nil {
@@ -55,10 +65,12 @@ func Cast(ctx context.Context, client connect.HTTPClient, gateway string, ballot
 	return parseCastAnswer(response.StatusCode, body)
 }
 
+func isPlace(status int) bool { return Place(status) == InLine || Place(status) == Late }
+
 func broken(err error) error { return Refusal(connect.NewError(connect.CodeUnavailable, err)) }
 
 func parseCastAnswer(status int, body []byte) (*api.Receipt, error) {
-	if status != http.StatusOK && status != http.StatusAccepted {
+	if status != http.StatusOK && !isPlace(status) {
 		return nil, parseRefusal(status, body)
 	}
 	answer := new(api.CastResponse)
@@ -68,7 +80,7 @@ func parseCastAnswer(status int, body []byte) (*api.Receipt, error) {
 		return nil, broken(err)
 	case answer.GetRefusal().GetReason() != api.Reason_REASON_UNSPECIFIED:
 		return nil, answer.Refusal
-	case answer.Receipt == nil && status == http.StatusAccepted:
+	case answer.Receipt == nil && isPlace(status):
 		return nil, broken(errors.New("the answer ended before the receipt"))
 	}
 	return answer.Receipt, nil
@@ -90,9 +102,9 @@ func parseRefusal(status int, body []byte) error {
 // IsCopy reports whether a request's ballot is in line at another gateway.
 func IsCopy(r *http.Request) bool { return r.URL.Query().Has("copy") }
 
-// AnswerCast answers a voter with what cast returns. If the ballot gets a place in
-// line, cast says so at once by calling inLine, from its own goroutine.
-func AnswerCast(w http.ResponseWriter, r *http.Request, cast func(inLine func()) (*api.Receipt, error)) {
+// AnswerCast answers a voter with what cast returns. If the ballot gets a place,
+// cast says so at once by calling placed, from its own goroutine.
+func AnswerCast(w http.ResponseWriter, r *http.Request, cast func(placed func(Place)) (*api.Receipt, error)) {
 	// Writing fails only if the voter has gone.
 	write := func(answer *api.CastResponse) {
 		data, _ := proto.Marshal(answer)
@@ -101,16 +113,16 @@ func AnswerCast(w http.ResponseWriter, r *http.Request, cast func(inLine func())
 	w.Header().Set("Content-Type", "application/proto")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	told := false
-	receipt, err := cast(func() {
+	receipt, err := cast(func(place Place) {
 		if told {
 			return
 		}
 		told = true
 		w.Header().Set("X-Accel-Buffering", "no") // or nginx would hold the news back
-		w.WriteHeader(http.StatusAccepted)
+		w.WriteHeader(int(place))
 		// Some browsers show a script no status until the body has begun. The
 		// rest of the message follows: joined encodings decode as one.
-		write(&api.CastResponse{InLine: true})
+		write(&api.CastResponse{InLine: place == InLine, Late: place == Late})
 		http.NewResponseController(w).Flush()
 	})
 	switch {

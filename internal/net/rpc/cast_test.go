@@ -31,16 +31,16 @@ func TestWhatAVoterHears(t *testing.T) {
 			if !IsCopy(r) || r.Header.Get("Content-Type") != "" {
 				t.Errorf("%s: the request is for %s, with %v", test.name, r.URL, r.Header)
 			}
-			AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
+			AnswerCast(w, r, func(placed func(Place)) (*api.Receipt, error) {
 				if test.inLine {
-					inLine()
+					placed(InLine)
 					<-heard // so the news must come ahead of the answer
 				}
 				return test.receipt, test.err
 			})
 		}))
 		told := false
-		got, err := Cast(t.Context(), server.Client(), server.URL, []byte("ballot"), true, func() {
+		got, err := Cast(t.Context(), server.Client(), server.URL, []byte("ballot"), true, func(Place) {
 			told = true
 			close(heard)
 		})

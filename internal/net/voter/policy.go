@@ -5,6 +5,7 @@
 package voter
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,17 +45,20 @@ type Policy struct {
 	attempts []attempt // by gateway
 
 	firstInLine time.Time
-	refusals    []Refusal
+	// secondAt is when the ballot should have a second place, once it has one.
+	secondAt time.Time
+	refusals []Refusal
 	// hopeAt is when there was last a reason to doubt a refusal, or the first one came.
 	hopeAt time.Time
 }
 
 // An attempt is the latest sending to one gateway.
 type attempt struct {
-	number       int // from 1
-	open, inLine bool
-	isCopy       bool
-	expires      time.Time
+	number int // from 1
+	// Placed means that the gateway has the ballot, and inLine that it came in time.
+	open, placed, inLine bool
+	isCopy               bool
+	expires              time.Time
 }
 
 // A Step is what the voter must do now.
@@ -98,12 +102,21 @@ func New(poll uint64, serial uint32, gateways int, link Link) *Policy {
 
 // InLine notes that a gateway has put the ballot in line.
 func (p *Policy) InLine(gateway int, now time.Time) {
+	p.place(gateway, now, receiptWait+2*p.link.RoundTrip)
+	p.attempts[gateway].inLine = true
+	p.firstInLine = cmp.Or(p.firstInLine, now)
+}
+
+// Late notes that a gateway had the ballot only after the close, and will answer at
+// the seal. That may be false, so it is no reason to wait before trying a second.
+// But to go on round all the rest would load them most when they have most to do.
+func (p *Policy) Late(gateway int, now time.Time) { p.place(gateway, now, 0) }
+
+func (p *Policy) place(gateway int, now time.Time, alone time.Duration) {
 	a := &p.attempts[gateway]
-	a.open, a.inLine, a.expires = true, true, now.Add(a.lengthen(renewAfter))
+	a.open, a.placed, a.expires = true, true, now.Add(a.lengthen(renewAfter))
 	p.race.Answered(gateway)
-	if p.firstInLine.IsZero() {
-		p.firstInLine = now
-	}
+	p.secondAt = cmp.Or(p.secondAt, now.Add(alone))
 }
 
 // Broke notes that an attempt ended with no word from the gateway itself.
@@ -134,10 +147,10 @@ func (p *Policy) Lied(gateway int, now time.Time) {
 
 func (p *Policy) end(gateway int, now time.Time) {
 	a := &p.attempts[gateway]
-	if a.inLine {
+	if a.placed {
 		p.hopeAt = now
 	}
-	a.open, a.inLine = false, false
+	a.open, a.placed, a.inLine = false, false, false
 }
 
 // Step returns what to do at a time.
@@ -148,7 +161,7 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	for gateway, a := range p.attempts {
 		switch {
 		case !a.open || now.Before(a.expires):
-		case a.inLine:
+		case a.placed:
 			p.end(gateway, now)
 			p.race.Patience = p.patience()
 			p.race.Asked(gateway, now)
@@ -197,7 +210,7 @@ func (a attempt) lengthen(limit time.Duration) time.Duration {
 func (p *Policy) patience() time.Duration {
 	patience := leastPatience + 2*p.link.RoundTrip + p.link.Upload
 	for _, a := range p.attempts {
-		if a.open && !a.inLine {
+		if a.open && !a.placed {
 			patience += p.link.Upload
 		}
 	}
@@ -209,17 +222,13 @@ func (p *Policy) silenceLimit() time.Duration {
 	return 10 * (leastPatience + 2*p.link.RoundTrip + p.link.Upload)
 }
 
-// places returns at how many gateways the ballot should be in line, and when that will rise.
+// places returns at how many gateways the ballot should have a place, and when that will rise.
 func (p *Policy) places(now time.Time) (places int, rises time.Time) {
-	if p.firstInLine.IsZero() {
-		return 1, time.Time{}
+	if p.secondAt.IsZero() || now.Before(p.secondAt) {
+		return 1, p.secondAt
 	}
-	second := p.firstInLine.Add(receiptWait + 2*p.link.RoundTrip)
-	if now.Before(second) {
-		return 1, second
-	}
-	more := now.Sub(second) / widenEvery
-	return 2 + int(more), second.Add((more + 1) * widenEvery)
+	more := now.Sub(p.secondAt) / widenEvery
+	return 2 + int(more), p.secondAt.Add((more + 1) * widenEvery)
 }
 
 // verdict says whether to give up, and on whose word. No refusal can be proved, so
@@ -228,14 +237,14 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	if len(p.refusals) == 0 {
 		return nil, p.race.Left() == 0
 	}
-	inLine, waited := p.race.Answers() > 0, !now.Before(p.hopeAt.Add(p.silenceLimit()))
+	placed, waited := p.race.Answers() > 0, !now.Before(p.hopeAt.Add(p.silenceLimit()))
 	for i, later := range p.refusals {
 		agreed := slices.ContainsFunc(p.refusals[:i], func(r Refusal) bool { return gist(r.Reason) == gist(later.Reason) })
-		if agreed && (!inLine || waited) {
+		if agreed && (!placed || waited) {
 			return p.best(later.Reason), true
 		}
 	}
-	if p.race.Left() == 0 || (!inLine && waited && !p.anyUntried()) {
+	if p.race.Left() == 0 || (!placed && waited && !p.anyUntried()) {
 		return p.best(p.refusals[0].Reason), true
 	}
 	return nil, false

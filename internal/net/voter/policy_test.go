@@ -17,6 +17,9 @@ var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 var (
 	badProof   = always(word{after: 10, event: "inLine"}, word{50, "refused", api.Reason_REASON_BAD_PROOF})
 	notCounted = always(word{after: 10, event: "inLine"}, word{3000, "refused", api.Reason_REASON_NOT_COUNTED})
+	// sealsAt3000 had the ballot only after the close, and saysLate only says so.
+	sealsAt3000 = always(word{after: 10, event: "late"}, word{3000, "refused", api.Reason_REASON_TOO_LATE})
+	saysLate    = always(word{after: 10, event: "late"})
 	// on3G says "in line" after an upload of 2.8 s.
 	on3G = always(word{after: 2800, event: "inLine"}, word{after: 3500, event: "receipt"})
 )
@@ -54,6 +57,10 @@ var stories = []struct {
 	{"the only one that answers refuses", []conduct{hung, tooLate, dead}, 0, 0, "TooLate", 4410, 22},
 	{"in line, and not counted", []conduct{notCounted, tooLate, tooLate}, 0, 0, "NotCounted", 3000, 3},
 	{"in line at one that died, and late at the rest", []conduct{dies, tooLate, tooLate}, 0, 0, "NotCounted", 220, 3},
+	{"late, and waiting for the seal", []conduct{sealsAt3000, sealsAt3000, sealsAt3000, sealsAt3000}, 0, 0, "TooLate", 3010, 3},
+	{"in line at a slow one, and late at the rest", []conduct{countsAt(9000), saysLate, saysLate, saysLate}, 0, 0, "Receipt", 9000, 2},
+	{"falsely said to be late", []conduct{saysLate, healthy}, 0, 0, "Receipt", 310, 2},
+	{"one says late for ever, and two refuse", []conduct{saysLate, tooLate, tooLate}, 0, 0, "TooLate", 4020, 3},
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},
 }
 
@@ -94,7 +101,7 @@ func TestOnlyABallotThatIsInLineIsCopied(t *testing.T) {
 
 // One sound gateway is enough, whatever the others do, short of two false refusals.
 func TestOneSoundGatewayIsEnough(t *testing.T) {
-	bad := []conduct{hung, dead, lies, swallows, dies, full}
+	bad := []conduct{hung, dead, lies, swallows, dies, full, saysLate}
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		conducts := []conduct{until(random.IntN(20_000), full, countsAt(random.IntN(20_000)))}

@@ -130,6 +130,8 @@ func tell(p *Policy, w word, gateway, now int) turn {
 	switch w.event {
 	case "inLine":
 		p.InLine(gateway, at(now))
+	case "late":
+		p.Late(gateway, at(now))
 	case "broke":
 		p.Broke(gateway, at(now))
 	case "lied":

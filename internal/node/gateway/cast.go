@@ -8,6 +8,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -24,7 +25,7 @@ type place struct {
 func placeOf(b *line.Ballot) *place { return b.Tag.(*place) }
 
 // cast is a [caster]. The ballot stays in line if its voter hangs up.
-func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine func()) (*api.Receipt, error) {
+func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, placed func(rpc.Place)) (*api.Receipt, error) {
 	credential, err := ballot.Peek(data)
 	if err != nil {
 		return nil, records.Refusal(err)
@@ -35,7 +36,7 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 	}
 	signed, err := g.checkSigned(p, data)
 	var b *line.Ballot
-	var waitsInLine bool
+	var waitsInLine, waitsForSeal bool
 	g.step(func(now time.Time) {
 		p.arrivals--
 		if err != nil {
@@ -46,7 +47,7 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 			Serial: signed.Serial, Weight: signed.Weight, Digest: signed.Digest, Copy: isCopy,
 			Tag: &place{signed: signed, answered: make(chan struct{})},
 		})
-		waitsInLine = err == nil && b.InLine()
+		waitsInLine, waitsForSeal = err == nil && b.InLine(), err == nil && !timely && !b.Answered()
 	})
 	if err != nil {
 		return nil, err
@@ -57,7 +58,9 @@ func (g *gateway) cast(ctx context.Context, data []byte, isCopy bool, inLine fun
 		limit.ConnOf(ctx).Keep(g.limits.voters, limit.CallerOf(ctx))
 	}
 	if waitsInLine {
-		inLine()
+		placed(rpc.InLine)
+	} else if waitsForSeal {
+		placed(rpc.Late)
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

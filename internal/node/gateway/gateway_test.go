@@ -80,7 +80,7 @@ func (f *fixture) ballot(serial uint32, choice int) []byte {
 }
 
 func (f *fixture) cast(gateway int, data []byte) (*api.Receipt, error) {
-	return rpc.Cast(f.Context(), http.DefaultClient, f.network.GatewayURLs()[gateway], data, false, func() {})
+	return rpc.Cast(f.Context(), http.DefaultClient, f.network.GatewayURLs()[gateway], data, false, func(rpc.Place) {})
 }
 
 func (f *fixture) wantRefusal(what string, gateway int, data []byte, want ...api.Reason) {

@@ -12,16 +12,16 @@ import (
 // maxBallot leaves room for the largest ballot of any poll.
 const maxBallot = 192 << 10
 
-// A caster sees a ballot through to its answer. It calls inLine, from the
-// goroutine that called it, as soon as the ballot has a place in line.
-type caster func(ctx context.Context, data []byte, isCopy bool, inLine func()) (*api.Receipt, error)
+// A caster sees a ballot through to its answer. It calls placed, from the
+// goroutine that called it, as soon as the ballot has a place.
+type caster func(ctx context.Context, data []byte, isCopy bool, placed func(rpc.Place)) (*api.Receipt, error)
 
 // receiveBallots serves [rpc.CastPath].
 func receiveBallots(cast caster, m *metrics) func(http.ResponseWriter, *http.Request, []byte) {
 	return func(w http.ResponseWriter, r *http.Request, data []byte) {
 		arrived := time.Now()
-		rpc.AnswerCast(w, r, func(inLine func()) (*api.Receipt, error) {
-			receipt, err := cast(r.Context(), data, rpc.IsCopy(r), inLine)
+		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
+			receipt, err := cast(r.Context(), data, rpc.IsCopy(r), placed)
 			if err == nil {
 				m.casts.WithLabelValues("Receipt").Inc()
 				m.receiptWait.Observe(time.Since(arrived).Seconds())

@@ -24,7 +24,7 @@ func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var got []byte
 		limits := newLimits(Config{})
-		receive := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func()) (*api.Receipt, error) {
+		receive := receiveBallots(func(_ context.Context, data []byte, _ bool, _ func(rpc.Place)) (*api.Receipt, error) {
 			got = data
 			return new(api.Receipt), nil
 		}, newMetrics(prometheus.NewRegistry(), nil, nil))

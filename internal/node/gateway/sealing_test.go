@@ -32,7 +32,11 @@ func (f *fixture) queue(ctx context.Context, gateway int, data []byte) <-chan er
 	f.Helper()
 	inLine, answer := make(chan struct{}), make(chan error, 1)
 	go func() {
-		_, err := rpc.Cast(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], data, false, func() { close(inLine) })
+		_, err := rpc.Cast(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], data, false, func(place rpc.Place) {
+			if place == rpc.InLine {
+				close(inLine)
+			}
+		})
 		answer <- err
 	}()
 	select {

@@ -33,8 +33,9 @@ export function cast(ballot, gateways, link, check, { signal, onProgress } = {})
 
   const attempt = ({ gateway, isCopy }, driver) => async (hangUp, report) => {
     const onInLine = () => report((now) => policy.inLine(gateway, now));
+    const onLate = () => report((now) => policy.late(gateway, now));
     try {
-      driver.resolve(check(await receiptFrom(gateways[gateway], ballot, { isCopy, onInLine, signal: hangUp })));
+      driver.resolve(check(await receiptFrom(gateways[gateway], ballot, { isCopy, onInLine, onLate, signal: hangUp })));
     } catch (error) {
       report((now) => hear(gateway, error, now));
     }

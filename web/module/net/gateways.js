@@ -63,11 +63,12 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
 }
 
 /** Sends a ballot once, and returns the bytes of the gateway's CastResponse. */
-export async function sendBallot(gateway, ballot, { isCopy, onInLine, signal }) {
+export async function sendBallot(gateway, ballot, { isCopy, onInLine, onLate, signal }) {
   try {
     const response = await post(`${gateway}/cast${isCopy ? "?copy" : ""}`, { body: ballot, signal });
     if (!response.ok) throw await refusalIn(response);
     if (response.status === 202) onInLine();
+    if (response.status === 203) onLate();
     return await bodyOf(response, largestVerdict);
   } catch (error) {
     throw asRefusal(error, gateway);

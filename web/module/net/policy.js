@@ -43,6 +43,8 @@ export class Policy {
   #race;
   #attempts;
   #firstInLine;
+  /** When the ballot should have a second place, once it has one. */
+  #secondAt;
   #refusals = [];
   /** When there was last a reason to doubt a refusal, or the first one came. */
   #hope;
@@ -56,14 +58,25 @@ export class Policy {
 
   /** Whether some gateway has the ballot in line now, by its own word. */
   get isInLine() {
-    return this.#race.has("answered");
+    return this.#attempts.some(({ isInLine }) => isInLine);
   }
 
   inLine(gateway, now) {
-    const attempt = this.#attempts[gateway];
-    Object.assign(attempt, { isOpen: true, isInLine: true, expires: now + lengthened(renewAfterMs, attempt) });
-    this.#race.answered(gateway);
+    this.#place(gateway, now, receiptWaitMs + 2 * this.#roundTrip);
+    this.#attempts[gateway].isInLine = true;
     this.#firstInLine ??= now;
+  }
+
+  /** The gateway had the ballot only after the close, and will answer at the seal. That may be false, so a second is tried at once. */
+  late(gateway, now) {
+    this.#place(gateway, now, 0);
+  }
+
+  #place(gateway, now, aloneMs) {
+    const attempt = this.#attempts[gateway];
+    Object.assign(attempt, { isOpen: true, isPlaced: true, expires: now + lengthened(renewAfterMs, attempt) });
+    this.#race.answered(gateway);
+    this.#secondAt ??= now + aloneMs;
   }
 
   /** The attempt ended with no word from the gateway itself. */
@@ -86,8 +99,8 @@ export class Policy {
   }
 
   #end(gateway, now) {
-    if (this.#attempts[gateway].isInLine) this.#hope = now;
-    Object.assign(this.#attempts[gateway], { isOpen: false, isInLine: false });
+    if (this.#attempts[gateway].isPlaced) this.#hope = now;
+    Object.assign(this.#attempts[gateway], { isOpen: false, isPlaced: false, isInLine: false });
   }
 
   /**
@@ -99,9 +112,9 @@ export class Policy {
     if (refusal || this.#race.left === 0) return { isDone: true, refusal };
 
     const sends = [];
-    this.#attempts.forEach(({ isOpen, isInLine, expires }, gateway) => {
+    this.#attempts.forEach(({ isOpen, isPlaced, expires }, gateway) => {
       if (!isOpen || now < expires) return;
-      if (!isInLine) return this.broke(gateway, now);
+      if (!isPlaced) return this.broke(gateway, now);
       this.#end(gateway, now);
       this.#race.asked(gateway, now + this.#patience());
       sends.push(this.#send(gateway, now));
@@ -130,7 +143,7 @@ export class Policy {
 
   /** The next upload will share the link with those that have not been answered. */
   #patience() {
-    return this.#base() + this.#upload * this.#attempts.filter(({ isOpen, isInLine }) => isOpen && !isInLine).length;
+    return this.#base() + this.#upload * this.#attempts.filter(({ isOpen, isPlaced }) => isOpen && !isPlaced).length;
   }
 
   /** How long it takes to conclude that a gateway cannot be reached. */
@@ -138,9 +151,9 @@ export class Policy {
     return 10 * this.#base();
   }
 
-  /** At how many gateways the ballot should be in line, and when that will rise. */
+  /** At how many gateways the ballot should have a place, and when that will rise. */
   #places(now) {
-    const second = (this.#firstInLine ?? Infinity) + receiptWaitMs + 2 * this.#roundTrip;
+    const second = this.#secondAt ?? Infinity;
     if (now < second) return { places: 1, rises: second };
     const more = Math.floor((now - second) / widenEveryMs);
     return { places: 2 + more, rises: second + (more + 1) * widenEveryMs };
@@ -150,10 +163,11 @@ export class Policy {
   #verdict(now) {
     if (this.#refusals.length === 0) return undefined;
     const hasWaited = now >= this.#hope + this.#silence();
+    const isPlaced = this.#race.has("answered");
     const gists = this.#refusals.map(({ reason }) => gistOf(reason));
     const repeated = gists.find((gist, i) => gists.indexOf(gist) < i);
-    if (repeated && (!this.isInLine || hasWaited)) return this.#best(repeated);
-    const isAlone = !this.isInLine && hasWaited && this.#attempts.every(({ number }) => number > 0);
+    if (repeated && (!isPlaced || hasWaited)) return this.#best(repeated);
+    const isAlone = !isPlaced && hasWaited && this.#attempts.every(({ number }) => number > 0);
     return this.#race.left === 0 || isAlone ? this.#best(gists[0]) : undefined;
   }
 

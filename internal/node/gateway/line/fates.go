@@ -66,7 +66,7 @@ func (l *lane) lookUp(now time.Time) {
 		return
 	}
 	if !l.lookNow {
-		due := slices.MaxFunc([]time.Time{l.lastLook, l.ballots[0].arrived}, time.Time.Compare).Add(slow)
+		due := slices.MaxFunc([]time.Time{l.lastLook, l.ballots[0].arrived}, time.Time.Compare).Add(l.lookEvery())
 		l.wakeAt(now, due)
 		if now.Before(due) {
 			return
@@ -86,6 +86,14 @@ func (l *lane) lookUp(now time.Time) {
 	}
 	l.looks++
 	l.lines.act(LookUp{l.ID, serials, l.looks})
+}
+
+// lookEvery is longer while the gateway holds batches back, unless the release waits for the answer.
+func (l *lane) lookEvery() time.Duration {
+	if l.lines.window < wideOpen && !(l.closed && len(l.copies) > 0) {
+		return 4 * slow
+	}
+	return slow
 }
 
 // LookedUp reports what the answer to a LookUp proves, or that there was none.

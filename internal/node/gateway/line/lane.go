@@ -43,6 +43,9 @@ func (b *Ballot) Repeat() bool { return b.repeat }
 // InLine reports whether the ballot was given a place in line. If not, it only waits to be told its fate.
 func (b *Ballot) InLine() bool { return b.inLine }
 
+// Answered reports whether its wait is over.
+func (b *Ballot) Answered() bool { return b.state == answered }
+
 type state int
 
 const (
@@ -174,6 +177,9 @@ func (l *lane) enter(b *Ballot) {
 	switch {
 	case behind:
 	case b.Copy:
+		if len(l.copies) == 0 {
+			l.idleLooks = 0
+		}
 		b.state = standby
 		l.copies = append(l.copies, b)
 	default:
@@ -271,12 +277,8 @@ func (l *lane) review(now time.Time) {
 	due := len(l.queue) > 0 && len(l.batches) < maxUnderWay
 	if due && len(l.queue) < ballot.MaxBatch && !l.closed {
 		// Otherwise the batch can still grow.
-		most, gap := few, spacing
-		if l.lines.starved {
-			most, gap = 2, slow // it is worth a voter's wait to make fewer batches
-		}
-		due = len(l.batches) < most && !now.Before(l.lastBatch.Add(gap))
-		l.wakeAt(now, l.lastBatch.Add(gap))
+		due = len(l.batches) < few && !now.Before(l.lastBatch.Add(spacing))
+		l.wakeAt(now, l.lastBatch.Add(spacing))
 	}
 	switch listed := !l.dueSince.IsZero(); {
 	case due && listed:
@@ -322,5 +324,6 @@ func (l *lane) prepare(now time.Time) {
 	batch := newBatch(now, l, ballots)
 	l.batches, l.lastBatch = append(l.batches, batch), now
 	l.lines.working++
+	l.lines.recent = append(l.lines.recent, batch)
 	l.lines.act(Prepare{batch})
 }

@@ -60,7 +60,7 @@ type Lines struct {
 
 	places, working int
 	stalling        int // of the places, those that an organiser could keep
-	starved         bool
+	pace
 	// congestedUntil is pushed back whenever batches are seen to be slow.
 	congestedUntil time.Time
 
@@ -69,7 +69,7 @@ type Lines struct {
 }
 
 // New returns a gateway's lines, with no poll open.
-func New(config Config) *Lines { return &Lines{config: config} }
+func New(config Config) *Lines { return &Lines{config: config, pace: pace{window: wideOpen}} }
 
 func (ls *Lines) find(id uint64) (int, bool) {
 	return slices.BinarySearchFunc(ls.lanes, id, func(l *lane, id uint64) int { return cmp.Compare(l.ID, id) })
@@ -116,12 +116,6 @@ func (ls *Lines) Drop(now time.Time, id uint64) (dropped bool) {
 	return true
 }
 
-// Starved says whether the gateway is short of processor time.
-func (ls *Lines) Starved(now time.Time, starved bool) {
-	ls.starved = starved
-	ls.employ(now)
-}
-
 // Places returns the number of ballots that wait for an answer.
 func (ls *Lines) Places() int { return ls.places }
 
@@ -156,39 +150,6 @@ func (ls *Lines) advance(now time.Time, l *lane) {
 	l.advance(now)
 	ls.wakeAt(l.wake)
 	ls.employ(now)
-}
-
-// employ gives free workers to the lanes that want one. A batch is made up only
-// then, so batches grow when processors are short.
-func (ls *Lines) employ(now time.Time) {
-	for ls.working < ls.config.Workers && len(ls.due) > 0 {
-		l := slices.MinFunc(ls.due, moreUrgent)
-		if !l.closed && ls.readsFirst(now) {
-			return
-		}
-		l.prepare(now)
-		l.advance(now)
-		ls.wakeAt(l.wake)
-	}
-}
-
-// moreUrgent puts first the polls whose time is running out, and then the longest wait.
-func moreUrgent(a, b *lane) int {
-	switch {
-	case a.closed && b.closed:
-		return a.SealsBy.Compare(b.SealsBy)
-	case a.closed:
-		return -1
-	case b.closed:
-		return +1
-	}
-	return a.dueSince.Compare(b.dueSince)
-}
-
-// readsFirst reports whether a starved gateway is just before the close of a busy
-// poll. A ballot that is read by then can wait; one that is not is lost.
-func (ls *Lines) readsFirst(now time.Time) bool {
-	return ls.starved && slices.ContainsFunc(ls.due, func(l *lane) bool { return !l.closed && l.Closes.Sub(now) < 2*slow })
 }
 
 func (ls *Lines) noteWait(now, since time.Time) {

@@ -1,0 +1,88 @@
+package line
+
+// A batch of one ballot costs the network several times what a ballot costs in a full
+// one. With hundreds of polls, spacing each lane's batches is not enough to make them
+// grow. So a gateway that is short of processors lets only a few part-filled batches be
+// under way, of all its open polls together. The others wait in line, where they are safe.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+)
+
+// The window closes to leastWindow, and holds nothing back at wideOpen.
+const leastWindow, wideOpen = 4, 1024
+
+type pace struct {
+	starved bool
+	// window is how many batches may be under way when a part-filled one sets out.
+	window int
+	// recent has the batches that may be under way, the oldest first.
+	recent []*Batch
+}
+
+// Starved says whether the gateway is short of processor time. Call it several times a second.
+func (ls *Lines) Starved(now time.Time, starved bool) {
+	ls.starved = starved
+	underWay := ls.underWay(now)
+	if starved {
+		ls.window = max(leastWindow, min(ls.window, underWay)/2)
+		ls.congestedUntil = now.Add(2 * slow)
+	} else {
+		ls.window = min(wideOpen, ls.window+ls.window/4)
+	}
+	ls.employ(now)
+}
+
+// underWay leaves out the batches that are stuck, so that no poll can keep the window shut.
+func (ls *Lines) underWay(now time.Time) int {
+	ls.recent = slices.DeleteFunc(ls.recent, func(b *Batch) bool { return b.stage == gone || now.Sub(b.began) >= slow })
+	return len(ls.recent)
+}
+
+// employ gives free workers to the lanes that want one. A batch is made up only
+// then, so batches grow when processors are short.
+func (ls *Lines) employ(now time.Time) {
+	for ls.working < ls.config.Workers && len(ls.due) > 0 {
+		l := ls.mostUrgent(now)
+		if l == nil {
+			return
+		}
+		l.prepare(now)
+		l.advance(now)
+		ls.wakeAt(l.wake)
+	}
+}
+
+// mostUrgent returns the lane that should have the next worker, or nil if all must wait.
+// First come the polls whose time is running out, and then the most waiting of voters.
+func (ls *Lines) mostUrgent(now time.Time) *lane {
+	shut := ls.window < wideOpen && ls.underWay(now) >= ls.window
+	var closed, open *lane
+	closing := false
+	for _, l := range ls.due {
+		switch {
+		case l.closed && (closed == nil || l.SealsBy.Before(closed.SealsBy)):
+			closed = l
+		case l.closed:
+		case shut && len(l.queue) < ballot.MaxBatch:
+		case open == nil || l.waited(now) > open.waited(now):
+			open = l
+		}
+		closing = closing || (!l.closed && l.Closes.Sub(now) < 2*slow)
+	}
+	switch {
+	case closed != nil:
+		return closed
+	case ls.starved && closing:
+		return nil // a ballot that is read by the close can wait, and one that is not is lost
+	}
+	return open
+}
+
+// waited is about how long the voters of a lane's next batch have waited, all together.
+func (l *lane) waited(now time.Time) time.Duration {
+	return (now.Sub(l.dueSince) + pause) * time.Duration(min(len(l.queue), ballot.MaxBatch))
+}
