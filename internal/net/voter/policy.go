@@ -76,7 +76,7 @@ type Step struct {
 // gateway: hang up on it, and report nothing more of it.
 type Send struct {
 	Gateway int
-	// Copy means that the ballot is in line at another gateway, which should go first.
+	// Copy means that the ballot is in line at another gateway, or may be, and that one should go first.
 	Copy bool
 }
 
@@ -191,8 +191,12 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	return step
 }
 
+// mayBeInLine holds for a silent gateway too. It is more often busy than dead, and if
+// the next is busy as well, it must not do the same work again.
+func (a attempt) mayBeInLine() bool { return a.open && (a.inLine || !a.placed) }
+
 func (p *Policy) send(gateway int, now time.Time) Send {
-	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.inLine && !a.isCopy })
+	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.mayBeInLine() && !a.isCopy })
 	a := attempt{number: p.attempts[gateway].number + 1, open: true, isCopy: isCopy}
 	a.expires = now.Add(a.lengthen(p.silenceLimit()))
 	p.attempts[gateway] = a

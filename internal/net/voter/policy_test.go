@@ -85,7 +85,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestOnlyABallotThatIsInLineIsCopied(t *testing.T) {
+func TestOnlyABallotThatMayBeInLineIsCopied(t *testing.T) {
 	copies := func(conducts ...conduct) (n int) {
 		v := new(vector)
 		v.play(conducts)
@@ -94,8 +94,8 @@ func TestOnlyABallotThatIsInLineIsCopied(t *testing.T) {
 		}
 		return n
 	}
-	if copies(hung, healthy) != 0 || copies(dies, healthy) != 0 || copies(swallows, healthy) != 1 {
-		t.Error("a ballot that is in line nowhere may stand by, or one that is in line is certified twice")
+	if copies(hung, healthy) != 1 || copies(dead, healthy) != 0 || copies(saysLate, healthy) != 0 || copies(dies, healthy) != 0 || copies(swallows, healthy) != 1 {
+		t.Error("a ballot that is in line nowhere may stand by, or one that may be is certified twice")
 	}
 }
 

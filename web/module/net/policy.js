@@ -131,7 +131,8 @@ export class Policy {
   }
 
   #send(gateway, now) {
-    const isCopy = this.#attempts.some((attempt) => attempt.isInLine && !attempt.isCopy);
+    // A silent gateway is more often busy than dead, so it too may have the ballot in line.
+    const isCopy = this.#attempts.some(({ isOpen, isPlaced, isInLine, isCopy }) => isOpen && (isInLine || !isPlaced) && !isCopy);
     const attempt = { number: this.#attempts[gateway].number + 1, isOpen: true, isCopy };
     this.#attempts[gateway] = { ...attempt, expires: now + lengthened(this.#silence(), attempt) };
     return { gateway, isCopy };

@@ -2,8 +2,8 @@ package line
 
 // A batch of one ballot costs the network several times what a ballot costs in a full
 // one. With hundreds of polls, spacing each lane's batches is not enough to make them
-// grow. So a gateway that is short of processors lets only a few part-filled batches be
-// under way, of all its open polls together. The others wait in line, where they are safe.
+// grow. So a gateway that is short of processors lets only a few batches be under
+// way, of all its open polls together. The others wait in line, where they are safe.
 
 import (
 	"slices"
@@ -17,7 +17,7 @@ const leastWindow, wideOpen = 4, 1024
 
 type pace struct {
 	starved bool
-	// window is how many batches may be under way when a part-filled one sets out.
+	// window is how many batches may be under way when one of an open poll sets out.
 	window int
 	// recent has the batches that may be under way, the oldest first.
 	recent []*Batch
@@ -59,7 +59,6 @@ func (ls *Lines) employ(now time.Time) {
 // mostUrgent returns the lane that should have the next worker, or nil if all must wait.
 // First come the polls whose time is running out, and then the most waiting of voters.
 func (ls *Lines) mostUrgent(now time.Time) *lane {
-	shut := ls.window < wideOpen && ls.underWay(now) >= ls.window
 	var closed, open *lane
 	closing := false
 	for _, l := range ls.due {
@@ -67,7 +66,6 @@ func (ls *Lines) mostUrgent(now time.Time) *lane {
 		case l.closed && (closed == nil || l.SealsBy.Before(closed.SealsBy)):
 			closed = l
 		case l.closed:
-		case shut && len(l.queue) < ballot.MaxBatch:
 		case open == nil || l.waited(now) > open.waited(now):
 			open = l
 		}
@@ -78,6 +76,8 @@ func (ls *Lines) mostUrgent(now time.Time) *lane {
 		return closed
 	case ls.starved && closing:
 		return nil // a ballot that is read by the close can wait, and one that is not is lost
+	case ls.window < wideOpen && ls.underWay(now) >= ls.window:
+		return nil
 	}
 	return open
 }
