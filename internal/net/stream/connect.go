@@ -60,7 +60,7 @@ func (d *Dialer) dial(ctx context.Context, gateway *api.Gateway, connected func(
 	}
 	config := transport.ClientTLS(gateway.GetKey(), nil)
 	config.Certificates, config.NextProtos = []tls.Certificate{d.identity}, []string{protocol}
-	w := &socket{Conn: conn}
+	w := &socket{Conn: conn, proxied: d.proxy != nil}
 	connected(w)
 	secured := tls.Client(w, config)
 	err = secured.HandshakeContext(ctx)

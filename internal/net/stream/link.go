@@ -28,7 +28,7 @@ const (
 	// beat is the time between tries at a gateway that does not answer. The less
 	// the need, the further that grows: to longestPause beats.
 	beat = 500 * time.Millisecond
-	// pingEvery is a compromise: every ping wakes two processes.
+	// pingEvery is a compromise: behind a proxy, every ping wakes two processes.
 	pingEvery = 2 * beat
 	// busyFor is how long a gateway may be silent though its machine has the ping.
 	// It is short of processors then, and thousands of handshakes would finish it.
@@ -89,6 +89,8 @@ type running struct {
 	lastTry   time.Time
 	pause     time.Duration
 
+	// probed is the stream that the kernel is pinging, if any.
+	probed *Stream
 	// received is how much the stream had read when it was last looked at.
 	received int64
 	looked   time.Time
@@ -126,9 +128,11 @@ func (l *Link) Run(ctx context.Context) {
 // step pings or dials if that is due, and returns when to look again, if ever.
 func (r *running) step(ctx context.Context, now time.Time) (next time.Time) {
 	need, s := Need(r.need.Load()), r.Stream()
-	if s != nil && (need != Closing || r.answers(s, now)) {
+	r.leaveToKernel(s, need == Closing)
+	pings := need == Closing && s != r.probed
+	if s != nil && (!pings || r.answers(s, now)) {
 		r.abandonTries()
-		if need != Closing {
+		if !pings {
 			return time.Time{}
 		}
 		// All of a process's links ping at the same moment, so that it wakes once for them.
@@ -144,6 +148,17 @@ func (r *running) step(ctx context.Context, now time.Time) (next time.Time) {
 }
 
 var started = time.Now()
+
+func (r *running) leaveToKernel(s *Stream, closing bool) {
+	switch {
+	case s == nil:
+	case closing && s != r.probed && s.socket.probeOften(true):
+		r.probed = s
+	case !closing && s == r.probed:
+		s.socket.probeOften(false)
+		r.probed = nil
+	}
+}
 
 // answers reports false once a ping has gone unanswered until the next look. It
 // pings only a gateway that has said nothing of itself, such as a batch.

@@ -202,7 +202,9 @@ func (c *Call) answer(kind kind, body []byte) {
 	// The caller uses the room again as soon as it sees the answer, so it must be free by then.
 	f.before = func() { s.discharge(c.header) }
 	f.after = func() { close(written) }
-	s.post(f)
+	if s.enqueue(f) {
+		s.drain()
+	}
 	<-written
 }
 

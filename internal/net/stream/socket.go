@@ -24,6 +24,8 @@ type socket struct {
 	// received counts bytes rather than frames, so that a slow link is not taken for a silent one.
 	received atomic.Int64
 	greeted  bool
+	// proxied means that the kernel knows only of the proxy's health.
+	proxied bool
 
 	mu     sync.Mutex
 	buffer *[gatherSize]byte // set only during gather

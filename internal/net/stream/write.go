@@ -5,9 +5,16 @@ import (
 	"time"
 )
 
-// post queues a frame, and starts a writer unless one is at work. The windows
-// bound the queues. After the stream's end, writing fails and they drain at once.
+// post queues a frame, and starts a writer unless one is at work.
 func (s *Stream) post(f *frame) {
+	if s.enqueue(f) {
+		go s.drain()
+	}
+}
+
+// enqueue reports whether its caller must drain the queues, which the windows bound.
+// After the stream's end, writing fails and they drain at once.
+func (s *Stream) enqueue(f *frame) (mustDrain bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f.length > maxRefusal {
@@ -15,10 +22,8 @@ func (s *Stream) post(f *frame) {
 	} else {
 		s.brief = append(s.brief, f)
 	}
-	if !s.writing {
-		s.writing = true
-		go s.drain()
-	}
+	mustDrain, s.writing = !s.writing, true
+	return mustDrain
 }
 
 // unqueue reports whether a frame was still waiting. It needs s.mu held.

@@ -2,5 +2,8 @@
 
 package stream
 
-// delivered is known only on Linux.
+// These need Linux.
+
 func (w *socket) delivered() bool { return false }
+
+func (w *socket) probeOften(bool) bool { return false }
