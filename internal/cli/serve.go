@@ -85,6 +85,7 @@ It dials the ledger and the gateways, and needs no open port.`,
 	flags.StringVar(&config.DataDir, "data", "data", "the `folder` for the ballots that it keeps")
 	flags.Uint64Var(&config.Stake, "stake", 0, "how much to stake")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	flags.BoolVar(&config.DirectToGateways, "direct-to-gateways", false, "use --proxy only for the ledger")
 	flags.DurationVar(&config.Epoch, "epoch", operator.DefaultEpoch, "how often to replace its lattice key")
 	flags.DurationVar(&config.SpareDelay, "spare-delay", operator.DefaultSpareDelay, "how long to wait when others may well do the work")
 	flags.DurationVar(&config.BackupDelay, "backup-delay", operator.DefaultBackupDelay, "how long to wait for each member ahead in line to publish")

@@ -34,8 +34,9 @@ type Config struct {
 	Stake uint64
 	// Ledgers are the replicas' addresses, if not those in the genesis file.
 	Ledgers []string
-	// Proxy, if set, carries every outgoing connection.
-	Proxy *url.URL
+	// Proxy, if set, carries every outgoing connection, or with DirectToGateways only those to the ledger.
+	Proxy            *url.URL
+	DirectToGateways bool
 
 	// Epoch is how long one lattice key is offered to new jobs.
 	Epoch time.Duration

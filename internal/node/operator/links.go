@@ -51,9 +51,13 @@ type link struct {
 }
 
 func newLinks(n *node) *links {
+	proxy := n.config.Proxy
+	if n.config.DirectToGateways {
+		proxy = nil
+	}
 	return &links{
 		node:    n,
-		dialer:  stream.NewDialer(n.identity, n.config.Proxy, n.config.Genesis.AllowPrivate),
+		dialer:  stream.NewDialer(n.identity, proxy, n.config.Genesis.AllowPrivate),
 		network: stream.Rank(n.public, records.Gateways(n.config.Genesis.Gateways, nil)),
 		wake:    make(chan struct{}, 1),
 		polls:   map[uint64]linkedPoll{},
