@@ -51,7 +51,7 @@ func (c *certifier) box(ctx context.Context, job uint64) (*ballotBox, error) {
 	if box.err != nil {
 		return nil, box.err
 	}
-	if err := c.seats.mayCertify(job); err != nil {
+	if _, err := c.seats.mayCertify(job); err != nil {
 		return nil, err
 	}
 	box.idle.Reset(boxIdle)

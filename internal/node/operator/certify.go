@@ -71,7 +71,7 @@ func (c *certifier) certify(ctx context.Context, job uint64, gateway int, ballot
 	if err := c.keep(job, piecestore.Piece{Batch: id, Serials: serials, Gateway: uint8(gateway), Data: *buffer}); err != nil {
 		return nil, err
 	}
-	if err := c.seats.mayCertify(job); err != nil { // time has passed
+	if err := c.seats.maySign(job); err != nil {
 		return nil, err
 	}
 	c.metrics.ballots.Add(float64(len(serials)))

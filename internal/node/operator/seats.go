@@ -105,18 +105,22 @@ func (s *seats) epochEnded() {
 	}
 }
 
-// mayCertify returns nil if this member may sign a batch now. It must be able to
-// decrypt the job, and to do so after a restart.
-func (s *seats) mayCertify(job uint64) error {
+// mayCertify returns the job's record, if it takes ballots now and this member can decrypt it.
+func (s *seats) mayCertify(job uint64) (*api.Job, error) {
 	s.mu.Lock()
 	d := s.drivers[job]
 	s.mu.Unlock()
 	if d == nil {
-		return errClosed(job)
+		return nil, errClosed(job)
 	}
 	d.mu.Lock()
-	proved, refusal := d.core.Proved(), d.core.MayCertify(s.ledger.Now())
-	d.mu.Unlock()
+	defer d.mu.Unlock()
+	return d.core.Proved(), d.core.MayCertify(s.ledger.Now())
+}
+
+// maySign is mayCertify for the last moment. The member must be able to decrypt after a restart too.
+func (s *seats) maySign(job uint64) error {
+	proved, refusal := s.mayCertify(job)
 	if refusal != nil {
 		return refusal
 	}
