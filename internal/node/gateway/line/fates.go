@@ -90,7 +90,7 @@ func (l *lane) lookUp(now time.Time) {
 
 // lookEvery is longer while the gateway holds batches back, unless the release waits for the answer.
 func (l *lane) lookEvery() time.Duration {
-	if l.lines.window < wideOpen && !(l.closed && len(l.copies) > 0) {
+	if l.lines.holdsBack() && !(l.closed && len(l.copies) > 0) {
 		return 4 * slow
 	}
 	return slow

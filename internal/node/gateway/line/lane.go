@@ -253,8 +253,13 @@ func (l *lane) endStandby(now time.Time) {
 	if len(l.copies) == 0 {
 		return
 	}
-	lastChance := l.Closes.Add(l.SealsBy.Sub(l.Closes) / 2)
-	congested := now.Before(l.lines.congestedUntil) && l.idleLooks < maxIdleLooks
+	grace, heldBack := l.SealsBy.Sub(l.Closes), l.lines.holdsBack()
+	lastChance, moving := l.Closes.Add(grace/2), l.idleLooks < maxIdleLooks
+	if heldBack && moving {
+		lastChance = lastChance.Add(grace / 4)
+	}
+	// Where batches are held back, a poll stands still while it waits its turn.
+	congested := now.Before(l.lines.congestedUntil) && (moving || heldBack)
 	stuck := len(l.batches) > 0 && now.Sub(l.batches[0].began) >= slow
 	if (congested || stuck) && now.Before(lastChance) {
 		l.wakeAt(now, l.lines.congestedUntil)

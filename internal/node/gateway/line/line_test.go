@@ -449,3 +449,42 @@ func TestAVoterWhoWasInLineIsNeverTooLate(t *testing.T) {
 	b.cast(1, 2)
 	b.expect("1 NotCounted", "2 TooLate")
 }
+
+// Each of hundreds of polls once sent its own batches, however short processors were.
+func TestAStarvedGatewayHoldsBackAllItsPollsTogether(t *testing.T) {
+	b := newBench(t, Config{Capacity: 10_000, Workers: 100})
+	b.Starved(b.now, true)
+	for id := uint64(2); id < 20; id++ {
+		b.open(id, time.Minute)
+		b.admit(id, &Ballot{Weight: 1})
+	}
+	b.cast(1, 2, 3)
+	if got := b.drain(); len(got) != leastWindow {
+		t.Fatalf("it began %q", got)
+	}
+	// The lane with the most voters waiting goes next.
+	b.Prepared(b.now, b.last(), []error{refusal(api.Reason_REASON_BAD_PROOF)})
+	b.expect("0 BadProof", "prepare [1 2 3]")
+
+	// Batches that are stuck leave the window, and the close opens it.
+	b.until(slow)
+	b.Starved(b.now, true)
+	if got := b.drain(); len(got) != leastWindow {
+		t.Fatalf("behind batches that are stuck, it began %q", got)
+	}
+	b.until(time.Minute)
+	if b.drain(); len(b.batches) != 19 {
+		t.Errorf("by the close it has begun %d batches of 19", len(b.batches))
+	}
+}
+
+func TestTheWindowOpensAgain(t *testing.T) {
+	b := newBench(t, roomy)
+	b.Starved(b.now, true)
+	for range 30 {
+		b.Starved(b.now, false)
+	}
+	if b.holdsBack() {
+		t.Errorf("it is still at %d", b.window)
+	}
+}

@@ -36,6 +36,8 @@ func (ls *Lines) Starved(now time.Time, starved bool) {
 	ls.employ(now)
 }
 
+func (ls *Lines) holdsBack() bool { return ls.window < wideOpen }
+
 // underWay leaves out the batches that are stuck, so that no poll can keep the window shut.
 func (ls *Lines) underWay(now time.Time) int {
 	ls.recent = slices.DeleteFunc(ls.recent, func(b *Batch) bool { return b.stage == gone || now.Sub(b.began) >= slow })
@@ -76,7 +78,7 @@ func (ls *Lines) mostUrgent(now time.Time) *lane {
 		return closed
 	case ls.starved && closing:
 		return nil // a ballot that is read by the close can wait, and one that is not is lost
-	case ls.window < wideOpen && ls.underWay(now) >= ls.window:
+	case ls.holdsBack() && ls.underWay(now) >= ls.window:
 		return nil
 	}
 	return open
