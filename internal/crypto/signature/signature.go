@@ -31,8 +31,13 @@ var unpacked = cache.NewVerifier(cache.NewLRUCache(4096))
 
 // Holds reports whether the claim is true.
 func (c Claim) Holds() bool {
-	// The library would panic on a key of the wrong length.
-	return len(c.Key) == ed25519.PublicKeySize && ed25519.VerifyWithOptions(c.Key, c.Message, c.Signature, rule)
+	switch {
+	case len(c.Key) != ed25519.PublicKeySize:
+		return false // the library would panic
+	case c.Recurs:
+		return unpacked.VerifyWithOptions(c.Key, c.Message, c.Signature, rule)
+	}
+	return ed25519.VerifyWithOptions(c.Key, c.Message, c.Signature, rule)
 }
 
 // WhichHold is [Claim.Holds] for each claim. A dozen true claims take half as

@@ -91,5 +91,5 @@ func (c *Checker) Holds(statement Statement, attestation *rulespb.Attestation) b
 }
 
 func (c *Checker) claimOf(statement Statement, attestation *rulespb.Attestation) signature.Claim {
-	return signature.Claim{Key: c.genesis.Replicas[attestation.Replica-1].Key, Message: statement, Signature: attestation.Signature}
+	return signature.Claim{Key: c.genesis.Replicas[attestation.Replica-1].Key, Message: statement, Signature: attestation.Signature, Recurs: true}
 }

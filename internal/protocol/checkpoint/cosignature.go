@@ -35,7 +35,7 @@ func (v cofactored) Verify(text, signed []byte) bool {
 		return false
 	}
 	message := fmt.Appendf(nil, "cosignature/v1\ntime %d\n%s", binary.BigEndian.Uint64(signed), text)
-	return signature.Claim{Key: v.key, Message: message, Signature: signed[timeSize:]}.Holds()
+	return signature.Claim{Key: v.key, Message: message, Signature: signed[timeSize:], Recurs: true}.Holds()
 }
 
 // Signer returns the place in the roster of the replica that has this key, and a

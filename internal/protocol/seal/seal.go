@@ -82,7 +82,7 @@ func (n Network) Lapse(key ed25519.PrivateKey, replica uint32, gateway []byte, f
 
 // ReleaseClaim is what must hold for a release to be the gateway's.
 func (n Network) ReleaseClaim(gateway []byte, job *api.Job, release *api.Release) signature.Claim {
-	return signature.Claim{Key: gateway, Message: n.releaseMessage(job, release), Signature: release.GetSignature()}
+	return signature.Claim{Key: gateway, Message: n.releaseMessage(job, release), Signature: release.GetSignature(), Recurs: true}
 }
 
 // LapseClaim is what must hold for a lapse to be its replica's.
