@@ -845,7 +845,7 @@ func (x *Cancel) GetJob() uint64 {
 }
 
 // Revoke is signed by a job's registrar, before the close. It is refused whole
-// if one of the serials has voted.
+// if one of the serials has voted, or if some are new but under half.
 type Revoke struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -31,7 +31,7 @@ func NewRate(all, each float64) *Rate {
 }
 
 // Take spends an amount and returns zero, or else returns how long the caller must
-// wait. One that owes nothing may spend any amount.
+// wait. One that owes nothing may spend any amount, and is never refused an amount of zero.
 func (r *Rate) Take(caller Caller, amount int) (wait time.Duration) {
 	if r == nil {
 		return 0
@@ -46,7 +46,7 @@ func (r *Rate) Take(caller Caller, amount int) (wait time.Duration) {
 	switch {
 	case debt > burst*share:
 		return max(time.Duration((debt/share-burst)*float64(time.Second)), repayEvery)
-	case debt == 0 && len(r.debts) >= maxDebtors:
+	case debt == 0 && amount > 0 && len(r.debts) >= maxDebtors:
 		return repayEvery
 	}
 	r.add(caller, float64(amount))
@@ -60,7 +60,10 @@ func (r *Rate) Spend(caller Caller, amount int) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.add(caller, float64(amount))
+	r.repay() // or the time since anybody looked would pay for this too
+	if len(r.debts) < maxDebtors || r.debts[caller] > 0 {
+		r.add(caller, float64(amount))
+	}
 }
 
 // add returns the change in the debt, which never falls below nothing.

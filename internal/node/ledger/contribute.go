@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/verify"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -14,6 +15,9 @@ func (n *node) contribute(ctx context.Context, w *rulespb.Write, attachment []by
 	for {
 		if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 			return outcome, err
+		}
+		if err := paused(n.limits.falsehoods, w.Signer, "proofs that fail"); err != nil {
+			return nil, err
 		}
 		claim, err := n.claimOf(w)
 		if err != nil {
@@ -100,6 +104,7 @@ func (n *node) verify(ctx context.Context, w *rulespb.Write, member int, proof v
 		err := proof.Check()
 		if err != nil {
 			n.turnstile.distrust(string(w.Signer))
+			n.limits.falsehoods.Spend(limit.Key(w.Signer), 1)
 			n.log.Warn("refused a proof", "job", r.job, "stage", r.stage.Name(), "member", member, "error", err)
 		}
 		return err

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,11 +71,13 @@ func (s scrambler) value(field protoreflect.FieldDescriptor, zero protoreflect.V
 	}
 }
 
-// untilAvailable makes a call again, as any client would, until it gets another answer than Unavailable.
+// untilAvailable makes a call again, as any client would, until it gets another answer than
+// Unavailable, or than to wait because so many of its writes were refused.
 func untilAvailable(call func() error) error {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 		err := call()
-		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || time.Now().After(deadline) {
+		rationed := api.ReasonOf(err) == api.Reason_REASON_OVERLOADED && strings.Contains(err.Error(), "writes that are refused")
+		if (api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE && !rationed) || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -41,6 +41,10 @@ type limits struct {
 	// signsOfLife is for the two calls whose absence is taken for death.
 	signsOfLife *limit.Allowance
 	connections map[role]*limit.Budget
+
+	// These are by signer, whoever brings the message, and count only what came to nothing:
+	// writes that were logged for nothing, and proofs and releases that did not hold.
+	futile, falsehoods *limit.Rate
 }
 
 func newLimits() *limits {
@@ -54,6 +58,8 @@ func newLimits() *limits {
 		workers:     &limit.Allowance{Name: "operators and polls' own gateways", Memory: limit.NewBudget(384*mib, 64*mib), Rate: limit.NewRate(1024*mib, 16*mib), Queue: queue},
 		gateways:    &limit.Allowance{Name: "the network's gateways", Memory: limit.NewBudget(128*mib, 128*mib), Queue: queue},
 		signsOfLife: &limit.Allowance{Name: "holds and status", Memory: limit.NewBudget(64*mib, 8*mib), Rate: limit.NewRate(1024*mib, 16*mib)},
+		futile:      limit.NewRate(256*limit.PerRequest, 4*limit.PerRequest),
+		falsehoods:  limit.NewRate(16, 1),
 		connections: map[role]*limit.Budget{
 			stranger: limit.NewBudget(4096, 4096),
 			worker:   limit.NewBudget(16384, connectionsPerKey),
@@ -77,6 +83,14 @@ func (l *limits) refused() uint64 { return l.sum((*limit.Allowance).Refused) }
 
 func (l *limits) used() uint64 {
 	return l.sum(func(a *limit.Allowance) uint64 { return uint64(a.Memory.Used()) })
+}
+
+// paused refuses a signer that has overdrawn one of the rates for what comes to nothing.
+func paused(rate *limit.Rate, signer []byte, what string) error {
+	if wait := rate.Take(limit.Key(signer), 0); wait > 0 {
+		return limit.Overloaded("the rate for "+what, wait)
+	}
+	return nil
 }
 
 // learnRoles copies from the state who is who, so that no request waits for its lock.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -27,8 +28,6 @@ import (
 
 const (
 	lapsesTopic = "lapses"
-	// maxLapses bounds what a peer's word can cost to check.
-	maxLapses = 256
 	// maxSeals is how many seals may be on their way to the log.
 	maxSeals = 16
 )
@@ -128,6 +127,9 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 		if records.GatewayIndex(record.Requested.Gateways, gateway) < 0 {
 			return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of job %d", r.Job)
 		}
+		if s.hasRelease(record.Id, gateway) {
+			continue // so a true one is checked only once
+		}
 		release := &api.Release{TurnedAway: r.Release.GetTurnedAway(), ServingSinceMs: r.Release.GetServingSinceMs(), Signature: r.Release.GetSignature()}
 		release.Unreached = r.Release.GetUnreached()
 		voting, releases = append(voting, record), append(releases, release)
@@ -136,7 +138,11 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 	if claims == nil {
 		return nil
 	}
+	if err := paused(s.limits.falsehoods, gateway, "releases that are false"); err != nil {
+		return err
+	}
 	if bad := slices.Index(signature.WhichHold(claims), false); bad >= 0 {
+		s.limits.falsehoods.Spend(limit.Key(gateway), 1)
 		return api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the gateway did not sign this release of job %d", voting[bad].Id)
 	}
 	s.mu.Lock()
@@ -146,6 +152,12 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 	}
 	sleep.Wake(s.news)
 	return nil
+}
+
+func (s *sealer) hasRelease(job uint64, gateway []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listener.HasRelease(job, holds.Key(gateway))
 }
 
 func (s *sealer) run(ctx context.Context) {
@@ -209,7 +221,6 @@ func (s *sealer) tick() {
 	if message.Entries == nil {
 		return
 	}
-	message.Entries = message.Entries[:min(len(message.Entries), maxLapses)]
 	data, _ := proto.Marshal(&message) // it has no text that could be invalid
 	s.replica.Tell(lapsesTopic, data)
 }
@@ -218,7 +229,7 @@ func (s *sealer) tick() {
 func (s *sealer) hear(told toldLapses) {
 	var message rulespb.Lapses
 	err := wire.Unmarshal(told.data, &message)
-	sound := err == nil && len(message.Entries) <= maxLapses
+	sound := err == nil && len(message.Entries) <= holds.MaxLapses
 	lapses := holds.Lapses{}
 	for _, entry := range message.Entries {
 		said := entry.GetLapse()

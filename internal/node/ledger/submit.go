@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -76,10 +77,23 @@ func (n *node) execute(ctx context.Context, w *rulespb.Write, attachment []byte)
 	if outcome, err := n.check(ctx, w); outcome != nil || err != nil {
 		return outcome, err
 	}
+	if rationed(w.Write) {
+		if err := paused(n.limits.futile, w.Signer, "writes that are refused or change nothing"); err != nil {
+			return nil, err
+		}
+	}
 	if records.EpochKeyOf(w.Write) != nil {
 		return n.attestAndCommit(ctx, w, attachment)
 	}
 	return n.commit(ctx, w)
+}
+
+// rationed reports whether a write counts against its signer if it reaches the log for nothing.
+// A charge could not do that: the cheapest such writes come from empty accounts. Members race
+// to do a poll's work, so it does not count against those who lose.
+func rationed(w *api.Write) bool {
+	_, contributes := records.ContributionJob(w)
+	return !contributes && w.GetPublish() == nil && w.GetHeartbeat() == nil
 }
 
 func writeCommand(w *rulespb.Write) *rulespb.Command {
@@ -104,6 +118,11 @@ func (n *node) commit(ctx context.Context, w *rulespb.Write) (*api.Outcome, erro
 	result, err := n.propose(ctx, writeCommand(w))
 	if err != nil {
 		return nil, err
+	}
+	// Any other write that adds no leaf is the copy of one that another replica has proposed.
+	mayBeIdle := w.Write.GetLeave() != nil || (w.Write.GetRegister() != nil && records.EpochKeyOf(w.Write) == nil)
+	if (rationed(w.Write) && result.Err != nil) || (mayBeIdle && len(result.Events) == 0) {
+		n.limits.futile.Spend(limit.Key(w.Signer), limit.PerRequest+len(w.Signed.Write))
 	}
 	if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
 		return n.answerFinal(archived.Job, w)

@@ -70,6 +70,12 @@ func LeastFee(s genesis.Settings, spec *api.JobSpec, nowMs int64) uint64 {
 	return times(uint64(spec.GetCommittee()), Add(seat, voters))
 }
 
+// NewAccount is the charge for a transfer to an empty account. Replicas keep in memory
+// every account that holds money, so it doubles with every quarter of a million of those.
+func NewAccount(s genesis.Settings, accounts int) uint64 {
+	return times(s.WriteCharge, 1<<min(accounts>>18, 63))
+}
+
 // Room is bytes on each replica's disk, and on all the members' together.
 type Room struct{ Ledger, Members uint64 }
 

@@ -39,10 +39,10 @@ func (s *State) burn(account []byte, amount uint64, leaf *api.Event) {
 	leaf.Charge = &api.Charge{Account: account, Amount: amount}
 }
 
-// charging adds the write charge to a plan that spends some money besides. Without
+// charging adds at least the write charge to a plan that spends some money besides. Without
 // it, one account could fill every replica's disk with leaves.
 func (s *State) charging(p plan, signer []byte, spends uint64, purpose string) (plan, error) {
-	p.charge = s.settings.WriteCharge
+	p.charge = max(p.charge, s.settings.WriteCharge)
 	if p.charge > 0 {
 		purpose += " with its charge"
 	}
@@ -64,6 +64,9 @@ func (s *State) planTransfer(w *rulespb.Write, transfer *api.Transfer) (plan, er
 		transferred := &api.Transferred{From: from, To: transfer.To, Amount: transfer.Amount, WriteId: w.Id}
 		p.outcome.Leaf = s.log(&api.Event{Kind: &api.Event_Transferred{Transferred: transferred}})
 		return nil
+	}
+	if s.Balance(transfer.To) == 0 {
+		p.charge = price.NewAccount(s.settings, len(s.accounts))
 	}
 	return s.charging(p, from, transfer.Amount, "the transfer")
 }

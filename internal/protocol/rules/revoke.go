@@ -35,6 +35,8 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		refusal := api.Refuse(api.Reason_REASON_ALREADY_VOTED, "a pass that has voted in job %d cannot be revoked", revoke.Job)
 		refusal.Serials = voted
 		return plan{}, refusal
+	case len(revoke.Serials) > 2*len(serials): // the leaf keeps the list as it was signed
+		return refuse(api.Reason_REASON_MALFORMED, "over half of these serials are repeats, or revoked already")
 	}
 	return will(revoke.Job, func() { s.revoke(j, serials) }), nil
 }

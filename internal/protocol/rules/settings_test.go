@@ -121,3 +121,21 @@ func TestOnlyAnEditionThatHasBegunStopsAnOlderBuild(t *testing.T) {
 		t.Error("the old rules took up the state of a later edition")
 	}
 }
+
+func TestOpeningAccountsGrowsDearer(t *testing.T) {
+	const step = 1 << 18
+	g := newGenesis(bfv.Toy, 0)
+	g.WriteCharge, g.Accounts = 1, []genesis.Account{{Key: keyOf("alice"), Balance: 10 * step}}
+	c, state := &commands{profile: bfv.Toy, now: epoch}, newDisk(t).restore(g)
+	charge := func(to string) uint64 {
+		c.now = c.now.Add(time.Millisecond) // so that answers expire
+		defer state.TakeChanges()
+		return state.Apply(rules.Entry{Time: c.now, Command: c.transfer("alice", to, 1)}).Events[0].Charge.Amount
+	}
+	opened := 0
+	for ; opened < 2*step && charge(fmt.Sprint("sybil", opened)) == 1; opened++ {
+	}
+	if known := charge("sybil0"); opened != step-1 || known != 1 {
+		t.Errorf("the charge rose after %d accounts, and a transfer to one of them then cost %d", opened, known)
+	}
+}

@@ -24,6 +24,8 @@ const (
 	maxMissed = 5
 	// starvedFactor is how many times as long a starved replica waits for a gateway.
 	starvedFactor = 3
+	// MaxLapses bounds what a replica signs at a tick, and what its word costs to check.
+	MaxLapses = 256
 	// maxHolds bounds a seal's entry to some 500 KB.
 	maxHolds = 1000
 )
@@ -122,18 +124,51 @@ func (l *Listener) Tick(now time.Time, view View) Lapses {
 		patience *= starvedFactor
 	}
 	lapses := Lapses{}
-	for _, p := range l.polls {
-		if !p.closed(now) {
-			continue
-		}
-		for i, gateway := range p.record.Requested.Gateways {
-			key := Key(gateway.Key)
-			if p.release(i) == nil && lapses[key] == nil && now.Sub(l.quietSince[key]) >= patience && l.reachable(now, key) {
-				lapses[key] = l.config.Lapse(gateway.Key, l.quietSince[key], now)
-			}
+	for _, key := range l.silent(now, patience, view.Gateways) {
+		if lapses[key] == nil && len(lapses) < MaxLapses {
+			lapses[key] = l.config.Lapse(key[:], l.quietSince[key], now)
 		}
 	}
 	return lapses
+}
+
+// silent lists the gateways whose holds have lapsed, once for each poll. Requesters can name
+// any number, so the order matters, and replicas must agree on it: the network's come first,
+// and last those of polls that some other gateway is holding anyway.
+func (l *Listener) silent(now time.Time, patience time.Duration, network []Key) []Key {
+	var closed []*poll
+	for _, p := range l.polls {
+		if p.closed(now) {
+			closed = append(closed, p)
+		}
+	}
+	slices.SortFunc(closed, func(a, b *poll) int { return cmp.Compare(a.record.Id, b.record.Id) })
+	var first, next, last []Key
+	for _, p := range closed {
+		var own []Key
+		held := false
+		for i, gateway := range p.record.Requested.Gateways {
+			if p.release(i) != nil {
+				continue
+			}
+			key := Key(gateway.Key)
+			lapsed := now.Sub(l.quietSince[key]) >= patience && l.reachable(now, key)
+			switch {
+			case !lapsed:
+				held = true
+			case slices.Contains(network, key):
+				first = append(first, key)
+			default:
+				own = append(own, key)
+			}
+		}
+		if held {
+			last = append(last, own...)
+		} else {
+			next = append(next, own...)
+		}
+	}
+	return slices.Concat(first, next, last)
 }
 
 // follow takes up the jobs that are voting, and forgets all others.
@@ -184,6 +219,12 @@ func (l *Listener) Heard(now time.Time, gateway Key) (awaited []uint64) {
 	}
 	slices.Sort(awaited)
 	return awaited
+}
+
+// HasRelease reports whether this replica has been given a gateway's release of a job.
+func (l *Listener) HasRelease(job uint64, gateway Key) bool {
+	p := l.polls[job]
+	return p != nil && p.releases[gateway] != nil
 }
 
 // Released takes the release of a job that is voting by one of its gateways.

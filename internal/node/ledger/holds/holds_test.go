@@ -160,3 +160,31 @@ func TestAStarvedReplicaWaitsLonger(t *testing.T) {
 	r.views[1].Starved, r.views[2].Starved = true, true
 	expect(t, r.run(time.Minute), "14.5s 1 [held lapsed]")
 }
+
+func TestManyDeadGatewaysDelayNoOtherPoll(t *testing.T) {
+	r := newTrio()
+	r.record()
+	own := Key{'c'}
+	r.job.Id = 10_000
+	r.job.Requested.Gateways, r.job.Holds = append(r.job.Requested.Gateways, &api.Gateway{Key: own[:]}), append(r.job.Holds, new(api.Hold))
+	delete(r.hears, b)
+	voting := []*api.Job{r.job}
+	for id := range 1000 {
+		gateways := []*api.Gateway{{Key: a[:]}} // which goes on holding
+		for i := range 3 {
+			dead := Key{'x', byte(id), byte(id >> 8), byte(i)}
+			gateways = append(gateways, &api.Gateway{Key: dead[:]})
+		}
+		voting = append(voting, &api.Job{Id: uint64(id + 1), Requested: &api.Requested{Spec: r.job.Spec(), Gateways: gateways}})
+	}
+	signed := 0
+	for i, l := range r.listeners {
+		r.views[i].Voting = voting
+		sign := l.config.Lapse
+		l.config.Lapse = func(gateway []byte, from, until time.Time) *api.Lapse { signed++; return sign(gateway, from, until) }
+	}
+	expect(t, r.run(11*time.Second), "10s 1 [held lapsed lapsed]")
+	if signed > len(r.listeners)*MaxLapses {
+		t.Errorf("%d lapses were signed at one tick", signed)
+	}
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// wantPaused makes a call again and again, until a limit stops it.
+func wantPaused(t *testing.T, what string, until api.Reason, call func() error) {
+	t.Helper()
+	for range 2000 {
+		err := call()
+		if api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
+			return
+		}
+		if api.ReasonOf(err) != until {
+			t.Fatalf("%s: %v", what, err)
+		}
+	}
+	t.Errorf("%s: there is no limit", what)
+}
+
+func (c *cluster) submitOnce(request *api.SubmitRequest) error {
+	_, err := c.client.LedgerServiceClient.Submit(hedge.Pin(c.ctx, 0), request)
+	return err
+}
+
+func TestWritesThatComeToNothingAreRationed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	emptied, operator := newKey(), c.register(1)[0].key
+	c.accept(c.signed(c.treasury, transfer(emptied, 1), nil))
+	c.accept(c.signed(emptied, transfer(c.treasury, 1), nil))
+	wantPaused(t, "overdrawing an empty account", api.Reason_REASON_INSUFFICIENT_FUNDS, func() error {
+		return c.submitOnce(c.signed(emptied, transfer(c.treasury, 5), nil))
+	})
+	wantPaused(t, "raising a stake by nothing", api.Reason_REASON_UNSPECIFIED, func() error {
+		return c.submitOnce(c.signed(operator, &api.Write{Action: &api.Write_Register{Register: new(api.Register)}}, nil))
+	})
+	for range 100 {
+		if err := c.submitOnce(c.signed(c.treasury, transfer(emptied, 1), nil)); err != nil {
+			t.Fatalf("a write that is accepted: %v", err)
+		}
+	}
+}
+
+func TestAMemberWhoseProofsFailMustWait(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	p := c.request(c.spec(c.now().Add(votingTime)))
+	stolen := p.dealing(2) // its proof names its dealer
+	wantPaused(t, "a false dealing", api.Reason_REASON_BAD_PROOF, func() error { return c.submitOnce(p.deal(p.member(1).key, stolen)) })
+	if err := c.submitOnce(p.dealBy(2)); err != nil {
+		t.Errorf("another member's dealing: %v", err)
+	}
+}
+
+func TestAGatewayWhoseReleasesAreFalseMustWait(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	key, spec := newKey(), c.spec(c.now().Add(votingTime))
+	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(key), Url: "https://own.example", Address: "own.example:1"}}
+	p := c.request(spec).makeKey()
+	gateway := c.newClient(ledgerclient.Options{Dialer: transport.Dialer{Identity: key}})
+	releaseBy := func(signer ed25519.PrivateKey) error {
+		release := seal.NewNetwork(c.genesis).Release(signer, p.job, 0, time.Now())
+		_, err := gateway.KeepHolds(hedge.Pin(c.ctx, 0), &api.KeepHoldsRequest{Released: []*api.KeepHoldsRequest_Released{{Job: p.job.Id, Release: release}}})
+		return err
+	}
+	wantPaused(t, "a false release", api.Reason_REASON_BAD_SIGNATURE, func() error { return releaseBy(newKey()) })
+	eventually(t, "a true release is taken", func() bool { return releaseBy(key) == nil })
+	if err := releaseBy(newKey()); err != nil {
+		t.Errorf("a second release of the poll was checked: %v", err)
+	}
+}
