@@ -191,7 +191,9 @@ func (x *SubmitBatchRequest) GetClashing() [][]byte {
 type KeepHoldsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 256.
-	Released      []*KeepHoldsRequest_Released `protobuf:"bytes,1,rep,name=released,proto3" json:"released,omitempty"`
+	Released []*KeepHoldsRequest_Released `protobuf:"bytes,1,rep,name=released,proto3" json:"released,omitempty"`
+	// The latest edition of the rules that the gateway can work under.
+	LatestEdition uint32 `protobuf:"varint,2,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +233,13 @@ func (x *KeepHoldsRequest) GetReleased() []*KeepHoldsRequest_Released {
 		return x.Released
 	}
 	return nil
+}
+
+func (x *KeepHoldsRequest) GetLatestEdition() uint32 {
+	if x != nil {
+		return x.LatestEdition
+	}
+	return 0
 }
 
 type KeepHoldsResponse struct {
@@ -2630,9 +2639,10 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xaa\x01\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xd1\x01\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
-	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x1aO\n" +
+	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
+	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x1aO\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\"-\n" +

@@ -1285,7 +1285,9 @@ func (x *Publish) GetCounts() []uint64 {
 // Heartbeat says that an operator is alive. Only a change between away and
 // present reaches the log. It must expire within 20 seconds.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest edition of the rules that the operator can work under.
+	LatestEdition uint32 `protobuf:"varint,1,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1320,6 +1322,13 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_writes_proto_rawDescGZIP(), []int{18}
 }
 
+func (x *Heartbeat) GetLatestEdition() uint32 {
+	if x != nil {
+		return x.LatestEdition
+	}
+	return 0
+}
+
 // Outcome is what an accepted write did.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1334,7 +1343,9 @@ type Outcome struct {
 	Leaving   bool   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Entrusted uint64 `protobuf:"varint,41,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	// For a Heartbeat: the number of the settings, as a hint to fetch them.
-	Settings      uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
+	// For a Heartbeat: the latest edition that the replica can run, as a hint to upgrade.
+	LatestEdition uint32 `protobuf:"varint,51,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,6 +1425,13 @@ func (x *Outcome) GetEntrusted() uint64 {
 func (x *Outcome) GetSettings() uint64 {
 	if x != nil {
 		return x.Settings
+	}
+	return 0
+}
+
+func (x *Outcome) GetLatestEdition() uint32 {
+	if x != nil {
+		return x.LatestEdition
 	}
 	return 0
 }
@@ -1504,8 +1522,9 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"anchorHash\"3\n" +
 	"\aPublish\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts\"\v\n" +
-	"\tHeartbeat\"\xd5\x01\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"2\n" +
+	"\tHeartbeat\x12%\n" +
+	"\x0elatest_edition\x18\x01 \x01(\rR\rlatestEdition\"\xfc\x01\n" +
 	"\aOutcome\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12+\n" +
 	"\x05final\x18\x02 \x01(\v2\x15.quorumglass.v1.FinalR\x05final\x12#\n" +
@@ -1513,7 +1532,8 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"\x04leaf\x18\x04 \x01(\x04R\x04leaf\x12\x18\n" +
 	"\aleaving\x18( \x01(\bR\aleaving\x12\x1c\n" +
 	"\tentrusted\x18) \x01(\x04R\tentrusted\x12\x1a\n" +
-	"\bsettings\x182 \x01(\x04R\bsettingsB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
+	"\bsettings\x182 \x01(\x04R\bsettings\x12%\n" +
+	"\x0elatest_edition\x183 \x01(\rR\rlatestEditionB(Z&github.com/quorumglass/quorumglass/apib\x06proto3"
 
 var (
 	file_quorumglass_v1_writes_proto_rawDescOnce sync.Once

@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/edition"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
@@ -47,7 +48,7 @@ func BuildNextEdition(ctx context.Context, dir string) (binary string, err error
 }
 
 // Upgrade follows the runbook to a build with a later edition, while polls start and
-// close all the time. Then it takes one replica back to the old build.
+// close all the time. A gateway and an operator come late. Then it takes one replica back to the old build.
 func Upgrade(profile, old, next string) *Trial {
 	const lastClose = 45
 	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, 600, lastClose)
@@ -89,12 +90,20 @@ func (u *upgrade) admin(node *devnet.Node) string {
 func (u *upgrade) roll(ctx context.Context, next string) error {
 	n := u.Network
 	last := n.Ledgers[len(n.Ledgers)-1]
-	for _, node := range slices.Concat(n.Gateways, n.Operators, n.Ledgers) {
+	for _, node := range slices.Concat(n.Gateways[1:], n.Operators[1:], n.Ledgers) {
 		if node == last {
-			edition := u.editionAt(ctx, last)
-			u.Expect(edition == rules.LatestEdition, "the last old replica still runs, beside four new ones", "at edition %d", edition)
+			inForce := u.editionAt(ctx, last)
+			u.Expect(inForce == rules.LatestEdition, "the last old replica still runs, beside four new ones", "at edition %d", inForce)
 		}
 		if err := u.restart(ctx, node, next); err != nil {
+			return err
+		}
+	}
+	for _, late := range []*devnet.Node{n.Gateways[0], n.Operators[0]} {
+		u.Log.Sleep(ctx, u.Log.Now()+3*edition.TellEvery.Seconds())
+		inForce := u.editionAt(ctx, last)
+		u.Expect(inForce == rules.LatestEdition, "the replicas wait for "+late.Name, "at edition %d", inForce)
+		if err := u.restart(ctx, late, next); err != nil {
 			return err
 		}
 	}

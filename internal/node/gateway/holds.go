@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
@@ -120,7 +121,7 @@ func (h *holder) liveLink() *http.Client {
 func (h *holder) take() *api.KeepHoldsRequest {
 	h.own.Lock()
 	defer h.own.Unlock()
-	request := new(api.KeepHoldsRequest)
+	request := &api.KeepHoldsRequest{LatestEdition: rules.LatestEdition}
 	for id, release := range h.unsent {
 		if len(request.Released) < seal.MaxReleases {
 			request.Released = append(request.Released, &api.KeepHoldsRequest_Released{Job: id, Release: release})

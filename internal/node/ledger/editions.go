@@ -19,14 +19,16 @@ const editionTopic = "edition"
 // An upgrader drives [edition.Reports].
 type upgrader struct {
 	*node
-	behindLogs rate.Sometimes
+	behindLogs, waitLogs rate.Sometimes
 
 	mu      sync.Mutex
 	reports *edition.Reports
 }
 
 func newUpgrader(n *node) *upgrader {
-	u := &upgrader{node: n, behindLogs: rate.Sometimes{Interval: time.Minute}, reports: edition.New(len(n.genesis.Replicas), n.genesis.Signers)}
+	const logEvery = time.Minute
+	u := &upgrader{node: n, reports: edition.New(len(n.genesis.Replicas), n.genesis.Signers)}
+	u.behindLogs.Interval, u.waitLogs.Interval = logEvery, logEvery
 	n.replica.Listen(editionTopic, u.hear)
 	return u
 }
@@ -81,14 +83,45 @@ func (u *upgrader) run(ctx context.Context) {
 // command that begins it, once there is one.
 func (u *upgrader) report(number uint32) *rulespb.Edition {
 	now, status, report := time.Now(), u.replica.Status(), &rulespb.Edition{Number: number}
+	others := u.others(number)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.reports.Hear(now, status.Self, number, nil)
-	if u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }) {
+	if u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }, others) {
 		report.Attestations = []*rulespb.Attestation{u.attest(u.checker.EditionStatement(number))}
 		u.reports.Hear(now, status.Self, number, report.Attestations[0])
+	} else {
+		u.waitLogs.Do(func() {
+			u.log.Info("waiting for other nodes to be upgraded", "edition", number,
+				"gateways_behind", others.GatewaysBehind, "stake_upgraded", others.AbleStake, "stake_present", others.Stake)
+		})
 	}
 	data, _ := proto.Marshal(report) // it has no text that could be invalid
 	u.replica.Tell(editionTopic, data)
 	return u.reports.Command(now, number)
+}
+
+// hearGateway notes the latest edition that one of the network's gateways can run.
+func (n *node) hearGateway(key []byte, latest uint32) {
+	if (*n.limits.roles.Load())[string(key)] == gateway {
+		n.gatewayEditions.Store(string(key), latest)
+	}
+}
+
+// others says how many gateways and operators can run an edition.
+func (n *node) others(number uint32) (others edition.Others) {
+	others.Stake, others.AbleStake = n.presence.Stakes(n.state.Operators(), number)
+	for _, gateway := range n.state.Settings().Gateways {
+		latest, heard := n.gatewayEditions.Load(string(gateway.Key))
+		if !heard || latest.(uint32) < number {
+			others.GatewaysBehind++
+		}
+	}
+	return others
+}
+
+// upgradedStake is the part of the present stake that can run the edition after the one in force.
+func (n *node) upgradedStake() float64 {
+	others := n.others(n.state.Summary().Edition + 1)
+	return float64(others.AbleStake) / float64(max(others.Stake, 1))
 }

@@ -39,12 +39,12 @@ func (n *node) heartbeat(ctx context.Context, w *rulespb.Write) (*api.Outcome, e
 	if err != nil {
 		return nil, err
 	}
-	n.presence.Hear(w.Signer, time.Now())
+	n.presence.Hear(w.Signer, w.Write.GetHeartbeat().GetLatestEdition(), time.Now())
 	if outcome == nil {
 		return n.commit(ctx, w)
 	}
 	op, err := n.state.Operator(ctx, w.Signer)
-	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted(), Settings: n.state.Summary().Settings}, err
+	return &api.Outcome{Leaving: op.GetLeaving(), Entrusted: op.GetEntrusted(), Settings: n.state.Summary().Settings, LatestEdition: rules.LatestEdition}, err
 }
 
 // tellPeers passes on the heartbeats that came to this replica. News that is

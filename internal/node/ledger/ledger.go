@@ -19,6 +19,7 @@ import (
 	"net"
 	"net/url"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -101,6 +102,8 @@ type node struct {
 	verifier *verify.Verifier
 	checker  *authority.Checker
 	presence *presence.Tracker
+	// gatewayEditions has, by key, the latest edition that each of the network's gateways can run.
+	gatewayEditions sync.Map
 
 	sealer   *sealer
 	upgrader *upgrader

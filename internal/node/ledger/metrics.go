@@ -104,6 +104,7 @@ func (n *node) collectors() []prometheus.Collector {
 		gauge("open_jobs", "Jobs that are not final.", func() int { return summary().OpenJobs }),
 		gauge("operators", "Registered operators.", func() int { return summary().Operators }),
 		gauge("operators_away", "Registered operators that are marked away.", func() int { return summary().OperatorsAway }),
+		gauge("next_edition_stake", "The part of the present operators' stake that can run the next edition of the rules.", n.upgradedStake),
 		gauge("watchers", "Open watches.", n.state.Hub().Watchers),
 		gauge("lag_seconds", "How long this process has lately had to wait for a processor.", func() float64 { return n.lag.Lag().Seconds() }),
 		gauge("requests_waiting", "Requests kept waiting because the process is crowded.", n.limits.queue.Waiting),

@@ -97,6 +97,7 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 	case len(request.Released) > seal.MaxReleases:
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message releases at most %d polls", seal.MaxReleases)
 	}
+	n.hearGateway(gateway, request.LatestEdition)
 	s := n.sealer
 	if err := s.release(gateway, request.Released); err != nil {
 		if api.ReasonOf(err) == api.Reason_REASON_BAD_SIGNATURE { // any stranger can earn the other refusals

@@ -8,11 +8,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -40,6 +42,7 @@ type membership struct {
 	rounds, refusals int
 	// settings is the number of the latest that have been proved. Only heartbeat uses it.
 	settings uint64
+	behind   sync.Once
 }
 
 func newMembership(n *node) *membership {
@@ -232,8 +235,14 @@ func (m *membership) heartbeat(ctx context.Context, heard func(*api.Outcome)) er
 	replicas := m.config.Genesis.Attesters()
 	interval := time.Duration(m.config.Genesis.AwayAfterMs) * time.Millisecond / time.Duration(max(replicas, 2)+1)
 	for beat, wait := 0, between(0, interval); ctx.Err() == nil; beat, wait = beat+1, interval {
-		outcome, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: &api.Heartbeat{}}}, nil)
+		report := &api.Heartbeat{LatestEdition: rules.LatestEdition}
+		outcome, err := m.write(m.ledger.Elsewhere(ctx, beat%replicas), &api.Write{Action: &api.Write_Heartbeat{Heartbeat: report}}, nil)
 		heard(outcome)
+		if outcome.GetLatestEdition() > rules.LatestEdition {
+			m.behind.Do(func() {
+				m.log.Warn("a replica can run a later edition of the rules; upgrade this operator", "edition", outcome.LatestEdition)
+			})
+		}
 		m.followSettings(m.ledger.Elsewhere(ctx, beat%replicas), outcome.GetSettings(), interval)
 		if err != nil {
 			m.lookSoon() // it may have left

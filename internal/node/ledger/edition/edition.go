@@ -4,6 +4,10 @@
 // replica signed as soon as it was upgraded, a rolling upgrade would leave the ledger
 // with no replica to spare halfway through. So replicas first only say what they can
 // run, and sign once all can, or once Q have waited long enough for the rest.
+//
+// They wait for the network's gateways and for its operators in the same way. Operators
+// are strangers, so a few must not hold up every upgrade. But no edition begins that half
+// their stake cannot run, since most polls would then fail.
 package edition
 
 import (
@@ -35,6 +39,14 @@ type report struct {
 	attestation *rulespb.Attestation
 }
 
+// Others is how far the nodes that are not replicas have been upgraded.
+type Others struct {
+	// GatewaysBehind counts those of the network that have not said that they can run the edition.
+	GatewaysBehind int
+	// Stake is that of the operators that are present, and AbleStake of those that can run it.
+	Stake, AbleStake uint64
+}
+
 // New returns the reports of a network with so many replicas and signers.
 func New(replicas, signers int) *Reports {
 	return &Reports{signers: signers, heard: make([]report, replicas)}
@@ -51,7 +63,7 @@ func (r report) isFor(now time.Time, number uint32) bool {
 }
 
 // MaySign is to be called at each telling. Nobody waits for a replica that is barred.
-func (r *Reports) MaySign(now time.Time, number uint32, barred func(replica int) bool) bool {
+func (r *Reports) MaySign(now time.Time, number uint32, barred func(replica int) bool, others Others) bool {
 	able, awaited := 0, 0
 	for replica, report := range r.heard {
 		if report.isFor(now, number) {
@@ -67,7 +79,10 @@ func (r *Reports) MaySign(now time.Time, number uint32, barred func(replica int)
 	if r.quorumSince.IsZero() {
 		r.quorumSince = now
 	}
-	return awaited == 0 || now.Sub(r.quorumSince) >= Patience
+	if awaited == 0 && others.GatewaysBehind == 0 && others.AbleStake == others.Stake {
+		return true
+	}
+	return now.Sub(r.quorumSince) >= Patience && 2*others.AbleStake >= others.Stake
 }
 
 // Command returns what begins an edition, or nil if fewer than Q have signed for it.

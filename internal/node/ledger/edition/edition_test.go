@@ -11,13 +11,18 @@ func TestWhenAReplicaSigns(t *testing.T) {
 	const never = 2 * Patience
 	for name, test := range map[string]struct {
 		upgraded, barred int
+		others           Others
 		want             time.Duration
 	}{
-		"one of five":           {upgraded: 1, want: never},
-		"Q of five":             {upgraded: 3, want: Patience},
-		"all":                   {upgraded: 5},
-		"all but one, barred":   {upgraded: 4, barred: 1},
-		"too few, the rest too": {upgraded: 2, barred: 3, want: never},
+		"one of five":               {upgraded: 1, want: never},
+		"Q of five":                 {upgraded: 3, want: Patience},
+		"all":                       {upgraded: 5},
+		"all but one, barred":       {upgraded: 4, barred: 1},
+		"all, and every other node": {upgraded: 5, others: Others{Stake: 10, AbleStake: 10}},
+		"all but a gateway":         {upgraded: 5, others: Others{GatewaysBehind: 1}, want: Patience},
+		"half the stake":            {upgraded: 5, others: Others{Stake: 10, AbleStake: 5}, want: Patience},
+		"under half the stake":      {upgraded: 5, others: Others{Stake: 10, AbleStake: 4}, want: never},
+		"too few, the rest too":     {upgraded: 2, barred: 3, want: never},
 	} {
 		r, began := New(5, 3), time.Unix(1000, 0)
 		var waited time.Duration
@@ -25,7 +30,7 @@ func TestWhenAReplicaSigns(t *testing.T) {
 			for replica := range test.upgraded {
 				r.Hear(began.Add(waited), replica, 2, nil)
 			}
-			if r.MaySign(began.Add(waited), 2, func(replica int) bool { return replica >= 5-test.barred }) {
+			if r.MaySign(began.Add(waited), 2, func(replica int) bool { return replica >= 5-test.barred }, test.others) {
 				break
 			}
 		}
