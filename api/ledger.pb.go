@@ -2511,9 +2511,11 @@ func (x *GetLeavesResponse) GetProof() *LogProof {
 }
 
 type KeepHoldsRequest_Released struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Release       *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	// Set if that is only a report, as in a Hold, and the gateway still holds the job.
+	Report        bool `protobuf:"varint,3,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2560,6 +2562,13 @@ func (x *KeepHoldsRequest_Released) GetRelease() *Release {
 		return x.Release
 	}
 	return nil
+}
+
+func (x *KeepHoldsRequest_Released) GetReport() bool {
+	if x != nil {
+		return x.Report
+	}
+	return false
 }
 
 type WatchJobsResponse_Update struct {
@@ -2639,13 +2648,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xd1\x01\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xe9\x01\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
 	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
-	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x1aO\n" +
+	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x1ag\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
-	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\"-\n" +
+	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +
+	"\x06report\x18\x03 \x01(\bR\x06report\"-\n" +
 	"\x11KeepHoldsResponse\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x04R\aawaited\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +

@@ -1904,9 +1904,12 @@ func (x *Lapse) GetSignature() []byte {
 // Hold says how a gateway's hold on a poll ended: with its release, with the
 // lapses of a quorum of replicas, or, with neither, not before time ran out.
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Release       *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
-	Lapses        []*Lapse               `protobuf:"bytes,2,rep,name=lapses,proto3" json:"lapses,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Release *Release               `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	Lapses  []*Lapse               `protobuf:"bytes,2,rep,name=lapses,proto3" json:"lapses,omitempty"`
+	// Without a release: the gateway's word that it had voters in line and no committee
+	// to take their ballots. It ends no hold, and has only unreached and its signature.
+	Report        *Release `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1951,6 +1954,13 @@ func (x *Hold) GetRelease() *Release {
 func (x *Hold) GetLapses() []*Lapse {
 	if x != nil {
 		return x.Lapses
+	}
+	return nil
+}
+
+func (x *Hold) GetReport() *Release {
+	if x != nil {
+		return x.Report
 	}
 	return nil
 }
@@ -4520,10 +4530,11 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +
 	"\buntil_ms\x18\x03 \x01(\x03R\auntilMs\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"h\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\x99\x01\n" +
 	"\x04Hold\x121\n" +
 	"\arelease\x18\x01 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12-\n" +
-	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\"\x8d\x01\n" +
+	"\x06lapses\x18\x02 \x03(\v2\x15.quorumglass.v1.LapseR\x06lapses\x12/\n" +
+	"\x06report\x18\x03 \x01(\v2\x17.quorumglass.v1.ReleaseR\x06report\"\x8d\x01\n" +
 	"\x06Sealed\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12*\n" +
 	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1b\n" +
@@ -4810,46 +4821,47 @@ var file_quorumglass_v1_records_proto_depIdxs = []int32{
 	17, // 27: quorumglass.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
 	21, // 28: quorumglass.v1.Hold.release:type_name -> quorumglass.v1.Release
 	22, // 29: quorumglass.v1.Hold.lapses:type_name -> quorumglass.v1.Lapse
-	23, // 30: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
-	16, // 31: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
-	50, // 32: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
-	1,  // 33: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
-	30, // 34: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
-	16, // 35: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
-	4,  // 36: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
-	51, // 37: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
-	8,  // 38: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
-	10, // 39: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
-	15, // 40: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
-	18, // 41: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
-	26, // 42: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
-	31, // 43: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
-	32, // 44: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
-	24, // 45: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
-	19, // 46: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
-	20, // 47: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
-	25, // 48: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
-	28, // 49: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
-	29, // 50: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
-	39, // 51: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
-	40, // 52: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
-	42, // 53: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
-	43, // 54: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
-	35, // 55: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
-	36, // 56: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
-	37, // 57: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
-	34, // 58: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
-	38, // 59: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
-	52, // 60: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
-	13, // 61: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
-	38, // 62: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
-	53, // 63: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
-	45, // 64: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	21, // 30: quorumglass.v1.Hold.report:type_name -> quorumglass.v1.Release
+	23, // 31: quorumglass.v1.Sealed.holds:type_name -> quorumglass.v1.Hold
+	16, // 32: quorumglass.v1.Closed.turnout:type_name -> quorumglass.v1.Turnout
+	50, // 33: quorumglass.v1.Freed.anchors:type_name -> quorumglass.v1.Freed.Anchored
+	1,  // 34: quorumglass.v1.Final.failure:type_name -> quorumglass.v1.Failure
+	30, // 35: quorumglass.v1.Final.shares:type_name -> quorumglass.v1.Share
+	16, // 36: quorumglass.v1.Final.turnout:type_name -> quorumglass.v1.Turnout
+	4,  // 37: quorumglass.v1.Final.roll:type_name -> quorumglass.v1.Roll
+	51, // 38: quorumglass.v1.Payment.payouts:type_name -> quorumglass.v1.Payment.Payout
+	8,  // 39: quorumglass.v1.Event.requested:type_name -> quorumglass.v1.Requested
+	10, // 40: quorumglass.v1.Event.drawn:type_name -> quorumglass.v1.Drawn
+	15, // 41: quorumglass.v1.Event.keyed:type_name -> quorumglass.v1.Keyed
+	18, // 42: quorumglass.v1.Event.batch:type_name -> quorumglass.v1.Batch
+	26, // 43: quorumglass.v1.Event.closed:type_name -> quorumglass.v1.Closed
+	31, // 44: quorumglass.v1.Event.final:type_name -> quorumglass.v1.Final
+	32, // 45: quorumglass.v1.Event.payment:type_name -> quorumglass.v1.Payment
+	24, // 46: quorumglass.v1.Event.sealed:type_name -> quorumglass.v1.Sealed
+	19, // 47: quorumglass.v1.Event.revoked:type_name -> quorumglass.v1.Revoked
+	20, // 48: quorumglass.v1.Event.enlarged:type_name -> quorumglass.v1.Enlarged
+	25, // 49: quorumglass.v1.Event.left_in_line:type_name -> quorumglass.v1.LeftInLine
+	28, // 50: quorumglass.v1.Event.lost:type_name -> quorumglass.v1.Lost
+	29, // 51: quorumglass.v1.Event.freed:type_name -> quorumglass.v1.Freed
+	39, // 52: quorumglass.v1.Event.transferred:type_name -> quorumglass.v1.Transferred
+	40, // 53: quorumglass.v1.Event.operator:type_name -> quorumglass.v1.Operator
+	42, // 54: quorumglass.v1.Event.custody:type_name -> quorumglass.v1.Custody
+	43, // 55: quorumglass.v1.Event.relieved:type_name -> quorumglass.v1.Relieved
+	35, // 56: quorumglass.v1.Event.amended:type_name -> quorumglass.v1.Amendment
+	36, // 57: quorumglass.v1.Event.edition:type_name -> quorumglass.v1.Edition
+	37, // 58: quorumglass.v1.Event.set_aside:type_name -> quorumglass.v1.SetAside
+	34, // 59: quorumglass.v1.Event.charge:type_name -> quorumglass.v1.Charge
+	38, // 60: quorumglass.v1.Event.signed:type_name -> quorumglass.v1.Signed
+	52, // 61: quorumglass.v1.Amendment.signatures:type_name -> quorumglass.v1.Amendment.Signature
+	13, // 62: quorumglass.v1.Operator.key:type_name -> quorumglass.v1.EpochKey
+	38, // 63: quorumglass.v1.Operator.key_signed:type_name -> quorumglass.v1.Signed
+	53, // 64: quorumglass.v1.LogProof.leaves:type_name -> quorumglass.v1.LogProof.Leaf
+	45, // 65: quorumglass.v1.Receipt.proof:type_name -> quorumglass.v1.LogProof
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_records_proto_init() }

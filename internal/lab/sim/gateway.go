@@ -35,13 +35,13 @@ type gateway struct {
 
 // A heldPoll is one that a gateway has fetched, or is fetching.
 type heldPoll struct {
-	id      uint64
-	record  *api.Job // nil until it is fetched
-	since   time.Time
-	early   []time.Time
-	waiting []func(error)
-	release *api.Release
-	ended   bool
+	id              uint64
+	record          *api.Job // nil until it is fetched
+	since           time.Time
+	early           []time.Time
+	waiting         []func(error)
+	release, report *api.Release
+	ended           bool
 }
 
 func bootGateway(p *process) {
@@ -103,7 +103,7 @@ func (g *gateway) callHolds(to int) {
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, reply) }
 	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
 		for _, id := range awaited {
-			if p := g.seek(id); p.release != nil {
+			if p := g.seek(id); p.release != nil || p.report != nil {
 				g.queue(to, p)
 			}
 		}
@@ -111,7 +111,7 @@ func (g *gateway) callHolds(to int) {
 }
 
 func (g *gateway) queue(replica int, p *heldPoll) {
-	g.unsent[replica] = append(g.unsent[replica], &api.KeepHoldsRequest_Released{Job: p.id, Release: p.release})
+	g.unsent[replica] = append(g.unsent[replica], &api.KeepHoldsRequest_Released{Job: p.id, Release: cmp.Or(p.release, p.report), Report: p.release == nil})
 }
 
 func (g *gateway) release(p *heldPoll, turnedAway uint32) {
@@ -126,6 +126,16 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 		}
 	}
 	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, p.since, unreached...)
+	g.tell(p)
+}
+
+func (g *gateway) report(p *heldPoll, members []int) {
+	g.tracef("reports members %v of job %d", members, p.id)
+	p.report = g.w.seals.Report(g.w.gatewayKeys[g.index], p.record, members...)
+	g.tell(p)
+}
+
+func (g *gateway) tell(p *heldPoll) {
 	for replica := range g.unsent {
 		g.queue(replica, p)
 	}

@@ -86,6 +86,8 @@ func (g *gateway) start(action line.Action) {
 		g.w.checkAnswer(g, a)
 	case line.Release:
 		g.release(g.poll(a.Poll), a.TurnedAway)
+	case line.Report:
+		g.report(g.poll(a.Poll), a.Members)
 	case line.Sealed:
 		if g.cutOff(g.poll(a.Poll), a.Seal) {
 			g.countLine(a, 0)

@@ -67,7 +67,10 @@ func (r *replica) keepHolds(gateway []byte, released []*api.KeepHoldsRequest_Rel
 		case records.GatewayIndex(job.Requested.Gateways, gateway) < 0:
 			reply(nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the job's gateways"))
 			return
-		case r.listener.HasRelease(job.Id, holds.Key(gateway)):
+		case !r.listener.Wants(job.Id, holds.Key(gateway), said.Report):
+			continue
+		case said.Report: // no gateway here forges one
+			r.listener.Reported(job, holds.Key(gateway), said.Release)
 			continue
 		case !r.w.signed(gateway, job, said.Release):
 			reply(nil, api.Refuse(api.Reason_REASON_BAD_SIGNATURE, "the gateway did not sign this release"))

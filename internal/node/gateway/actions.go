@@ -55,6 +55,8 @@ func (g *gateway) start(action line.Action) {
 		close(p.answered)
 	case line.Release:
 		g.release(g.polls[a.Poll], a.TurnedAway)
+	case line.Report:
+		g.report(g.polls[a.Poll], a.Members)
 	case line.Sealed:
 		if g.cutOff(g.polls[a.Poll], a.Seal) {
 			go g.countLine(a)

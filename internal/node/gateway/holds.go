@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"net/http"
@@ -34,13 +35,13 @@ type holder struct {
 	// link is the connection that answered last, and heard when it did.
 	link   *http.Client
 	heard  time.Time
-	unsent map[uint64]*api.Release
+	unsent map[uint64]*api.KeepHoldsRequest_Released
 }
 
 func newHolder(g *gateway, replica int, dialer transport.Dialer) *holder {
 	return &holder{
 		gateway: g, replica: replica, dialer: dialer,
-		news: make(chan struct{}, 1), calls: make(slots, maxHoldCalls), unsent: map[uint64]*api.Release{},
+		news: make(chan struct{}, 1), calls: make(slots, maxHoldCalls), unsent: map[uint64]*api.KeepHoldsRequest_Released{},
 	}
 }
 
@@ -57,6 +58,16 @@ func (g *gateway) release(p *poll, turnedAway uint32) {
 		}
 	}
 	p.release = g.seals.Release(g.identity, p.record, turnedAway, p.since, unreached...)
+	g.tell(p)
+}
+
+// report signs a report on a poll's committee, and sends it as a release would be.
+func (g *gateway) report(p *poll, members []int) {
+	p.report = g.seals.Report(g.identity, p.record, members...)
+	g.tell(p)
+}
+
+func (g *gateway) tell(p *poll) {
 	for _, h := range g.holders {
 		h.queue(p)
 		sleep.Wake(h.news)
@@ -66,7 +77,7 @@ func (g *gateway) release(p *poll, turnedAway uint32) {
 func (h *holder) queue(p *poll) {
 	h.own.Lock()
 	defer h.own.Unlock()
-	h.unsent[p.id] = p.release
+	h.unsent[p.id] = &api.KeepHoldsRequest_Released{Job: p.id, Release: cmp.Or(p.release, p.report), Report: p.release == nil}
 }
 
 func (h *holder) run() {
@@ -124,7 +135,7 @@ func (h *holder) take() *api.KeepHoldsRequest {
 	request := &api.KeepHoldsRequest{LatestEdition: rules.LatestEdition}
 	for id, release := range h.unsent {
 		if len(request.Released) < seal.MaxReleases {
-			request.Released = append(request.Released, &api.KeepHoldsRequest_Released{Job: id, Release: release})
+			request.Released = append(request.Released, release)
 			delete(h.unsent, id)
 		}
 	}
@@ -143,7 +154,7 @@ func (h *holder) call(link *http.Client, request *api.KeepHoldsRequest) {
 	h.step(func(time.Time) {
 		for _, id := range response.Awaited[:min(len(response.Awaited), seal.MaxReleases)] {
 			p, _ := h.seekFor(limit.Key(ed25519.PublicKey(h.genesis.Replicas[h.replica].Key)), id)
-			if p.open() && p.release != nil {
+			if p.open() && (p.release != nil || p.report != nil) {
 				h.queue(p)
 			}
 		}

@@ -42,10 +42,10 @@ type poll struct {
 
 	early []time.Time
 	// arrivals counts the ballots that are between their arrival and their place.
-	arrivals int
-	release  *api.Release
-	ended    bool
-	dropAt   time.Time
+	arrivals        int
+	release, report *api.Release
+	ended           bool
+	dropAt          time.Time
 }
 
 func (p *poll) open() bool { return p != nil && p.record != nil }

@@ -11,12 +11,32 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
-func TestAPollNamesTheMembersThatWereOutOfReach(t *testing.T) {
-	f := open(t, 20*time.Second)
-	gone := []uint32{1, 3, 4}
+var gone = []uint32{1, 3, 4}
+
+func (f *fixture) killMembers() {
 	for _, member := range gone {
 		f.network.Operator(f.poll.Job.Drawn.Committee[member-1].Operator).Kill()
 	}
+}
+
+func TestAPollNamesTheMembersThatWereOutOfReach(t *testing.T) {
+	f := open(t, 20*time.Second)
+	f.killMembers()
+	f.wantMembersNamed()
+}
+
+// No gateway can release such a poll.
+func TestAPollWithVotersInEveryLineNamesThemToo(t *testing.T) {
+	f := openFor(t, briefly, 20*time.Second)
+	f.killMembers()
+	for gateway := range f.gateways {
+		f.queue(t.Context(), gateway, f.ballot(uint32(gateway), 0))
+	}
+	f.wantMembersNamed()
+}
+
+func (f *fixture) wantMembersNamed() {
+	t := f.T
 	observer := f.client.NewObserver()
 	defer observer.Close()
 	_, err := observer.Await(t.Context(), f.poll.Job.Id)

@@ -113,7 +113,7 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 // release checks a gateway's releases, so that a false one cannot spoil the seal of other polls.
 func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Released) error {
 	var voting []*api.Job
-	var releases []*api.Release
+	var words []*api.Hold
 	var claims []signature.Claim
 	named := map[uint64]bool{}
 	for _, r := range released {
@@ -128,13 +128,11 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 		if records.GatewayIndex(record.Requested.Gateways, gateway) < 0 {
 			return api.Refuse(api.Reason_REASON_NOT_ALLOWED, "this is not one of the gateways of job %d", r.Job)
 		}
-		if s.hasRelease(record.Id, gateway) {
+		if !s.wants(record.Id, gateway, r.Report) {
 			continue // so a true one is checked only once
 		}
-		release := &api.Release{TurnedAway: r.Release.GetTurnedAway(), ServingSinceMs: r.Release.GetServingSinceMs(), Signature: r.Release.GetSignature()}
-		release.Unreached = r.Release.GetUnreached()
-		voting, releases = append(voting, record), append(releases, release)
-		claims = append(claims, s.seals.ReleaseClaim(gateway, record, release))
+		word, claim := s.wordOf(gateway, record, r)
+		voting, words, claims = append(voting, record), append(words, word), append(claims, claim)
 	}
 	if claims == nil {
 		return nil
@@ -149,16 +147,30 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, record := range voting {
-		s.listener.Released(record, holds.Key(gateway), releases[i])
+		if words[i].Report != nil {
+			s.listener.Reported(record, holds.Key(gateway), words[i].Report)
+		} else {
+			s.listener.Released(record, holds.Key(gateway), words[i].Release)
+		}
 	}
 	sleep.Wake(s.news)
 	return nil
 }
 
-func (s *sealer) hasRelease(job uint64, gateway []byte) bool {
+// wordOf copies what is signed of a release or a report, and returns what must hold for it.
+func (s *sealer) wordOf(gateway []byte, record *api.Job, r *api.KeepHoldsRequest_Released) (*api.Hold, signature.Claim) {
+	word := &api.Release{Unreached: r.Release.GetUnreached(), Signature: r.Release.GetSignature()}
+	if r.Report {
+		return &api.Hold{Report: word}, s.seals.ReportClaim(gateway, record, word)
+	}
+	word.TurnedAway, word.ServingSinceMs = r.Release.GetTurnedAway(), r.Release.GetServingSinceMs()
+	return &api.Hold{Release: word}, s.seals.ReleaseClaim(gateway, record, word)
+}
+
+func (s *sealer) wants(job uint64, gateway []byte, report bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.listener.HasRelease(job, holds.Key(gateway))
+	return s.listener.Wants(job, holds.Key(gateway), report)
 }
 
 func (s *sealer) run(ctx context.Context) {

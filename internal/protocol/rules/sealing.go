@@ -58,23 +58,28 @@ func (s *State) planSeal(command *rulespb.Seal, now int64) (plan, error) {
 }
 
 // endHolds seals a job if all its holds have ended. Otherwise it keeps only the
-// releases, since a gateway that has lapsed may be back before the others are done.
+// releases and reports, since a gateway that has lapsed may be back before the others are done.
 func (s *State) endHolds(j *openJob, ended []*api.Hold) {
-	all, released, news := j.holds(), j.holds(), false
+	all, kept, news := j.holds(), j.holds(), false
 	for i, hold := range ended {
-		if all[i].Release != nil || !seal.Ended(hold) {
+		switch {
+		case kept[i].Release != nil:
 			continue
+		case hold.GetRelease() != nil:
+			kept[i], news = &api.Hold{Release: hold.Release}, true
+		case hold.GetReport() != nil && kept[i].Report == nil:
+			kept[i], news = &api.Hold{Report: &api.Release{Unreached: hold.Report.Unreached, Signature: hold.Report.Signature}}, true
 		}
-		all[i] = hold
-		if hold.Release != nil {
-			released[i], news = hold, true
+		all[i] = kept[i]
+		if kept[i].Release == nil && seal.Ended(hold) {
+			all[i] = &api.Hold{Lapses: hold.Lapses, Report: kept[i].Report}
 		}
 	}
 	switch {
 	case seal.AllEnded(all):
 		s.seal(j, all)
 	case news:
-		s.edit(j).Holds = released
+		s.edit(j).Holds = kept
 	}
 }
 

@@ -29,6 +29,7 @@ const (
 	MaxReleases = 256
 
 	releaseLabel = "quorumglass/v2/release\n"
+	reportLabel  = "quorumglass/v2/report\n"
 	lapseLabel   = "quorumglass/v2/lapse\n"
 )
 
@@ -64,10 +65,7 @@ func (n Network) lapseMessage(gateway []byte, l *api.Lapse) []byte {
 
 // Release signs a gateway's release of a job, and its word on the members that have no stream to it.
 func (n Network) Release(gateway ed25519.PrivateKey, job *api.Job, turnedAway uint32, servingSince time.Time, unreached ...int) *api.Release {
-	release := &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSince.UnixMilli()}
-	for _, member := range unreached {
-		release.Unreached |= 1 << (member - 1)
-	}
+	release := &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSince.UnixMilli(), Unreached: maskOf(unreached)}
 	release.Signature = ed25519.Sign(gateway, n.releaseMessage(job, release))
 	return release
 }
@@ -113,6 +111,9 @@ func (n Network) Claims(job *api.Job, holds []*api.Hold) ([]signature.Claim, err
 		}
 		if hold.GetRelease() != nil {
 			claims = append(claims, n.ReleaseClaim(gateways[i].Key, job, hold.Release))
+		}
+		if hold.GetReport() != nil {
+			claims = append(claims, n.ReportClaim(gateways[i].Key, job, hold.Report))
 		}
 		for _, lapse := range hold.GetLapses() {
 			claims = append(claims, n.LapseClaim(gateways[i].Key, lapse))

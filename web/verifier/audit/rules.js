@@ -49,9 +49,9 @@ function checkTurnout(poll) {
   rule(equal(record.closed.withheld, withheldGroups(turnout.groups, spec.groupMinimum)), "the wrong groups were withheld");
 }
 
-// Gives the members that every release names as unreached, and that signed no batch.
+// Gives the members that every release or report names as unreached, and that signed no batch.
 function outOfReach({ record, spec }) {
-  const releases = record.sealed.holds.flatMap((hold) => hold.release ?? []);
+  const releases = record.sealed.holds.flatMap((hold) => hold.release ?? hold.report ?? []);
   const unreached = (i) => releases.length > 0 && releases.every((release) => (release.unreached >>> i) & 1);
   return Array.from({ length: spec.committee }, (_, i) => i + 1).filter((m) => unreached(m - 1) && !record.final.batchesSigned[m - 1]);
 }

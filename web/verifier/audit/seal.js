@@ -11,6 +11,11 @@ function checkRelease({ network, record }, gateway, { turnedAway, servingSinceMs
   sealing(holds, `${gateway.url} did not sign its release`);
 }
 
+function checkReport({ network, record }, gateway, { unreached, signature }) {
+  const holds = signed(gateway.key, signature, "quorumglass/v2/report\n", network.id, record.requested.digest, bigEndian(unreached));
+  sealing(holds, `${gateway.url} did not sign its report`);
+}
+
 function checkLapses({ network, spec }, gateway, lapses) {
   const rising = lapses.every((lapse, i) => lapse.replica > (lapses[i - 1]?.replica ?? 0) && lapse.replica <= network.replicas.length);
   sealing(lapses.length === network.signers && rising, `the lapse of ${gateway.url} is not on the word of ${network.signers} replicas`);
@@ -27,7 +32,8 @@ export function checkSeal(poll) {
   const { gateways } = record.requested;
   sealing(timeMs >= spec.closesMs, "the poll was sealed before its close");
   sealing(holds.length === gateways.length, "the seal does not have a hold for each gateway");
-  holds.forEach(({ release, lapses }, i) => {
+  holds.forEach(({ release, lapses, report }, i) => {
+    if (report) checkReport(poll, gateways[i], report);
     sealing(!release || lapses.length === 0, `${gateways[i].url} has both released the poll and lapsed`);
     if (release) checkRelease(poll, gateways[i], release);
     else if (lapses.length > 0) checkLapses(poll, gateways[i], lapses);

@@ -40,7 +40,7 @@ const messages = {
   MemberSignature: "1 member uint32, 2 signature bytes",
   Revoked: "1 timeMs int64, 2 serials []uint32",
   Sealed: "1 timeMs int64, 2 holds []Hold, 3 cutShort bool, 4 serialsHash bytes",
-  Hold: "1 release Release, 2 lapses []Lapse",
+  Hold: "1 release Release, 2 lapses []Lapse, 3 report Release",
   Release: "1 turnedAway uint32, 2 servingSinceMs int64, 3 signature bytes, 50 unreached uint32",
   Lapse: "1 replica uint32, 2 fromMs int64, 3 untilMs int64, 4 signature bytes",
   LeftInLine: "1 timeMs int64, 2 gateway uint32, 3 ballots uint32",

@@ -79,6 +79,7 @@ type lane struct {
 	waiting, holding int
 
 	closed, released    bool
+	reported            bool
 	turnedAway          uint32
 	lastBatch, dueSince time.Time
 	wake                time.Time
@@ -242,6 +243,7 @@ func (l *lane) advance(now time.Time) {
 		l.released = true
 		l.lines.act(Release{l.ID, l.turnedAway})
 	}
+	l.report(now)
 }
 
 func (l *lane) wakeAt(now, t time.Time) { l.wake = hedge.Sooner(now, l.wake, t) }

@@ -67,6 +67,8 @@ func (b *bench) describe(action Action) string {
 		return fmt.Sprint(a.Ballot.Serial, " receipt")
 	case Release:
 		return fmt.Sprint("release ", a.Poll, " turning away ", a.TurnedAway)
+	case Report:
+		return fmt.Sprint("report ", a.Members)
 	case Sealed:
 		return fmt.Sprint("sealed leaving ", a.Left)
 	}

@@ -83,8 +83,9 @@ type word struct {
 
 // A poll is a job that is voting.
 type poll struct {
-	record   *api.Job
-	releases map[Key]*api.Release
+	record *api.Job
+	// words has the last that each gateway has said: its release, or before that a report.
+	words map[Key]*api.Hold
 	// news is when this replica first had something that the record lacks, or last
 	// proposed it. It is zero otherwise.
 	news     time.Time
@@ -100,7 +101,7 @@ func (p *poll) closed(now time.Time) bool { return now.UnixMilli() >= p.record.S
 
 // release returns the ith gateway's release, from the record or from memory.
 func (p *poll) release(i int) *api.Release {
-	return cmp.Or(p.recorded(i), p.releases[Key(p.record.Requested.Gateways[i].Key)])
+	return cmp.Or(p.recorded(i), p.words[Key(p.record.Requested.Gateways[i].Key)].GetRelease())
 }
 
 func (p *poll) recorded(i int) *api.Release {
@@ -221,20 +222,31 @@ func (l *Listener) Heard(now time.Time, gateway Key) (awaited []uint64) {
 	return awaited
 }
 
-// HasRelease reports whether this replica has been given a gateway's release of a job.
-func (l *Listener) HasRelease(job uint64, gateway Key) bool {
+// Wants reports whether a gateway's release of a job, or its report, would be news to this replica.
+func (l *Listener) Wants(job uint64, gateway Key, report bool) bool {
 	p := l.polls[job]
-	return p != nil && p.releases[gateway] != nil
+	return p == nil || p.words[gateway] == nil || (!report && p.words[gateway].Release == nil)
 }
 
 // Released takes the release of a job that is voting by one of its gateways.
 func (l *Listener) Released(record *api.Job, gateway Key, release *api.Release) {
+	l.said(record, gateway, &api.Hold{Release: release})
+}
+
+// Reported takes the report of a gateway that goes on holding a job.
+func (l *Listener) Reported(record *api.Job, gateway Key, report *api.Release) {
+	if l.Wants(record.Id, gateway, true) {
+		l.said(record, gateway, &api.Hold{Report: report})
+	}
+}
+
+func (l *Listener) said(record *api.Job, gateway Key, word *api.Hold) {
 	p := cmp.Or(l.polls[record.Id], &poll{record: record})
 	l.polls[record.Id] = p
-	if p.releases == nil {
-		p.releases = map[Key]*api.Release{}
+	if p.words == nil {
+		p.words = map[Key]*api.Hold{}
 	}
-	p.releases[gateway] = release
+	p.words[gateway] = word
 }
 
 // Told takes a replica's latest word, which replaces what it said before.
@@ -257,7 +269,7 @@ func (l *Listener) Seal(now time.Time, leads bool) *rulespb.Seal {
 			continue
 		}
 		holds, complete := l.holdsOf(now, p)
-		if !complete && !slices.ContainsFunc(holds, seal.Ended) {
+		if !complete && !slices.ContainsFunc(holds, isNews) {
 			p.news, p.proposed = time.Time{}, false
 			continue
 		}
@@ -274,6 +286,8 @@ func (l *Listener) Seal(now time.Time, leads bool) *rulespb.Seal {
 	}
 	return &command
 }
+
+func isNews(hold *api.Hold) bool { return seal.Ended(hold) || hold.Report != nil }
 
 // patience lets the leader go first, and leaves time before a poll is sealed by itself.
 func (l *Listener) patience(p *poll, leads bool) time.Duration {
@@ -298,6 +312,9 @@ func (l *Listener) holdsOf(now time.Time, p *poll) (holds []*api.Hold, complete 
 		default:
 			hold.Lapses = l.lapsesOf(now, Key(gateway.Key), p.record)
 			complete = complete && hold.Lapses != nil
+			if p.record.Holds == nil || p.record.Holds[i].Report == nil {
+				hold.Report = p.words[Key(gateway.Key)].GetReport()
+			}
 		}
 		holds = append(holds, hold)
 	}
