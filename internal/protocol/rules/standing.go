@@ -7,7 +7,6 @@ package rules
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
@@ -15,15 +14,20 @@ import (
 
 const (
 	missesToSetAside = 3
-	// One bad spell is one miss, however many polls end in it.
-	missSpacing = int64(10 * time.Minute / time.Millisecond)
-	// fairChance is the least time that a member must have had for its work.
-	fairChance = int64(time.Minute / time.Millisecond)
 	// The time aside doubles with each further miss, up to about three weeks.
-	firstAside    = int64(time.Hour / time.Millisecond)
 	mostDoublings = 9
-	// Misses that are further apart than this are bad luck, and do not add up.
-	missesLast = int64(30 * 24 * time.Hour / time.Millisecond)
+)
+
+// These are multiples of the silence after which an operator is away, which is 30 s by default.
+const (
+	// fairChance is the least time that a member must have had for its work: a minute.
+	fairChance = 2
+	// One bad spell is one miss, however many polls end in it: ten minutes.
+	missSpacing = 20
+	// firstAside is an hour.
+	firstAside = 120
+	// Misses that are over thirty days apart are bad luck, and do not add up.
+	missesLast = 30 * 24 * firstAside
 )
 
 // noteWork is called when a member has dealt, or given a share.
@@ -35,8 +39,8 @@ func (s *State) noteWork(record *api.Job, member uint32) {
 
 // judgeMembers is called when a job has just become final.
 func (s *State) judgeMembers(record *api.Job) {
-	unreached := shunned(record)
-	since, fair := waitedSince(record)
+	unreached := s.shunned(record)
+	since, fair := s.waitedSince(record)
 	for i, seat := range record.GetDrawn().GetCommittee() {
 		member, op := uint32(i+1), copyOperator(s.Operator(seat.Operator))
 		// One that worked for another job meanwhile may have been swamped by a flood of them.
@@ -53,7 +57,7 @@ func (s *State) judgeMembers(record *api.Job) {
 
 // waitedSince returns since when a job that has timed out had waited for its absent
 // members, and whether that was long enough to hold it against them.
-func waitedSince(record *api.Job) (since int64, fair bool) {
+func (s *State) waitedSince(record *api.Job) (since int64, fair bool) {
 	switch record.Final.Failure {
 	case api.Failure_FAILURE_KEYGEN_TIMEOUT:
 		since = record.Drawn.TimeMs
@@ -62,18 +66,18 @@ func waitedSince(record *api.Job) (since int64, fair bool) {
 	default:
 		return 0, false
 	}
-	return since, record.Final.TimeMs-since >= fairChance
+	return since, record.Final.TimeMs-since >= fairChance*s.genesis.AwayAfterMs
 }
 
 // shunned returns the members that no gateway could reach, if two or more of the
 // network's had waited long enough to say so. Any gateway can speak for a member,
 // so a requester gains nothing by listing an honest one as its own.
-func shunned(record *api.Job) []uint32 {
+func (s *State) shunned(record *api.Job) []uint32 {
 	witnesses := 0
 	for i, hold := range record.GetSealed().GetHolds() {
 		own := slices.ContainsFunc(record.Spec().Gateways, func(g *api.Gateway) bool { return key(g.Key) == key(record.Requested.Gateways[i].Key) })
 		waited := record.Spec().ClosesMs - max(record.Keyed.TimeMs, hold.GetRelease().GetServingSinceMs())
-		if hold.Release != nil && !own && waited >= fairChance {
+		if hold.Release != nil && !own && waited >= fairChance*s.genesis.AwayAfterMs {
 			witnesses++
 		}
 	}
@@ -85,16 +89,16 @@ func shunned(record *api.Job) []uint32 {
 
 // countMiss changes and stores a copy of an operator's record, as does setAside.
 func (s *State) countMiss(op *api.Operator) {
-	if op.Misses > 0 && s.step.now < op.MissedMs+missSpacing {
+	if op.Misses > 0 && s.step.now < op.MissedMs+missSpacing*s.genesis.AwayAfterMs {
 		return
 	}
-	if s.step.now > op.MissedMs+missesLast {
+	if s.step.now > op.MissedMs+missesLast*s.genesis.AwayAfterMs {
 		op.Misses = 0
 	}
 	op.Misses, op.MissedMs = op.Misses+1, s.step.now
 	until := op.AsideUntilMs
 	if op.Misses >= missesToSetAside {
-		until = s.step.now + firstAside<<min(op.Misses-missesToSetAside, mostDoublings)
+		until = s.step.now + (firstAside*s.genesis.AwayAfterMs)<<min(op.Misses-missesToSetAside, mostDoublings)
 	}
 	s.setAside(op, until)
 }
