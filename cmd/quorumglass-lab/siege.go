@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,6 +37,8 @@ func siegeCommand() *cobra.Command {
 			t.Expect(before.OK, "the same polls pass with no attack", "%d violations", len(before.Violations))
 			t.Expect(during.P99 < 2*before.ReceiptWait.P99, "receipts take under twice as long at p99",
 				"%.3f s, against %.3f s; the medians are %.3f s and %.3f s", during.P99, before.ReceiptWait.P99, during.P50, before.ReceiptWait.P50)
+			slowest := slowestCheck(j)
+			t.Expect(slowest < checkWithin, "observers at one address check their results", "the slowest took %.3f s", slowest)
 		}
 		return r.try(cmd, t)
 	}
@@ -47,4 +50,18 @@ func siegeCommand() *cobra.Command {
 	flags.IntVar(&options.Idle, "idle", 17, "idle connections from each address to each port; the lab needs three descriptors for each")
 	flags.BoolVar(&compare, "compare", true, "first play the polls with no attack, and compare the waits for a receipt")
 	return cmd
+}
+
+// checkWithin is in seconds. With an even share among the attackers, the observers would need half a minute.
+const checkWithin = 3
+
+// slowestCheck returns the longest time from a poll's end until its observer had verified the result.
+func slowestCheck(j *check.Judgement) (slowest float64) {
+	for _, p := range j.Polls {
+		if !p.Complete() || p.Tally == nil {
+			return math.Inf(1)
+		}
+		slowest = max(slowest, p.Tally.At-*p.Record.Ended)
+	}
+	return slowest
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -28,14 +29,20 @@ type spender struct {
 	granted, underpaid atomic.Int64
 }
 
-// spend starts the attacks that have a price. Once they have ended, done says what they bought.
-func (s *siege) spend(ctx context.Context) (done func(context.Context) error, err error) {
+// spend starts the attacks that have a price. Once ctx has ended them, done says what they
+// bought. It must be called before the lasting context ends.
+func (s *siege) spend(ctx, lasting context.Context) (done func() error, err error) {
 	seed := sha256.Sum256([]byte("the siege's requester"))
 	r := &spender{siege: s, key: ed25519.NewKeyFromSeed(seed[:])}
 	err = s.scene.Client.Transfer(ctx, s.scene.Network.Treasury, keyfile.Public(r.key), purse)
 	if err != nil {
 		return nil, err
 	}
+	filler, err := r.newFiller(lasting) // while there is money
+	if err != nil {
+		return nil, err
+	}
+	filler.start(ctx)
 	for attack, try := range map[string]func(context.Context) error{
 		"a requester: polls with no fee":                r.askWithNoFee,
 		"a requester: polls of 90 days":                 r.holdPlace,
@@ -52,7 +59,7 @@ func (s *siege) spend(ctx context.Context) (done func(context.Context) error, er
 			}
 		})
 	}
-	return r.review, nil
+	return func() error { return errors.Join(filler.review(lasting), r.review(lasting)) }, nil
 }
 
 // junk is a poll for which every operator must deal.

@@ -121,10 +121,11 @@ func (s *siege) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	after := ctx
-	ctx, lift := context.WithCancel(ctx)
+	lasting, end := context.WithCancel(ctx)
+	defer end()
+	ctx, lift := context.WithCancel(lasting)
 	defer lift()
-	reviewSpending, err := s.spend(ctx)
+	reviewSpending, err := s.spend(ctx, lasting)
 	if err != nil {
 		return err
 	}
@@ -146,7 +147,7 @@ func (s *siege) play(ctx context.Context) error {
 		s.Expect(t.made > 0, attack, "%d made, and %d refused or cut off", t.made, t.stopped)
 	}
 	s.Expect(stopped > 0, "the attacks reach the limits", "%d were stopped", stopped)
-	return reviewSpending(after)
+	return reviewSpending()
 }
 
 // watchMemory lifts the siege if a node passes its memory, before the machine runs out.
