@@ -4,12 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"log/slog"
 	"math/bits"
 	"net/http"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -103,9 +101,6 @@ func Refuse(w http.ResponseWriter, r *http.Request, caller Caller, err error) {
 	w.Header().Del("Content-Length")
 	w.Header().Del("Content-Encoding")
 	w.Header().Set("Cache-Control", "no-store")
-	if over, ok := errors.AsType[overloaded](err); ok {
-		w.Header().Set("Retry-After", strconv.Itoa(over.seconds))
-	}
 	if r.ProtoMajor == 1 {
 		w.Header().Set("Connection", "close") // or the server would wait for the rest of the body
 		t.controller.SetReadDeadline(time.Now())
@@ -120,7 +115,8 @@ type overloaded struct {
 	seconds int
 }
 
-func (o overloaded) Unwrap() error { return o.Refusal }
+func (o overloaded) Unwrap() error   { return o.Refusal }
+func (o overloaded) RetryAfter() int { return o.seconds }
 
 // Overloaded returns a refusal that names a limit, and says when to try again.
 func Overloaded(limit string, wait time.Duration) error {
@@ -164,6 +160,13 @@ func Reserve(ctx context.Context, bytes int) error {
 	}
 	t.spend(&t.reserved, bytes)
 	return t.grow(bytes)
+}
+
+// Work charges ctx's request's rate for work that its bytes do not show.
+func Work(ctx context.Context, bytes int) {
+	if t := ticketOf(ctx); t != nil {
+		t.rate.Spend(t.caller, bytes)
+	}
 }
 
 // Unreserve gives back memory that a request which lasts has done with.

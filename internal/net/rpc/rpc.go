@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -108,7 +109,20 @@ func Error(err error) error {
 	if detail, err := connect.NewErrorDetail(refusal); err == nil {
 		sent.AddDetail(detail)
 	}
+	if refusal.Reason == api.Reason_REASON_OVERLOADED {
+		seconds := 1
+		if timed, ok := errors.AsType[timedError](err); ok {
+			seconds = timed.RetryAfter()
+		}
+		sent.Meta().Set("Retry-After", strconv.Itoa(seconds))
+	}
 	return sent
+}
+
+// A timedError knows after how many seconds it is worth trying again.
+type timedError interface {
+	error
+	RetryAfter() int
 }
 
 // refusalOf names a handler's error, if it has no name.

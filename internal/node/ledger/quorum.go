@@ -33,7 +33,7 @@ var errOutOfTouch = api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica is ou
 func named(err error) error {
 	switch {
 	case errors.Is(err, replica.ErrOverloaded):
-		return api.Refuse(api.Reason_REASON_OVERLOADED, "%v", err)
+		return api.Refuse(api.Reason_REASON_OVERLOADED, "%v; try again in 1 s", err)
 	case errors.Is(err, replica.ErrTooLarge):
 		return api.Refuse(api.Reason_REASON_TOO_LARGE, "%v", err)
 	default:

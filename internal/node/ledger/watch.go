@@ -22,6 +22,8 @@ const (
 	maxWatchedIDs = 4096
 	// perWatchedID is the memory of an id in the hub's index.
 	perWatchedID = 256
+	// workPerID is for its place there, under the lock that applying needs, and for a read of the disk.
+	workPerID = limit.PerRequest / 8
 	// watchChunk is the size at which a response is sent with more to follow.
 	watchChunk = 256 << 10
 )
@@ -40,6 +42,7 @@ func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, str
 	if err := limit.Reserve(ctx, perWatchedID*len(request.Ids)); err != nil {
 		return err
 	}
+	limit.Work(ctx, workPerID*len(request.Ids))
 	s := &watchStream{node: n, request: request, stream: stream, keepalive: keepalive, sent: request.AfterRevision}
 	// Operators are thousands, and each has the log proved whenever a stream speaks.
 	if request.AfterRevision > 0 && len(request.Operator) == 0 {

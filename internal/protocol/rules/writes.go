@@ -86,7 +86,8 @@ func (s *State) planAccountWrite(w *rulespb.Write, former *api.Operator, now int
 	}
 	if !s.answers.haveRoom(key(w.Signer), holds) {
 		return refuse(api.Reason_REASON_OVERLOADED,
-			"the ledger remembers too many writes, and for now takes more only from accounts that hold more")
+			"the ledger remembers too many writes, and for now takes more only from accounts that hold more; try again after %s",
+			clock(s.answers.queue[0].ExpiresMs))
 	}
 	if err != nil && s.Balance(w.Signer) == 0 {
 		return s.remembering(w, p), &EmptyAccountError{Account: w.Signer, Refusal: err}

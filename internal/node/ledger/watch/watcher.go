@@ -53,7 +53,7 @@ func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 	h.mu.Lock()
 	if h.unclosed >= MaxWatchers {
 		h.mu.Unlock()
-		return nil, Position{}, nil, api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has %d watchers", MaxWatchers)
+		return nil, Position{}, nil, api.Refuse(api.Reason_REASON_OVERLOADED, "the replica has %d watchers, which is the limit; try again in 1 s", MaxWatchers)
 	}
 	h.add(w)
 	position, open := h.position, slices.Collect(maps.Values(h.open))
