@@ -13,9 +13,9 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -61,7 +61,7 @@ func (f folder) put(name string, data []byte) {
 }
 
 func (f folder) putJSON(name string, message proto.Message) error {
-	data, err := protojson.MarshalOptions{Multiline: true}.Marshal(message)
+	data, err := api.ToJSON(message, "  ")
 	f[name] = data
 	return err
 }
@@ -71,7 +71,7 @@ func (f folder) getJSON(name string, message proto.Message) error {
 	if !ok {
 		return fmt.Errorf("there is no %s", name)
 	}
-	if err := protojson.Unmarshal(data, message); err != nil {
+	if err := api.FromJSON(data, message); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
 	return nil

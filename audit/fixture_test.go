@@ -14,7 +14,6 @@ import (
 	"testing/fstest"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -138,11 +137,11 @@ func ballotFile(serial int) string { return batchFile(serial, fmt.Sprintf("%d.ba
 func (g *forgery) write(name string, data []byte) { g.files[name] = &fstest.MapFile{Data: data} }
 
 func (g *forgery) readJSON(name string, message proto.Message) {
-	must(0, protojson.Unmarshal(g.files[name].Data, message))
+	must(0, api.FromJSON(g.files[name].Data, message))
 }
 
 func (g *forgery) writeJSON(name string, message proto.Message) {
-	g.write(name, must(protojson.Marshal(message)))
+	g.write(name, must(api.ToJSON(message, "")))
 }
 
 // flip changes one bit in the middle of a file, and returns the new contents.

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	"github.com/quorumglass/quorumglass/audit"
 )
 
@@ -41,7 +39,7 @@ func (g *forgery) examine(t *testing.T, options audit.Options) (*audit.Report, e
 	archive := filepath.Join(d.dir, fmt.Sprint(len(d.opinions)))
 	must(0, os.CopyFS(archive, g.files))
 	if options.Receipt != nil {
-		must(0, os.WriteFile(archive+".receipt", must(protojson.Marshal(options.Receipt)), 0o600))
+		must(0, os.WriteFile(archive+".receipt", must(api.ToJSON(options.Receipt, "")), 0o600))
 	}
 	d.tests, d.opinions = append(d.tests, t.Name()), append(d.opinions, opinionOf(report, err))
 	return report, err

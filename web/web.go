@@ -18,8 +18,6 @@ import (
 	"strings"
 	"sync"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	"github.com/quorumglass/quorumglass/api"
 )
 
@@ -61,7 +59,7 @@ func Console() http.Handler {
 // ServePreview serves the voting page for a poll that is only a draft, whose questions must be
 // valid. It casts nothing, and may be framed by its own site, which must also serve [Static].
 func ServePreview(w http.ResponseWriter, r *http.Request, spec *api.JobSpec) {
-	encoded, err := protojson.Marshal(spec)
+	encoded, err := api.ToJSON(spec, "")
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return

@@ -16,7 +16,7 @@ var betweenNodes = []string{"SubmitBatch", "KeepHolds", "AwaitNeed"}
 
 const introduction = `The calls that a gateway serves, as JSON. api.md explains them and their refusals.
 The API calls a poll a job, a pass a credential, and a voter number a serial.
-Bytes are base64 here, keys included; everywhere else a key is 64 hexadecimal digits.
+A key, the network's id and a ballot's fingerprint are 64 hexadecimal digits. Other bytes are base64.
 WatchJobs is a stream, which OpenAPI cannot describe.`
 
 type object = map[string]any

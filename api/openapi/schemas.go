@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/compiler/protogen"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 // schemas gathers, by name, the JSON form of each message and enum that a call can reach.
@@ -28,6 +30,8 @@ func (s schemas) message(message *protogen.Message) object {
 
 func (s schemas) field(field *protogen.Field) object {
 	switch {
+	case api.IsHex(field.Desc):
+		return object{"type": "string", "pattern": "^[0-9a-f]{64}$"}
 	case field.Desc.IsMap():
 		return object{"type": "object", "additionalProperties": s.value(field.Message.Fields[1])}
 	case field.Desc.IsList():

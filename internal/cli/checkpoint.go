@@ -9,7 +9,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -119,9 +118,8 @@ func readCheckpoint(path string) (*api.GetCheckpointResponse, error) {
 	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		return &api.GetCheckpointResponse{Checkpoint: string(text)}, nil
 	}
-	lenient := protojson.UnmarshalOptions{DiscardUnknown: true}
 	found, receipt := new(api.GetCheckpointResponse), new(api.Receipt)
-	if err := errors.Join(lenient.Unmarshal(text, found), lenient.Unmarshal(text, receipt)); err != nil {
+	if err := errors.Join(api.FromLaterJSON(text, found), api.FromLaterJSON(text, receipt)); err != nil {
 		return nil, fmt.Errorf("%s holds no checkpoint: %w", path, err)
 	}
 	if found.Checkpoint == "" {

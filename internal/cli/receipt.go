@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -21,7 +20,7 @@ import (
 const receiptExtension = ".receipt.json"
 
 func saveReceipt(path string, receipt *api.Receipt) error {
-	text, err := protojson.MarshalOptions{Multiline: true}.Marshal(receipt)
+	text, err := api.ToJSON(receipt, "  ")
 	if err != nil {
 		return err
 	}
@@ -34,7 +33,7 @@ func loadReceipt(path string) (*api.Receipt, error) {
 		return nil, err
 	}
 	receipt := new(api.Receipt)
-	if err := protojson.Unmarshal(text, receipt); err != nil {
+	if err := api.FromJSON(text, receipt); err != nil {
 		return nil, fmt.Errorf("%s is not a receipt: %w", path, err)
 	}
 	return receipt, nil

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -135,8 +134,8 @@ func mailboxCommand() func(*testscript.TestScript, bool, []string) {
 // same-leaf FILE FILE checks that two receipts differ at most in their checkpoints and paths.
 func sameLeaf(ts *testscript.TestScript, _ bool, args []string) {
 	a, b := new(api.Receipt), new(api.Receipt)
-	ts.Check(protojson.Unmarshal([]byte(ts.ReadFile(args[0])), a))
-	ts.Check(protojson.Unmarshal([]byte(ts.ReadFile(args[1])), b))
+	ts.Check(api.FromJSON([]byte(ts.ReadFile(args[0])), a))
+	ts.Check(api.FromJSON([]byte(ts.ReadFile(args[1])), b))
 	if !proto.Equal(a.ByLeaf(), b.ByLeaf()) {
 		ts.Fatalf("the receipts are of different leaves")
 	}

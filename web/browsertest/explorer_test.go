@@ -13,7 +13,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/google/go-cmp/cmp"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
@@ -111,25 +110,25 @@ func (n *network) wantTheCommandsFiles(page *tab, id string) {
 func tamperWithBlob(hash []byte, change func([]byte) [][]byte) fault {
 	return func(forward func() []byte) []byte {
 		response := new(api.GetBlobsResponse)
-		protojson.Unmarshal(forward(), response) // what fails has no blobs to change
+		api.FromJSON(forward(), response) // what fails has no blobs to change
 		for i, blob := range response.Blobs {
 			sum := sha256.Sum256(blob)
 			if bytes.Equal(sum[:], hash) {
 				response.Blobs = slices.Concat(response.Blobs[:i], change(blob), response.Blobs[i+1:])
 			}
 		}
-		return []byte(protojson.Format(response))
+		return asJSON(response)
 	}
 }
 
 // spoilSlice changes what no hash in the log names, so that only the proofs can tell.
 func spoilSlice(forward func() []byte) []byte {
 	response := new(api.GetSlicesResponse)
-	protojson.Unmarshal(forward(), response) // what fails has no slices to change
+	api.FromJSON(forward(), response) // what fails has no slices to change
 	for _, slice := range response.Slices {
 		slice[0] ^= 1
 	}
-	return []byte(protojson.Format(response))
+	return asJSON(response)
 }
 
 func (w *world) tamperedResult(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -26,7 +25,7 @@ func (w *world) voteLate(t *testing.T) {
 
 	// This voter got the questions while the poll was open, and then dawdled.
 	line := w.phone(t)
-	line.set("GetJob", func(func() []byte) []byte { return []byte(protojson.Format(w.whileOpen)) })
+	line.set("GetJob", func(func() []byte) []byte { return asJSON(w.whileOpen) })
 	page := line.booth(pass)
 	page.answer()
 	page.encrypt()

@@ -13,7 +13,7 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -48,11 +48,11 @@ func loseReply(forward func() []byte) []byte {
 func tamperWithJob(change func(*api.GetJobResponse)) fault {
 	return func(forward func() []byte) []byte {
 		response := new(api.GetJobResponse)
-		if err := protojson.Unmarshal(forward(), response); err != nil {
+		if err := api.FromJSON(forward(), response); err != nil {
 			panic(err)
 		}
 		change(response)
-		return []byte(protojson.Format(response))
+		return asJSON(response)
 	}
 }
 
@@ -166,4 +166,9 @@ func (w *wire) bytesReceived() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.received
+}
+
+func asJSON(message proto.Message) []byte {
+	text, _ := api.ToJSON(message, "")
+	return text
 }

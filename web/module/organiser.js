@@ -1,6 +1,6 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
-import { concat, equal, fromHex, toBase64, utf8 } from "./bytes.js";
+import { concat, equal, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { issuePass } from "./crypto/ballot.js";
 import { kinds } from "./crypto/question.js";
 import { getPublicKey, sign } from "./crypto/signature.js";
@@ -28,7 +28,7 @@ class Organiser {
   #key;
 
   constructor(network, secret) {
-    [this.#network, this.#secret, this.#key] = [network, secret, toBase64(getPublicKey(secret))];
+    [this.#network, this.#secret, this.#key] = [network, secret, toHex(getPublicKey(secret))];
   }
 
   async quote(plan, options) {
@@ -71,9 +71,8 @@ class Organiser {
   }
 
   #signed(action) {
-    const network = toBase64(fromHex(this.#network.evidence.id));
     const nonce = toBase64(crypto.getRandomValues(new Uint8Array(16)));
-    const write = encode("Write", { network, nonce, expiresMs: Date.now() + writeLifetimeMs, ...action });
+    const write = encode("Write", { network: this.#network.evidence.id, nonce, expiresMs: Date.now() + writeLifetimeMs, ...action });
     return { signer: this.#key, write: toBase64(write), signature: toBase64(sign(concat(utf8("quorumglass write v1\n"), write), this.#secret)) };
   }
 

@@ -127,7 +127,7 @@ class Poll {
 
   constructor({ id, stage, requested, final, gateways }, setting, networkId, engine) {
     Object.assign(this, { id, stage, failure: final?.failure, gateways }, describe(requested.spec));
-    [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromBase64(requested.spec.registrar), fromHex(networkId), engine];
+    [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromHex(requested.spec.registrar), fromHex(networkId), engine];
   }
 
   checkPass(pass) {

@@ -1,6 +1,5 @@
 // Lays out a complete poll's record as "quorumglass results --json" does. It checks nothing.
 
-import { fromBase64, toHex } from "./bytes.js";
 import { boundsOf, shapeOf } from "./crypto/question.js";
 import { outcomeOf } from "./outcome.js";
 import { questionsOf, rollSizeOf } from "./records.js";
@@ -67,6 +66,6 @@ function figuresOf(values) {
 
 function signersOf(job) {
   return job.drawn.committee
-    .map(({ operator }, i) => ({ member: i + 1, operator: toHex(fromBase64(operator)), batches: job.final.batchesSigned?.[i] ?? 0 }))
+    .map(({ operator }, i) => ({ member: i + 1, operator, batches: job.final.batchesSigned?.[i] ?? 0 }))
     .filter(({ batches }) => batches > 0);
 }

@@ -44,7 +44,7 @@ func TestTheAuditTakesEveryCheckpointThatThePageDoes(t *testing.T) {
 		if passedOn := format.Verify(1, log.Head(), signature); passedOn != twist.IsIdentity() {
 			t.Errorf("twist %d: a replica's verdict is %v", i, passedOn)
 		}
-		receipt := &api.Receipt{Job: 1, BallotDigest: []byte{10}, Proof: log.Prove(signed, 0)}
+		receipt := &api.Receipt{Job: 1, BallotDigest: digestOf(10), Proof: log.Prove(signed, 0)}
 		cases = append(cases, object{"genesis": string(g.Marshal()), "receipt": asJSON(receipt)})
 	}
 	for i, got := range ask[string](t, "receipt", cases) {

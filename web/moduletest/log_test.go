@@ -58,7 +58,9 @@ func describe(field protoreflect.FieldDescriptor) string {
 	if field.IsList() {
 		repeats = "*"
 	}
-	if field.Message() != nil {
+	if api.IsHex(field) {
+		kind = "hex"
+	} else if field.Message() != nil {
 		kind = string(field.Message().Name())
 	} else if field.Enum() != nil {
 		kind = string(field.Enum().Name())
@@ -139,9 +141,11 @@ func signAs(key, commitment []byte, secret, nonce uint64) signature.Claim {
 	return signature.Claim{Key: key, Message: message, Signature: slices.Concat(commitment, must(response.MarshalBinary()))}
 }
 
+func digestOf(b byte) []byte { return bytes.Repeat([]byte{b}, 32) }
+
 // batchEvent holds serials 0 and 1, of which 1 was skipped.
 func batchEvent(job uint64) *api.Event {
-	entries := []*api.Certificate_Entry{{Serial: 0, BallotDigest: []byte{10}}, {Serial: 1, BallotDigest: []byte{11}}}
+	entries := []*api.Certificate_Entry{{Serial: 0, BallotDigest: digestOf(10)}, {Serial: 1, BallotDigest: digestOf(11)}}
 	return &api.Event{Job: job, Kind: &api.Event_Batch{Batch: &api.Batch{Certificate: &api.Certificate{Entries: entries}, Skipped: []uint32{1}}}}
 }
 
@@ -156,7 +160,7 @@ func TestReceipts(t *testing.T) {
 		cases, want = append(cases, object{"genesis": string(g.Marshal()), "receipt": asJSON(receipt)}), append(want, refusal)
 	}
 	receiptOf := func(index uint64, signed string) *api.Receipt {
-		return &api.Receipt{Job: index + 1, BallotDigest: []byte{10}, Proof: log.Prove(signed, index)}
+		return &api.Receipt{Job: index + 1, BallotDigest: digestOf(10), Proof: log.Prove(signed, index)}
 	}
 	var signed string
 	for size := range uint64(11) {
@@ -171,8 +175,8 @@ func TestReceipts(t *testing.T) {
 		"4, and it takes 5":            func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.RepeatSigner(signed) },
 		"forged":                       func(r *api.Receipt) { r.Proof.Checkpoint = checkpointtest.ForgeSigner(signed) },
 		"another network":              func(r *api.Receipt) { r.Proof.Checkpoint = strings.Replace(signed, "/", "/0", 1) },
-		"batch 0 did not count":        func(r *api.Receipt) { r.Serial, r.BallotDigest = 1, []byte{11} },
-		"did not count this ballot":    func(r *api.Receipt) { r.BallotDigest = []byte{11} },
+		"batch 0 did not count":        func(r *api.Receipt) { r.Serial, r.BallotDigest = 1, digestOf(11) },
+		"did not count this ballot":    func(r *api.Receipt) { r.BallotDigest = digestOf(11) },
 		"a batch of poll 1":            func(r *api.Receipt) { r.Job = 1 },
 		"proof of event 5":             func(r *api.Receipt) { r.Proof.Leaves[0].Index++ },
 		"proof of event 4":             func(r *api.Receipt) { r.Proof.Leaves[0].Path = append(r.Proof.Leaves[0].Path, make([]byte, 32)) },
@@ -183,7 +187,7 @@ func TestReceipts(t *testing.T) {
 		expect(refusal, receipt)
 	}
 	for i, got := range ask[string](t, "receipt", cases) {
-		if !strings.Contains(got.Error, want[i]) || (got.Value == "0a") != (want[i] == "") {
+		if !strings.Contains(got.Error, want[i]) || (got.Value == strings.Repeat("0a", 32)) != (want[i] == "") {
 			t.Errorf("got %+v, want %q, for %s", got, want[i], cases[i]["receipt"])
 		}
 	}

@@ -10,8 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 func must[T any](value T, err error) T {
@@ -59,7 +60,7 @@ func ask[T, Case any](t *testing.T, method string, cases []Case) (answers []answ
 	return answers
 }
 
-func asJSON(message proto.Message) json.RawMessage { return must(protojson.Marshal(message)) }
+func asJSON(message proto.Message) json.RawMessage { return must(api.ToJSON(message, "")) }
 
 func TestVectors(t *testing.T) { runTests(t, "vectors.test.js") }
 

@@ -3,6 +3,7 @@ package rpc
 import (
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
 )
 
@@ -20,3 +21,15 @@ func (codec) MarshalAppend(buffer []byte, m any) ([]byte, error) {
 }
 
 func (codec) Unmarshal(data []byte, m any) error { return wire.Unmarshal(data, m.(proto.Message)) }
+
+// jsonCodec takes the place of Connect's own for JSON, which would have keys in base64.
+// Connect knows it by two names, and this is one of them.
+type jsonCodec string
+
+func (c jsonCodec) Name() string { return string(c) }
+
+func (jsonCodec) Marshal(m any) ([]byte, error) { return api.ToJSON(m.(proto.Message), "") }
+
+func (jsonCodec) Unmarshal(data []byte, m any) error {
+	return api.FromLaterJSON(data, m.(proto.Message))
+}

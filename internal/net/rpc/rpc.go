@@ -50,6 +50,8 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxMessageSize),
 		connect.WithCodec(codec{}),
+		connect.WithCodec(jsonCodec("json")),
+		connect.WithCodec(jsonCodec("json; charset=utf-8")),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(translator(Error), connect.UnaryInterceptorFunc(fillFromBody)),
 	)

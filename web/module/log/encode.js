@@ -1,7 +1,7 @@
 // Undoes decode, in the one encoding that the ledger takes: fields by rising number, and no zeros.
 // No message that is signed has a list of numbers, so this does not pack them.
 
-import { concat, fromBase64, utf8 } from "../bytes.js";
+import { concat, fromBase64, fromHex, utf8 } from "../bytes.js";
 import { enums } from "./schema.js";
 import { delimited, fieldsOf, varint } from "./wire.js";
 
@@ -21,6 +21,7 @@ export function encode(message, values) {
 function rawOf(type, value) {
   if (type in fieldsOf) return encode(type, value);
   if (type === "string") return utf8(value);
+  if (type === "hex") return fromHex(value);
   if (type === "bytes") return fromBase64(value);
   if (type in enums) return BigInt(enums[type].split(/\s+/).indexOf(value) + 1);
   if (value < 0) throw new RangeError(`${value} is below zero`);

@@ -50,7 +50,7 @@ export class Evidence {
       profile: this.genesis.profile,
       network: fromHex(this.id),
       id: fromBase64(digest),
-      members: drawn.committee.map(({ operator, key }) => ({ identity: fromBase64(operator), keyDigest: fromBase64(key.digest) })),
+      members: drawn.committee.map(({ operator, key }) => ({ identity: fromHex(operator), keyDigest: fromBase64(key.digest) })),
       threshold: spec.threshold,
       maxBallots: spec.maxVoters,
       maxWeight: Number(spec.maxWeight),
@@ -74,10 +74,10 @@ export class Evidence {
     const [event, ...others] = this.#log.events(proof);
     if (others.length > 0 || !event?.batch || event.job !== String(job)) throw new Error(`the receipt does not show a batch of poll ${job}`);
     const { certificate, skipped = [], number = 0, timeMs } = event.batch;
-    const isIt = (entry) => (entry.serial ?? 0) === serial && equal(fromBase64(entry.ballotDigest), fromBase64(ballotDigest));
+    const isIt = (entry) => (entry.serial ?? 0) === serial && entry.ballotDigest === ballotDigest;
     if (!certificate.entries.some(isIt) || skipped.includes(serial)) throw new Error(`batch ${number} did not count this ballot`);
     const file = `${JSON.stringify(receipt, null, 2)}\n`;
-    return { poll: Number(job), serial, fingerprint: toHex(fromBase64(ballotDigest)), batch: number, countedMs: Number(timeMs), file };
+    return { poll: Number(job), serial, fingerprint: ballotDigest, batch: number, countedMs: Number(timeMs), file };
   }
 }
 
@@ -104,11 +104,11 @@ function assemble(id, events) {
 }
 
 function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {
-  const chain = new Chain("request", network).absorbNumbers(id, timeMs).absorb(fromBase64(requester), fromBase64(registryHash));
+  const chain = new Chain("request", network).absorbNumbers(id, timeMs).absorb(fromHex(requester), fromBase64(registryHash));
   const absorbTexts = (texts = []) => chain.absorbNumbers(texts.length).absorb(...texts);
   const absorbGateways = (list = []) => {
     chain.absorbNumbers(list.length);
-    list.forEach(({ key, url = "", address = "" }) => chain.absorb(fromBase64(key), url, address));
+    list.forEach(({ key, url = "", address = "" }) => chain.absorb(fromHex(key), url, address));
   };
   absorbGateways(gateways);
   chain.absorb(spec.title ?? "").absorbNumbers(spec.questions.length);
@@ -117,7 +117,7 @@ function requestDigest(network, id, { timeMs, requester, registryHash, gateways,
     absorbTexts(options).absorbNumbers(min, max, kinds.indexOf(kind), optional, variance, ties);
     absorbTexts(labels);
   }
-  chain.absorbNumbers(spec.committee, spec.threshold).absorb(fromBase64(spec.registrar));
+  chain.absorbNumbers(spec.committee, spec.threshold).absorb(fromHex(spec.registrar));
   chain.absorbNumbers(spec.maxVoters, spec.maxWeight, spec.minBallots, spec.closesMs, spec.keygenWindowMs, spec.decryptWindowMs, spec.fee);
   chain.absorbNumbers(spec.rollSize, spec.minWeight, spec.opensMs);
   absorbTexts(spec.groups).absorbNumbers(spec.groupMinimum);

@@ -1,22 +1,22 @@
 // The fields that this module reads or writes of the API's binary messages: each one's number, name and
-// type, with * if it repeats. A test holds them to the .proto files.
+// type, with * if it repeats. A hex is bytes that JSON has in hexadecimal. A test holds them to the .proto files.
 
 export const messages = {
   CastResponse: "1 receipt Receipt, 2 refusal Refusal",
   Refusal: "1 reason Reason, 2 message string",
-  Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest bytes, 4 proof LogProof",
+  Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest hex, 4 proof LogProof",
   LogProof: "1 checkpoint string, 2 leaves *Leaf",
   Leaf: "1 index uint64, 2 data bytes, 3 path *bytes",
 
-  Write: "1 network bytes, 2 nonce bytes, 3 expiresMs int64, 8 request JobSpec",
+  Write: "1 network hex, 2 nonce bytes, 3 expiresMs int64, 8 request JobSpec",
 
   Event: `1 job uint64, 2 requested Requested, 3 drawn Drawn, 4 keyed Keyed, 5 batch Batch, 6 closed Closed,
     7 final Final, 8 payment Payment, 11 sealed Sealed, 12 revoked Revoked, 14 leftInLine LeftInLine, 50 amended Amendment`,
   Revoked: "2 serials *uint32",
   Amendment: "2 settings string",
-  Requested: "1 timeMs int64, 2 requester bytes, 3 spec JobSpec, 4 digest bytes, 5 registryHash bytes, 6 gateways *Gateway",
-  Gateway: "1 key bytes, 2 url string, 3 address string",
-  JobSpec: `1 title string, 2 questions *Question, 3 committee uint32, 4 threshold uint32, 5 registrar bytes,
+  Requested: "1 timeMs int64, 2 requester hex, 3 spec JobSpec, 4 digest bytes, 5 registryHash bytes, 6 gateways *Gateway",
+  Gateway: "1 key hex, 2 url string, 3 address string",
+  JobSpec: `1 title string, 2 questions *Question, 3 committee uint32, 4 threshold uint32, 5 registrar hex,
     6 maxVoters uint32, 7 maxWeight uint64, 8 minBallots uint32, 9 closesMs int64, 10 keygenWindowMs int64,
     11 decryptWindowMs int64, 12 fee uint64, 13 rollSize uint32, 14 minWeight uint64, 15 opensMs int64, 16 groups *string,
     17 groupMinimum uint32, 18 gateways *Gateway, 19 description string, 20 organiser string, 21 contact string,
@@ -24,12 +24,12 @@ export const messages = {
   Question: `1 text string, 2 options *string, 3 min uint32, 4 max uint32, 5 kind Kind, 6 description string,
     7 labels *string, 8 optional bool, 9 variance bool, 10 ties bool`,
   Drawn: "1 timeMs int64, 3 committee *Member, 4 jobDigest bytes",
-  Member: "1 operator bytes, 3 key EpochKey",
+  Member: "1 operator hex, 3 key EpochKey",
   EpochKey: "2 digest bytes",
   Keyed: "1 timeMs int64, 2 keyDigest bytes",
   Batch: "1 timeMs int64, 2 number uint32, 3 certificate Certificate, 4 skipped *uint32",
   Certificate: "1 entries *Entry",
-  Entry: "1 serial uint32, 3 ballotDigest bytes",
+  Entry: "1 serial uint32, 3 ballotDigest hex",
   Sealed: "1 timeMs int64, 2 holds *Hold, 3 cutShort bool",
   Hold: "1 release Release, 2 lapses *Lapse",
   Release: "1 turnedAway uint32, 2 servingSinceMs int64",

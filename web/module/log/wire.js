@@ -1,7 +1,8 @@
-// Decodes Protocol Buffers into the shape of the API's JSON: zeros are left out, bytes are
-// in base 64, and 64-bit numbers are strings. An enum's value is its short name.
+// Decodes Protocol Buffers into the shape of the API's JSON: zeros are left out, keys are
+// in hexadecimal, other bytes in base 64, and 64-bit numbers are strings.
+// An enum's value is its short name.
 
-import { toBase64 } from "../bytes.js";
+import { toBase64, toHex } from "../bytes.js";
 import { enums, messages } from "./schema.js";
 
 export const [varint, fixed64, delimited, fixed32] = [0, 1, 2, 5];
@@ -72,6 +73,7 @@ function convert(type, raw) {
   if ((type in numbers || type in enums) !== (typeof raw === "bigint")) throw new Error(`a message has a malformed ${type}`);
   if (type in numbers) return numbers[type](raw);
   if (type in enums) return raw === 0n ? undefined : (enums[type].split(/\s+/)[Number(raw) - 1] ?? `${type}${raw}`);
+  if (type === "hex") return toHex(raw);
   if (type === "bytes") return toBase64(raw);
   return type === "string" ? texts.decode(raw) : decode(type, raw);
 }

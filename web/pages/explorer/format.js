@@ -48,7 +48,3 @@ export function duration(ms) {
 export function hex(base64) {
   return Array.from(atob(base64), (byte) => byte.charCodeAt(0).toString(16).padStart(2, "0")).join("");
 }
-
-export function base64(hexDigits) {
-  return btoa(hexDigits.replace(/../g, (pair) => String.fromCharCode(parseInt(pair, 16))));
-}

@@ -1,7 +1,7 @@
 // The network's health, and the rules in its genesis file.
 
 import { digits, facts, fill, h, notice, patch, quoted } from "../common/dom.js";
-import { count, date, duration, hex, number, percent } from "./format.js";
+import { count, date, duration, number, percent } from "./format.js";
 import { ask, keepFresh, status } from "./live.js";
 import { card, heading, table, tiles } from "./parts.js";
 
@@ -58,7 +58,7 @@ function detailsOf(genesis, ledger, log) {
         ),
         log && card("Latest checkpoint", h("span.muted.small", count(ledger.head?.size, "event")), h("pre", log.checkpoint.trim())),
       ),
-      genesisCard(genesis, hex(ledger.network)),
+      genesisCard(genesis, ledger.network),
     ),
   ];
 }

@@ -1,7 +1,7 @@
 // All operators, and one operator's page.
 
 import { digits, facts, fill, h, patch } from "../common/dom.js";
-import { base64, hex, number, percent } from "./format.js";
+import { number, percent } from "./format.js";
 import { ask, keepFresh, listAll, showMissing, status } from "./live.js";
 import { bar, card, heading, operatorLink, paged, searchBox, table, tiles } from "./parts.js";
 import { pollHistory } from "./polls.js";
@@ -22,7 +22,7 @@ export function operatorsPage(main) {
 
   function draw() {
     const rank = (operator) => Number(orders[view.order](operator) ?? 0);
-    const found = operators.filter(({ name }) => name.startsWith(view.search));
+    const found = operators.filter(({ identity }) => identity.startsWith(view.search));
     const { shown, controls } = paged(found.sort((a, b) => rank(b) - rank(a)), rowsPerPage, view, draw);
     patch(list, operatorTable(shown, operators), controls);
   }
@@ -44,7 +44,7 @@ export function operatorsPage(main) {
   );
   keepFresh(main, 15_000, async () => {
     const all = await listAll("ListOperators", { limit: 2000 }, "operators", "page");
-    operators = all.filter(({ left }) => !left).map((operator) => ({ ...operator, name: hex(operator.identity) }));
+    operators = all.filter(({ left }) => !left);
     patch(summary, summaryOf(operators));
     draw();
   });
@@ -88,12 +88,11 @@ function operatorTable(shown, all) {
   ], shown, "There is no such operator.");
 }
 
-export function operatorPage(main, name) {
-  if (!/^[0-9a-f]{64}$/.test(name)) return showMissing(main, new Error("An operator's key has 64 hex digits."));
-  const identity = base64(name);
+export function operatorPage(main, identity) {
+  if (!/^[0-9a-f]{64}$/.test(identity)) return showMissing(main, new Error("An operator's key has 64 hex digits."));
   const summary = h("div.stack");
   const history = pollHistory({ operator: identity });
-  fill(main, heading(`Operator ${name.slice(0, 8)}`, "Its record on this network."), summary, card("Its polls, newest first", null, history.element));
+  fill(main, heading(`Operator ${identity.slice(0, 8)}`, "Its record on this network."), summary, card("Its polls, newest first", null, history.element));
   keepFresh(main, 3000, async () => {
     await status();
     const [{ operator }] = await Promise.all([ask("GetOperator", { identity }), history.refresh()]);
@@ -105,7 +104,7 @@ export function operatorPage(main, name) {
         ["Earned", number(operator.earned), "in fees"],
       ),
       card("Identity", presence(operator),
-        digits(name),
+        digits(identity),
         facts(["Key epoch", number(operator.key?.epoch)]),
       ),
     );

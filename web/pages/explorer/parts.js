@@ -2,7 +2,7 @@
 
 import { nameOf, rollSizeOf } from "../../module/records.js";
 import { h, quoted } from "../common/dom.js";
-import { hex, number } from "./format.js";
+import { number } from "./format.js";
 import { since, until } from "./live.js";
 import { titleOf } from "./words.js";
 
@@ -101,7 +101,6 @@ export function searchBox(label, view, draw) {
 
 /** An operator's short name, with colours of its own to know it by. */
 export function operatorLink(identity) {
-  const name = hex(identity);
-  const hue = (at) => Math.round(parseInt(name.slice(at, at + 2), 16) * (360 / 256));
-  return h("a.operator", { href: `/operators/${name}`, "--hue-a": hue(0), "--hue-b": hue(2) }, h("code", name.slice(0, 8)));
+  const hue = (at) => Math.round(parseInt(identity.slice(at, at + 2), 16) * (360 / 256));
+  return h("a.operator", { href: `/operators/${identity}`, "--hue-a": hue(0), "--hue-b": hue(2) }, h("code", identity.slice(0, 8)));
 }

@@ -118,12 +118,12 @@ function feeCard({ payment, requested }) {
 }
 
 function recordCard({ id, requested, drawn, keyed, closed, final }) {
-  const short = (base64) => h("code", { title: hex(base64) }, `${hex(base64).slice(0, 16)}…`);
+  const short = (digits) => h("code", { title: digits }, `${digits.slice(0, 16)}…`);
   return card("On the record", null,
     facts(
       ["Paid by", short(requested.requester)],
-      keyed && ["Key digest", short(keyed.keyDigest)],
-      closed && ["Total's digest", short(closed.totalDigest)],
+      keyed && ["Key digest", short(hex(keyed.keyDigest))],
+      closed && ["Total's digest", short(hex(closed.totalDigest))],
       final && !final.failure && ["Published by", final.publisher ? short(final.publisher) : "The ledger"],
     ),
     final && h("div.stack.tight", h("p.muted.small", "To check every ballot, the draw and the fee:"), h("pre", `quorumglass audit ${id}`)),

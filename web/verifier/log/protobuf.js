@@ -1,14 +1,14 @@
 // Protocol Buffers for the messages of schema.js. A 64-bit number is a BigInt, and an
 // enum a Number. Every field has its default value, but a message that is unset is undefined.
-import { equal, fromBase64, Invalid, join, need, Reader, text, utf8 } from "../bytes.js";
+import { equal, fromBase64, fromHex, Invalid, join, need, Reader, text, utf8 } from "../bytes.js";
 import { enums, schema } from "./schema.js";
 
-const isNumber = (type) => !(type in schema) && type !== "bytes" && type !== "string";
+const isNumber = (type) => !(type in schema) && !["bytes", "hex", "string"].includes(type);
 
 function defaultOf({ type, repeated }) {
   if (repeated) return [];
   if (isNumber(type)) return fromVarint(type, 0n);
-  return { bytes: new Uint8Array(0), string: "" }[type];
+  return { bytes: new Uint8Array(0), hex: new Uint8Array(0), string: "" }[type];
 }
 
 export const empty = (type) => Object.fromEntries(schema[type].map((field) => [field.name, defaultOf(field)]));
@@ -110,6 +110,10 @@ function valueFromJSON(type, value, strict) {
   }
   if (type === "bool" || !isNumber(type)) {
     need(typeof value === (type === "bool" ? "boolean" : "string"), `a ${type} has the wrong type`);
+    if (type === "hex") {
+      need(/^([0-9a-f]{64})?$/.test(value), `${JSON.stringify(value)} is not 64 hexadecimal digits`);
+      return fromHex(value);
+    }
     return type === "bytes" ? fromBase64(value) : value;
   }
   need(typeof value === "string" ? /^-?\d{1,20}$/.test(value) : Number.isSafeInteger(value), `a ${type} is not a whole number`);
