@@ -3,7 +3,7 @@
 // [Live] audits through gateways. [Export] saves all that an audit needs in one
 // zip archive, which [Archive] audits offline, for as long as someone keeps it.
 //
-// No audit can see a ballot that was never acknowledged, or a credential that
+// No audit can see a ballot that was never acknowledged, or a pass that
 // was issued wrongly. Each voter can look for their own with [Options.Receipt].
 package audit
 
@@ -24,11 +24,20 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
+// A Network is what Connect returns, in package [github.com/quorumglass/quorumglass/client].
+type Network interface{ client.Holder }
+
+// A Genesis is the file that founds a network. It is all that an audit trusts.
+type Genesis = client.Genesis
+
+// LoadGenesis reads a genesis file, for [Archive].
+func LoadGenesis(path string) (*Genesis, error) { return client.LoadGenesis(path) }
+
 // Depth is how much an audit takes on trust.
 type Depth int
 
 const (
-	// Full verifies every dealing, credential and ballot, and redoes both sums.
+	// Full verifies every dealing, pass and ballot, and redoes both sums.
 	// It holds even if the whole committee and the ledger were corrupt.
 	Full Depth = iota
 	// Quick takes the sums of dealings and ballots on trust, and checks all else.
@@ -40,6 +49,7 @@ const (
 type Options struct {
 	Depth Depth
 	// Receipt, if set, adds to a full audit the check that its ballot was counted.
+	// [api.FromJSON] reads one from its file.
 	Receipt *api.Receipt
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
 	// never overlap.
@@ -54,7 +64,8 @@ type Options struct {
 
 // Live audits a poll that is complete or has failed. An error means that the
 // audit could not be made; what it finds wrong is in the report.
-func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*Report, error) {
+func Live(ctx context.Context, network Network, id uint64, options Options) (*Report, error) {
+	c := client.Of(network)
 	source, err := openLive(ctx, c, id, options)
 	if err != nil {
 		return nil, err
@@ -76,16 +87,16 @@ func Live(ctx context.Context, c *client.Client, id uint64, options Options) (*R
 // Archive audits an exported poll: a [*zip.Reader], or the folder into which the
 // archive was unpacked. The genesis must be the auditor's own, since an archive
 // can be forged whole, along with a network that vouches for it.
-func Archive(ctx context.Context, g *client.Genesis, archive fs.FS, options Options) (*Report, error) {
+func Archive(ctx context.Context, g *Genesis, archive fs.FS, options Options) (*Report, error) {
 	return examine(ctx, g, archiveSource{archive}, options)
 }
 
 // Export writes a finished poll to w as a zip archive, for audits at either
 // depth; options.Depth is not used. It returns the names of the parts that
 // could not be had, which the archive marks as unavailable.
-func Export(ctx context.Context, c *client.Client, id uint64, w io.Writer, options Options) (unavailable []string, err error) {
+func Export(ctx context.Context, network Network, id uint64, w io.Writer, options Options) (unavailable []string, err error) {
 	options.Depth = Full
-	source, err := openLive(ctx, c, id, options)
+	source, err := openLive(ctx, client.Of(network), id, options)
 	if err != nil {
 		return nil, err
 	}

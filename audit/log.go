@@ -28,7 +28,8 @@ type LogReport struct {
 // transfers, operators' registrations and keys, and every poll's request, dealings,
 // shares and changes to its roll. It also checks that no signed transfer or request
 // was used twice, and that each poll had the gateways of the settings. Ballots and results are for the audit of each poll.
-func Log(ctx context.Context, c *client.Client, progress func(done, total int)) (*LogReport, error) {
+func Log(ctx context.Context, via Network, progress func(done, total int)) (*LogReport, error) {
+	c := client.Of(via)
 	network, err := evidence.NewNetwork(c.Genesis())
 	if err != nil {
 		return nil, err

@@ -64,6 +64,12 @@ type Check struct {
 	Detail string `json:"detail"`
 }
 
+// A Signer is a member that vouched for batches of ballots: its Member number, its Operator key, and how many Batches.
+type Signer = client.Signer
+
+// A ShutOut has the signs that voters who came in time were not counted. Its Sentences method puts them in words.
+type ShutOut = client.ShutOut
+
 // A Report is the outcome of an audit. A poll that failed by the rules is OK.
 type Report struct {
 	// Job is the record that was audited.
@@ -77,7 +83,7 @@ type Report struct {
 	Trusted []string `json:"trusted"`
 	// Signers are the members that signed for batches which this audit did not
 	// confirm: they could not be had, were wrong, or were left out of a quick audit.
-	Signers []client.Signer `json:"signers"`
+	Signers []Signer `json:"signers"`
 	// Findings holds at most a hundred for each check.
 	Findings []Finding `json:"findings"`
 	// Ballots is how many ballots were verified.
@@ -88,7 +94,7 @@ type Report struct {
 	// unless the batches were gone through, as only a full audit does.
 	Counted []uint32 `json:"counted,omitzero"`
 	// ShutOut has the signs that voters who came in time were not counted.
-	ShutOut client.ShutOut `json:"shut_out"`
+	ShutOut ShutOut `json:"shut_out"`
 	// CountedAfterClose ballots were in line at the close, by their gateways' word.
 	CountedAfterClose uint32 `json:"counted_after_close"`
 	// Revoked is how many passes the organiser withdrew.

@@ -60,6 +60,8 @@ func fault(from, to string) string {
 		return "imports must run down the layers"
 	case nodeOf(from) != "" && nodeOf(to) != "" && nodeOf(from) != nodeOf(to):
 		return "no node imports another"
+	case within(from, "examples") && within(to, "internal"):
+		return "an example must build outside this module"
 	case within(from, "internal/protocol") && within(to, "api/apiconnect"):
 		return "the protocol does no I/O"
 	}
@@ -99,6 +101,7 @@ func TestWrongImportsAreCaught(t *testing.T) {
 		{"internal/net/rpc", "client"},
 		{"internal/cli", "internal/lab/rogue"},
 		{"internal/elsewhere", "api"},
+		{"examples/members", "internal/net/client"},
 	} {
 		if fault(pair[0], pair[1]) == "" {
 			t.Errorf("%s may import %s", pair[0], pair[1])

@@ -5,7 +5,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/client"
 )
 
 type config struct {
@@ -26,7 +25,7 @@ type config struct {
 func main() {
 	var c config
 	flag.StringVar(&c.genesis, "genesis", os.Getenv("QUORUMGLASS_GENESIS"), "the network's genesis `file`")
-	flag.StringVar(&c.gateway, "gateway", os.Getenv("QUORUMGLASS_GATEWAY"), "the `URL` of the gateway whose voting page members use")
+	flag.StringVar(&c.gateway, "gateway", os.Getenv("QUORUMGLASS_GATEWAY"), "a gateway's `URL`")
 	flag.StringVar(&c.registrar, "registrar", "registrar.key", "the key `file` that the poll names as its registrar")
 	flag.StringVar(&c.members, "members", "members.htpasswd", "the `file` of names and bcrypt hashes")
 	flag.Uint64Var(&c.poll, "poll", 1, "the poll's `number`")
@@ -46,31 +45,31 @@ func main() {
 
 // open finds out now, and not from the first voter, if the passes would be refused.
 func open(ctx context.Context, c config) (http.Handler, error) {
-	genesis, genesisErr := client.LoadGenesis(c.genesis)
+	network, networkErr := client.Connect(c.genesis, strings.Split(c.gateway, ",")...)
 	registrar, registrarErr := client.LoadKey(c.registrar)
 	members, membersErr := readMembers(c.members)
-	if err := errors.Join(genesisErr, registrarErr, membersErr); err != nil {
+	if err := errors.Join(networkErr, registrarErr, membersErr); err != nil {
 		return nil, err
 	}
-	gateways := strings.Split(c.gateway, ",")
-	network, err := client.New(client.Config{Genesis: genesis, Gateways: gateways})
+	defer network.Close() // making links needs no connection
+	status, err := network.Status(ctx, c.poll)
 	if err != nil {
 		return nil, err
 	}
-	defer network.Close() // issuing needs no connection
-	job, err := network.Job(ctx, c.poll)
+	roll, err := network.Roll(ctx, registrar, c.poll)
 	if err != nil {
 		return nil, err
 	}
-	spec := job.Spec()
-	if !ed25519.PublicKey(spec.GetRegistrar()).Equal(registrar.Public()) {
-		return nil, fmt.Errorf("%s is not the registrar of poll %d", c.registrar, c.poll)
+	if len(members) > int(roll.Room()) {
+		return nil, fmt.Errorf("poll %d has room for %d voters, not %d", c.poll, roll.Room(), len(members))
 	}
-	if room := min(uint64(spec.GetMaxVoters()), spec.GetMaxWeight()); uint64(len(members)) > room {
-		return nil, fmt.Errorf("poll %d has room for %d voters, not %d", c.poll, room, len(members))
+	// If the last member's link can be made, so can all.
+	if _, _, err := roll.Link(roll.Room()-1, client.Voter{}); err != nil {
+		return nil, err
 	}
-	link := func(serial uint32) string {
-		return strings.TrimRight(gateways[0], "/") + "/vote#" + network.Issue(registrar, c.poll, serial, 1).Text()
+	link := func(number uint32) string {
+		link, _, _ := roll.Link(number, client.Voter{})
+		return link
 	}
-	return newSite(spec.GetTitle(), members, link), nil
+	return newSite(status.Title, members, link), nil
 }

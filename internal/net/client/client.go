@@ -1,5 +1,5 @@
-// Package client requests polls on a Quorumglass network, votes in them, and
-// verifies their results.
+// Package client is all that the commands, the audit and the public client ask of a
+// network: it requests polls, votes in them, and verifies their results.
 //
 // A [Client] trusts its genesis file and nothing else. It speaks to gateways,
 // checks what they say against the network's signed log, and passes over one

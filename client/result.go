@@ -33,7 +33,7 @@ type Outcome struct {
 
 // Result waits for a poll to end. If it ends with no result, the error says why.
 func (n *Network) Result(ctx context.Context, number uint64) (*Result, error) {
-	observer := n.client.NewObserver()
+	observer := n.client().NewObserver()
 	defer observer.Close()
 	proved, err := observer.Await(ctx, number)
 	if err != nil {

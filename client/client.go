@@ -1,0 +1,48 @@
+// Package client runs polls on a Quorumglass network: it creates them, makes their
+// voters' links, votes, and reads results. Package audit checks every ballot of a finished one.
+//
+// It trusts the genesis file and nothing else. What gateways say is checked against the
+// network's signed log, and one that fails, stalls or lies is passed over. Calls retry until
+// they have an answer, so give their context a deadline. No retry casts or pays twice.
+package client
+
+import (
+	"crypto/ed25519"
+
+	"github.com/quorumglass/quorumglass/api"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// A Network is safe for concurrent use.
+type Network struct{ handle }
+
+type handle = inner.Handle
+
+func (n *Network) client() *inner.Client { return inner.Of(n) }
+
+// Connect trusts a genesis file, and nothing that the gateways at these URLs cannot prove from it.
+func Connect(genesisPath string, gateways ...string) (*Network, error) {
+	genesis, err := inner.LoadGenesis(genesisPath)
+	if err != nil {
+		return nil, err
+	}
+	c, err := inner.New(inner.Config{Genesis: genesis, Gateways: gateways})
+	if err != nil {
+		return nil, err
+	}
+	return &Network{inner.NewHandle(c)}, nil
+}
+
+// Close drops the idle connections.
+func (n *Network) Close() { n.client().Close() }
+
+// LoadKey reads a key file made by "quorumglass key new".
+func LoadKey(path string) (ed25519.PrivateKey, error) { return inner.LoadKey(path) }
+
+// Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.
+func Reason(err error) string {
+	if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED {
+		return reason.Name()
+	}
+	return ""
+}

@@ -1,0 +1,147 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// A Kind says how a question is answered, and what its Min and Max are.
+type Kind int
+
+// These have the numbers of api.Question's kinds.
+const (
+	Pick      Kind = iota // Min to Max of the options; exactly one if both are zero
+	Scale                 // a step from Min to Max for each option
+	Number                // a number from Min to Max for each option
+	Budget                // Min to Max points, shared out among the options
+	Quadratic             // Max credits, where n votes for or against cost n²
+	Ranking               // an order, counted by Schulze's method
+	Borda                 // an order, counted by points
+)
+
+// A Question of the kind Scale or Number may have no options, and is then answered with one value.
+type Question struct {
+	Text     string
+	Kind     Kind
+	Options  []string
+	Min, Max uint32
+}
+
+// A Voter's zero value has weight 1 and no group. Either every voter has a group, or none has.
+type Voter struct {
+	Weight uint64
+	Group  string
+}
+
+// A Poll gets a tenth more voter numbers than it has Voters, for those added later and for replaced links.
+type Poll struct {
+	// All of a poll's texts are public.
+	Title, Description, Organiser, Contact string
+	Questions                              []Question
+	Voters                                 []Voter
+	Closes                                 time.Time
+	// Committee is how many operators share the key, of whom a majority can open the total. Zero means 11.
+	Committee uint32
+	// Unlisted leaves the poll out of the explorer's list, which does not make it secret.
+	Unlisted bool
+}
+
+func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
+	const defaultCommittee = 11
+	committee, size := cmp.Or(p.Committee, defaultCommittee), uint32(len(p.Voters))
+	spec := &api.JobSpec{
+		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Unlisted: p.Unlisted,
+		Committee: committee, Threshold: committee/2 + 1, Registrar: key.Public().(ed25519.PublicKey),
+		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size),
+	}
+	for _, q := range p.Questions {
+		if q.Kind == Pick && q.Min == 0 && q.Max == 0 {
+			q.Min, q.Max = 1, 1
+		}
+		spec.Questions = append(spec.Questions, &api.Question{Text: q.Text, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max})
+	}
+	for _, v := range p.Voters {
+		spec.MaxWeight += v.weight()
+		if v.Group != "" && !slices.Contains(spec.Groups, v.Group) {
+			spec.Groups = append(spec.Groups, v.Group)
+		}
+	}
+	if size > 0 { // each spare has room for the mean weight, rounded up
+		spec.MaxWeight += uint64(inner.Spare(size)) * ((spec.MaxWeight-1)/uint64(size) + 1)
+	}
+	if len(spec.Groups) < 2 {
+		spec.Groups = nil
+	}
+	return spec
+}
+
+func (v Voter) weight() uint64 { return max(v.Weight, 1) }
+
+// Price is what [Network.Create] would now take from the account.
+func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) (uint64, error) {
+	quote, err := n.client().Quote(ctx, poll.spec(key))
+	if err != nil {
+		return 0, err
+	}
+	return quote.Total(), nil
+}
+
+// Create pays the network's price from key's account, and returns the poll's number and a link for
+// each voter, whose voter number is their index. Whoever has a link can vote with it.
+//
+// After an error whose [Reason] is Unavailable, the poll may exist all the same.
+func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll) (number uint64, links []string, err error) {
+	spec := poll.spec(key)
+	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {
+		return 0, nil, errors.New("some voters have a group, and some have none")
+	}
+	number, err = n.client().Request(ctx, key, spec)
+	if err != nil {
+		return 0, nil, err
+	}
+	roll, err := n.Roll(ctx, key, number)
+	if err != nil {
+		return number, nil, err
+	}
+	for i, voter := range poll.Voters {
+		link, _, err := roll.Link(uint32(i), voter)
+		if err != nil {
+			return number, nil, err
+		}
+		links = append(links, link)
+	}
+	return number, links, nil
+}
+
+// Cancel ends a poll in which nobody has voted, and has its fee refunded.
+func (n *Network) Cancel(ctx context.Context, key ed25519.PrivateKey, number uint64) error {
+	return n.client().Cancel(ctx, key, number)
+}
+
+// A Status says how far a poll has come. Until it has ended, Voted is one gateway's word.
+type Status struct {
+	Title         string
+	Closes        time.Time
+	Voters, Voted uint32
+	// Ended is set once [Network.Result] has nothing to wait for.
+	Ended bool
+}
+
+// Status does not wait for anything to happen.
+func (n *Network) Status(ctx context.Context, number uint64) (Status, error) {
+	job, err := n.client().Job(ctx, number)
+	if err != nil {
+		return Status{}, err
+	}
+	return Status{
+		Title: job.Spec().GetTitle(), Closes: time.UnixMilli(job.Spec().GetClosesMs()),
+		Voters: job.RollSize(), Voted: job.GetTurnout().GetBallots(), Ended: job.GetStage().Final(),
+	}, nil
+}

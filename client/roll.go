@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// A Roll makes and revokes one poll's links. It is safe for concurrent use.
+//
+// It keeps no list of voters. It is for the caller to give each voter number to one person,
+// and always with the same weight and group. Only one ballot counts for each number.
+type Roll struct {
+	client   *inner.Client
+	key      ed25519.PrivateKey
+	poll     uint64
+	spec     *api.JobSpec
+	gateways []string
+}
+
+// Roll refuses a key that is not the one which signs this poll's passes.
+func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64) (*Roll, error) {
+	job, err := n.client().Job(ctx, poll)
+	if err != nil {
+		return nil, err
+	}
+	if !ed25519.PublicKey(job.Spec().GetRegistrar()).Equal(key.Public()) {
+		return nil, fmt.Errorf("this key is not the registrar of poll %d", poll)
+	}
+	gateways, err := n.client().Gateways(ctx, poll)
+	if err != nil {
+		return nil, err
+	}
+	return &Roll{n.client(), key, poll, job.Spec(), gateways}, nil
+}
+
+// Room is how many voters of weight 1 the poll can take, spares included. Their numbers count from 0.
+func (r *Roll) Room() uint32 {
+	return uint32(min(uint64(r.spec.GetMaxVoters()), r.spec.GetMaxWeight()))
+}
+
+// Link needs no network, and gives the same link each time. The second is for when the
+// first one's gateway is down, and is empty if the poll has no other.
+func (r *Roll) Link(number uint32, voter Voter) (link, second string, err error) {
+	groups := r.spec.GetGroups()
+	group := slices.Index(groups, voter.Group)
+	switch {
+	case number >= r.spec.GetMaxVoters():
+		return "", "", fmt.Errorf("poll %d has only %d voter numbers", r.poll, r.spec.GetMaxVoters())
+	case group < 0 && len(groups) > 0:
+		return "", "", fmt.Errorf("%q is none of the groups %q", voter.Group, groups)
+	}
+	link, second = inner.Links(r.gateways, r.client.DerivePass(r.key, r.poll, number, voter.weight(), uint32(max(group, 0))))
+	return link, second, nil
+}
+
+// Revoke withdraws a voter number, in public and for good. If it has voted, the [Reason] is
+// AlreadyVoted. To replace a link, revoke it first, and then give its voter a spare number.
+func (r *Roll) Revoke(ctx context.Context, number uint32) error {
+	return r.client.Revoke(ctx, r.key, r.poll, number)
+}
+
+// Enlarge says how many voters there now are, for the public turnout. An added voter's link works without it.
+func (r *Roll) Enlarge(ctx context.Context, voters uint32) error {
+	return r.client.Enlarge(ctx, r.key, r.poll, voters)
+}
