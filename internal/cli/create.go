@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -44,10 +45,11 @@ If the roll has a group column, results are given for each group too.`,
 	cr.plan.addFlags(cmd.Flags())
 	cr.issuer.addFlags(cmd.Flags())
 	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
-	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost")
+	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost, and the odds that its votes could be read")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if len(args) == 1 {
-			if err := cr.plan.load(args[0], cmd.Flags()); err != nil {
+			err := underFlags(cmd.Flags(), func() error { return cr.plan.load(args[0]) })
+			if err != nil {
 				return err
 			}
 		}
@@ -113,6 +115,7 @@ func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spe
 	}
 	v := quoteView{Fee: quote.Fee, Charge: quote.Charge, Total: quote.Total()}
 	if cr.onlyQuote {
+		v.Odds = plan.Odds(quote.Spec)
 		return nil, s.print(v)
 	}
 	if !s.json {
@@ -125,10 +128,14 @@ type quoteView struct {
 	Fee    uint64 `json:"fee"`
 	Charge uint64 `json:"charge"`
 	Total  uint64 `json:"total"`
+	Odds   string `json:"-"`
 }
 
 func (v quoteView) writeText(w io.Writer) {
 	fmt.Fprintf(w, "This poll costs %d: a fee of %d, which comes back if it fails, and a charge of %d, which does not.\n", v.Total, v.Fee, v.Charge)
+	if v.Odds != "" {
+		fmt.Fprintln(w, v.Odds)
+	}
 }
 
 func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rollView, error) {

@@ -6,11 +6,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/console"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
@@ -73,7 +71,7 @@ func (d *demo) serveConsole(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	page := &http.Server{Handler: box, ReadHeaderTimeout: time.Minute}
+	page := console.NewServer(box)
 	defer page.Close()
 	go page.Serve(listener)
 

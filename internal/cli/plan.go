@@ -19,7 +19,7 @@ const thresholdHelp = "how many members it takes to decrypt (default a bare majo
 type pollFlags struct {
 	plan.Poll  `yaml:",inline"`
 	rollSource `yaml:",inline"`
-	GivenSpare optionalCount `yaml:"spare"`
+	GivenSpare optionalCount `yaml:"spare,omitempty"`
 
 	// flagged is the one question that flags can give.
 	flagged plan.Question
@@ -38,6 +38,7 @@ func (o *optionalCount) Set(text string) error {
 }
 
 func (o *optionalCount) UnmarshalText(text []byte) error { return o.Set(string(text)) }
+func (o optionalCount) MarshalYAML() (any, error)        { return o.Number, nil }
 func (o *optionalCount) String() string                  { return fmt.Sprint(o.Number) }
 func (o *optionalCount) Type() string                    { return "uint32" }
 
@@ -62,14 +63,26 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&p.DecryptWindow, "decrypt-window", 0, "how long after the close it has to decrypt (default half the poll's length, from 10m to 12h)")
 }
 
-// load reads a plan's file, and then puts back what flags gave, as they outrank it.
-func (p *pollFlags) load(path string, flags *pflag.FlagSet) error {
+// underFlags calls load, and then puts back what flags gave, as they outrank what it loads.
+func underFlags(flags *pflag.FlagSet, load func() error) error {
 	given := map[string]string{}
 	flags.Visit(func(flag *pflag.Flag) {
 		if _, isList := flag.Value.(pflag.SliceValue); !isList {
 			given[flag.Name] = flag.Value.String()
 		}
 	})
+	if err := load(); err != nil {
+		return err
+	}
+	for name, value := range given {
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pollFlags) load(path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -82,11 +95,6 @@ func (p *pollFlags) load(path string, flags *pflag.FlagSet) error {
 			return usagef("%s: %s", path, typeErr.Errors[0])
 		}
 		return usagef("%s: %v", path, err)
-	}
-	for name, value := range given {
-		if err := flags.Set(name, value); err != nil {
-			return err
-		}
 	}
 	return nil
 }

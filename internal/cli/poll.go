@@ -14,7 +14,7 @@ import (
 
 func pollCommand() *cobra.Command {
 	return group("poll", "Create polls, invite their voters, and follow them",
-		createCommand(), issueCommand(), inviteCommand(), remindCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
+		draftCommand(), previewCommand(), createCommand(), issueCommand(), inviteCommand(), remindCommand(), votersCommand(), showCommand(), listCommand(), watchCommand(), cancelCommand())
 }
 
 // pollCommandWith is networkCommand for a command whose one argument is a poll.

@@ -27,27 +27,35 @@ func addQuestionFlags(flags *pflag.FlagSet, p *plan.Question) {
 	flags.BoolVar(&p.Ties, "ties", false, "let a ranking have ties, and leave options out")
 }
 
+func (p *pollFlags) hasFlaggedQuestion() bool {
+	return len(p.flagged.Options) > 0 || len(p.flagged.Labels) > 0 || p.flagged.Kind != ""
+}
+
+func (p *pollFlags) flaggedQuestion(flags *pflag.FlagSet) plan.Question {
+	q := p.flagged
+	if !flags.Changed("min") {
+		q.Min = nil
+	}
+	if !flags.Changed("max") {
+		q.Max = nil
+	}
+	if !flags.Changed("variance") {
+		q.Variance = nil
+	}
+	q.Text = cmp.Or(q.Text, p.Title)
+	return q
+}
+
 // questions returns the file's questions, or else the one from the flags.
 func (p *pollFlags) questions(flags *pflag.FlagSet) ([]*api.Question, error) {
-	plans, flagged := p.Questions, p.flagged
-	byFlags := len(flagged.Options) > 0 || len(flagged.Labels) > 0 || flagged.Kind != ""
+	plans, byFlags := p.Questions, p.hasFlaggedQuestion()
 	switch {
 	case len(plans) > 0 && byFlags:
 		return nil, usagef("give the questions either in the file or with --option, not both")
 	case len(plans) == 0 && !byFlags:
 		return nil, usagef("the poll has no question: give --option for each choice, or a file")
 	case byFlags:
-		if !flags.Changed("min") {
-			flagged.Min = nil
-		}
-		if !flags.Changed("max") {
-			flagged.Max = nil
-		}
-		if !flags.Changed("variance") {
-			flagged.Variance = nil
-		}
-		flagged.Text = cmp.Or(flagged.Text, p.Title)
-		plans = []plan.Question{flagged}
+		plans = []plan.Question{p.flaggedQuestion(flags)}
 	}
 	questions, err := plan.Questions(plans)
 	if err != nil {

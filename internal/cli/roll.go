@@ -18,14 +18,14 @@ import (
 
 // A rollSource is who is to get passes: so many nameless voters, or those in a file.
 type rollSource struct {
-	Voters       uint32 `yaml:"voters"`
-	Roll         string `yaml:"roll"`
-	EmailColumn  string `yaml:"email-column"`
-	NameColumn   string `yaml:"name-column"`
-	WeightColumn string `yaml:"weight-column"`
-	GroupColumn  string `yaml:"group-column"`
-	RoundWeights uint8  `yaml:"round-weights"`
-	NoHeader     bool   `yaml:"no-header"`
+	Voters       uint32 `yaml:"voters,omitempty"`
+	Roll         string `yaml:"roll,omitempty"`
+	EmailColumn  string `yaml:"email-column,omitempty"`
+	NameColumn   string `yaml:"name-column,omitempty"`
+	WeightColumn string `yaml:"weight-column,omitempty"`
+	GroupColumn  string `yaml:"group-column,omitempty"`
+	RoundWeights uint8  `yaml:"round-weights,omitempty"`
+	NoHeader     bool   `yaml:"no-header,omitempty"`
 }
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {

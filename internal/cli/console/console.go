@@ -62,10 +62,15 @@ func Listen(desk *organiser.Desk, port int, demo *Demo) (*Console, error) {
 // URL logs in whoever opens it.
 func (c *Console) URL() string { return fmt.Sprintf("http://%s/#token=%s", c.listener.Addr(), c.token) }
 
+// NewServer is for a page that only this computer can reach.
+func NewServer(handler http.Handler) *http.Server {
+	return &http.Server{Handler: handler, ReadHeaderTimeout: 10 * time.Second}
+}
+
 // Serve also runs the desk, until ctx ends.
 func (c *Console) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	server := &http.Server{Handler: c.handler(), ReadHeaderTimeout: 10 * time.Second}
+	server := NewServer(c.handler())
 	served := make(chan error, 1)
 	go func() {
 		served <- server.Serve(c.listener)

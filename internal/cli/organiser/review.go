@@ -16,8 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
-	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -54,12 +52,11 @@ func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.Pu
 		return nil, Problem("Choose when voting closes.")
 	}
 	spec = client.WithDefaults(g, spec)
-	profile, err := bfv.ParseProfile(g.Profile)
-	if err == nil {
-		_, err = records.Params(profile, spec)
+	if err := plan.CheckSize(g.Profile, spec); err != nil {
+		return nil, Problem(sentence(InOurWords(err.Error())))
 	}
 	spec.KeygenWindowMs, spec.DecryptWindowMs = 0, 0 // the quote fills them in, from the network's present settings
-	return spec, err
+	return spec, nil
 }
 
 // Preview returns a draft as the voting page takes it. It needs no roll.
@@ -161,17 +158,6 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	spec := quote.Spec
 	return &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
-		ClosesMs: spec.ClosesMs, Price: quote.Total(), Refundable: quote.Fee, Odds: odds(spec),
+		ClosesMs: spec.ClosesMs, Price: quote.Total(), Refundable: quote.Fee, Odds: plan.Odds(spec),
 	}, nil
-}
-
-// odds says how safe a poll's committee is against a faction with a tenth of the stake.
-func odds(spec *api.JobSpec) string {
-	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
-	chances, err := sortition.OddsOf(n, t, 0.1)
-	if err != nil {
-		return ""
-	}
-	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
-		"Someone who ran a tenth of the network would have about 1 chance in %.0f of being able to read the votes.", n, t, 1/chances.Captured)
 }

@@ -28,25 +28,25 @@ func Majority(committee uint32) uint32 { return committee/2 + 1 }
 
 // A Poll has zero for whatever is left to the defaults.
 type Poll struct {
-	Title       string     `yaml:"title" json:"title"`
-	Description string     `yaml:"description" json:"description"`
-	Organiser   string     `yaml:"organiser" json:"organiser"`
-	Contact     string     `yaml:"contact" json:"contact"`
-	Shuffle     bool       `yaml:"shuffle" json:"shuffle"`
-	Unlisted    bool       `yaml:"unlisted" json:"unlisted"`
-	Questions   []Question `yaml:"questions" json:"questions"`
+	Title       string     `yaml:"title,omitempty" json:"title"`
+	Description string     `yaml:"description,omitempty" json:"description"`
+	Organiser   string     `yaml:"organiser,omitempty" json:"organiser"`
+	Contact     string     `yaml:"contact,omitempty" json:"contact"`
+	Shuffle     bool       `yaml:"shuffle,omitempty" json:"shuffle"`
+	Unlisted    bool       `yaml:"unlisted,omitempty" json:"unlisted"`
+	Questions   []Question `yaml:"questions,omitempty" json:"questions"`
 	// Closes is for [ParseTime].
-	Closes string `yaml:"closes" json:"closes"`
+	Closes string `yaml:"closes,omitempty" json:"closes"`
 	// Spare is nil for the default, which is not the same as zero.
 	Spare         *uint32       `yaml:"-" json:"spare,omitempty"`
-	MaxWeight     uint64        `yaml:"max-weight" json:"max_weight,omitempty"`
-	MinBallots    uint32        `yaml:"min-ballots" json:"min_ballots,omitempty"`
-	GroupMinimum  uint32        `yaml:"group-minimum" json:"group_minimum,omitempty"`
-	Committee     uint32        `yaml:"committee" json:"committee,omitempty"`
-	Threshold     uint32        `yaml:"threshold" json:"threshold,omitempty"`
-	Fee           uint64        `yaml:"fee" json:"fee,omitempty"`
-	KeyWindow     time.Duration `yaml:"key-window" json:"key_window,omitempty"`
-	DecryptWindow time.Duration `yaml:"decrypt-window" json:"decrypt_window,omitempty"`
+	MaxWeight     uint64        `yaml:"max-weight,omitempty" json:"max_weight,omitempty"`
+	MinBallots    uint32        `yaml:"min-ballots,omitempty" json:"min_ballots,omitempty"`
+	GroupMinimum  uint32        `yaml:"group-minimum,omitempty" json:"group_minimum,omitempty"`
+	Committee     uint32        `yaml:"committee,omitempty" json:"committee,omitempty"`
+	Threshold     uint32        `yaml:"threshold,omitempty" json:"threshold,omitempty"`
+	Fee           uint64        `yaml:"fee,omitempty" json:"fee,omitempty"`
+	KeyWindow     time.Duration `yaml:"key-window,omitempty" json:"key_window,omitempty"`
+	DecryptWindow time.Duration `yaml:"decrypt-window,omitempty" json:"decrypt_window,omitempty"`
 }
 
 // Spec returns the request for a poll of these questions, whose first passes go to voters.

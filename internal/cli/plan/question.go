@@ -15,18 +15,18 @@ var Kinds = []string{"pick", "scale", "number", "budget", "quadratic", "ranking"
 
 // A Question is a question as its organiser writes it.
 type Question struct {
-	Text        string   `yaml:"text" json:"text,omitempty"`
-	Description string   `yaml:"description" json:"description,omitempty"`
-	Kind        string   `yaml:"kind" json:"kind,omitempty"`
-	Options     []string `yaml:"options" json:"options,omitempty"`
+	Text        string   `yaml:"text,omitempty" json:"text,omitempty"`
+	Description string   `yaml:"description,omitempty" json:"description,omitempty"`
+	Kind        string   `yaml:"kind,omitempty" json:"kind,omitempty"`
+	Options     []string `yaml:"options,omitempty" json:"options,omitempty"`
 	// Min, Max and Variance are nil if unset, which is not the same as zero.
-	Min      *uint32  `yaml:"min" json:"min,omitempty"`
-	Max      *uint32  `yaml:"max" json:"max,omitempty"`
-	Score    uint32   `yaml:"score" json:"score,omitempty"`
-	Labels   []string `yaml:"labels" json:"labels,omitempty"`
-	Optional bool     `yaml:"optional" json:"optional,omitempty"`
-	Variance *bool    `yaml:"variance" json:"variance,omitempty"`
-	Ties     bool     `yaml:"ties" json:"ties,omitempty"`
+	Min      *uint32  `yaml:"min,omitempty" json:"min,omitempty"`
+	Max      *uint32  `yaml:"max,omitempty" json:"max,omitempty"`
+	Score    uint32   `yaml:"score,omitempty" json:"score,omitempty"`
+	Labels   []string `yaml:"labels,omitempty" json:"labels,omitempty"`
+	Optional bool     `yaml:"optional,omitempty" json:"optional,omitempty"`
+	Variance *bool    `yaml:"variance,omitempty" json:"variance,omitempty"`
+	Ties     bool     `yaml:"ties,omitempty" json:"ties,omitempty"`
 }
 
 // Questions returns the questions as the network takes them. It refuses what nobody means to ask.

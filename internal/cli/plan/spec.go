@@ -1,0 +1,69 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/sortition"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// Copy returns a poll that asks what a request did. What follows from its roll or its length is left to the defaults.
+func Copy(spec *api.JobSpec, closes string) Poll {
+	p := Poll{
+		Title: spec.GetTitle(), Description: spec.GetDescription(), Organiser: spec.GetOrganiser(), Contact: spec.GetContact(),
+		Shuffle: spec.GetShuffle(), Unlisted: spec.GetUnlisted(), Closes: closes, Committee: spec.GetCommittee(),
+	}
+	if spec.GetThreshold() != Majority(p.Committee) {
+		p.Threshold = spec.GetThreshold()
+	}
+	for _, q := range spec.GetQuestions() {
+		copied := Question{Text: q.Text, Description: q.Description, Kind: "unknown", Options: q.Options, Labels: q.Labels, Optional: q.Optional, Ties: q.Ties}
+		if int(q.Kind) < len(Kinds) {
+			copied.Kind = Kinds[q.Kind]
+		}
+		if !records.Question(q).Ranks() {
+			copied.Min, copied.Max = &q.Min, &q.Max
+		}
+		if copied.Kind == "number" {
+			copied.Variance = &q.Variance
+		}
+		p.Questions = append(p.Questions, copied)
+	}
+	return p
+}
+
+// CheckSize refuses a request whose questions are not valid, or do not fit in a ballot of a network with this profile.
+func CheckSize(profileName string, spec *api.JobSpec) error {
+	profile, err := bfv.ParseProfile(profileName)
+	if err != nil {
+		return err
+	}
+	_, err = records.Params(profile, spec)
+	return err
+}
+
+// Odds says how safe a poll's committee is against a faction with a tenth of the stake.
+func Odds(spec *api.JobSpec) string {
+	n, t := int(spec.GetCommittee()), int(spec.GetThreshold())
+	chances, err := sortition.OddsOf(n, t, 0.1)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprintf("The key is split among %d computers drawn by lot, and it takes %d of them to open anything. "+
+		"Someone who ran a tenth of the network would have %s of being able to read the votes.", n, t, oneChanceIn(1/chances.Captured))
+}
+
+func oneChanceIn(n float64) string {
+	switch {
+	case n > 1e9:
+		return "less than 1 chance in a billion"
+	case n >= 1e6:
+		return fmt.Sprintf("about 1 chance in %.0f million", math.Floor(n/1e6))
+	case n >= 1e3:
+		return fmt.Sprintf("about 1 chance in %d,%d00", int(n)/1000, int(n)%1000/100)
+	}
+	return fmt.Sprintf("about 1 chance in %.0f", n)
+}
