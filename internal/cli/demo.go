@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -55,7 +54,7 @@ func demoCommand() *cobra.Command {
 		Short: "Run a poll from request to audit on a network on this machine",
 		Long: `Start a network on this machine, run a poll with simulated voters, kill a member of
 its committee on the way, and print and audit the tally. On a terminal the network
-then stays up until Ctrl-C, with an open poll, and a console with a sample roll and
+then stays up until Ctrl-C, with a console, a sample roll and
 a mailbox for polls of your own. Nothing is left behind.
 
 This one machine is every party and holds every key, so it could read any ballot.`,
@@ -65,7 +64,7 @@ This one machine is every party and holds every key, so it could read any ballot
 			return d.run(cmd.Context())
 		},
 	}
-	cmd.Flags().StringVar(&d.host, "host", "127.0.0.1", "the gateways' `address`; give this machine's own to vote from a phone")
+	cmd.Flags().StringVar(&d.host, "host", loopback, "the gateways' `address`; give this machine's own to vote from a phone")
 	cmd.Flags().IntVar(&d.port, "port", 8080, "the first gateway's port, or the next free one")
 	cmd.Flags().IntVar(&d.voters, "voters", 100, "how many simulated voters")
 	cmd.Flags().DurationVar(&d.voting, "closes", 0, "how long after its request the poll closes (default 12s, or more on a slow machine)")
@@ -119,7 +118,7 @@ func (d *demo) found(dir string) error {
 	}
 	// Only gateways need be reachable from a phone. Their ports come first.
 	const gateways, roomForGateways = 2, 20
-	public, private := devnet.FreePorts(d.host, d.port), devnet.FreePorts("127.0.0.1", d.port+roomForGateways)
+	public, private := devnet.FreePorts(d.host, d.port), devnet.FreePorts(loopback, d.port+roomForGateways)
 	d.network, err = devnet.New(devnet.Config{
 		Binary:   binary,
 		Dir:      dir,
@@ -188,15 +187,19 @@ func (d *demo) runPoll(ctx context.Context) error {
 	if !slices.Equal(result.Counts, sent) {
 		return checkError{fmt.Errorf("the tally is %v, and the voters' own count is %v", result.Counts, sent)}
 	}
-	d.say("The tally equals the simulated voters' own count\n")
-	newResultView(result).writeText(d.out)
+	d.say("The tally equals the simulated voters' own count")
 
 	report, err := audit.Live(ctx, d.client, id, audit.Options{})
 	if err != nil {
 		return err
 	}
-	io.WriteString(d.out, "\n")
-	return d.printAudit(report, false)
+	if !report.Established {
+		return d.printAudit(report, false)
+	}
+	d.say("An audit has checked every ballot and proof, and establishes the result:")
+	v := newResultView(result)
+	v.writeQuestions(d.out, v.Questions)
+	return nil
 }
 
 // narrate says when each stage begins, and when each quarter of the voters has voted.
@@ -222,9 +225,9 @@ func announce(job *api.Job) string {
 	n, t := job.Spec().GetCommittee(), job.Spec().GetThreshold()
 	switch job.GetStage() {
 	case api.Stage_STAGE_KEYGEN:
-		return fmt.Sprintf("%d members were drawn by stake; they deal a key that nobody will hold", n)
+		return fmt.Sprintf("%d operators were drawn by lot; together they make a key that nobody will hold", n)
 	case api.Stage_STAGE_VOTING:
-		return fmt.Sprintf("%d proved dealings made the key; each ballot is encrypted to it, with a proof", t)
+		return "each ballot is encrypted to that key, with a proof that it is valid"
 	case api.Stage_STAGE_DECRYPTING:
 		return fmt.Sprintf("the sum of %s is fixed; any %d members can open that, and only that", count(job.GetTurnout().GetBallots(), "ballot"), t)
 	}
@@ -280,5 +283,5 @@ func (d *demo) killDealer(job *api.Job) {
 	member := job.GetDealings()[0].GetMember()
 	node := d.network.Operator(job.GetDrawn().GetCommittee()[member-1].GetOperator())
 	node.Kill()
-	d.say("%-10s  killed member %d (%s), one of the dealers of the key", "Fault", member, node.Name)
+	d.say("%-10s  killed member %d (%s), which helped to make the key", "Fault", member, node.Name)
 }

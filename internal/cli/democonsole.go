@@ -30,8 +30,9 @@ const (
 	newcomer      = "you@example.org"
 )
 
-var demoDraft = plan.Poll{
-	Title: "Harbour Association: spring ballot", Organiser: "The Harbour Association", Closes: "5m",
+// sampleDraft is in the console from the start. A new poll begins empty.
+var sampleDraft = plan.Poll{
+	Title: "Sample: the harbour's spring ballot", Organiser: "The Harbour Association", Closes: "5m",
 	Questions: []plan.Question{
 		{Text: "What should the old boathouse become?", Kind: "pick", Options: []string{"A library", "A market hall", "A sauna"}},
 		{Text: "The harbour is well run.", Kind: "scale", Labels: []string{"Disagree", "Neither", "Agree"}},
@@ -75,7 +76,7 @@ func (d *demo) serveConsole(ctx context.Context) error {
 	defer page.Close()
 	go page.Serve(listener)
 
-	offer := &console.Demo{Mailbox: "http://" + listener.Addr().String() + "/?to=" + newcomer, Draft: demoDraft, Roll: sampleRoll()}
+	offer := &console.Demo{Mailbox: "http://" + listener.Addr().String() + "/?to=" + newcomer, Closes: sampleDraft.Closes, Roll: sampleRoll()}
 	rollPath := filepath.Join(d.network.Dir, "members.csv")
 	if err := os.WriteFile(rollPath, offer.Roll, 0o644); err != nil {
 		return err
@@ -88,8 +89,8 @@ func (d *demo) serveConsole(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Fprintf(d.out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  The console    %s\n  A sample roll  %s\n  The mailbox    %s\n",
-			app.URL(), rollPath, offer.Mailbox)
+		fmt.Fprintf(d.out, "Now run a poll of your own, in a browser. Ctrl-C stops everything.\n\n  A sample roll  %s\n  The mailbox    %s\n  The console    %s\n",
+			rollPath, offer.Mailbox, app.URL())
 		return app.Serve(ctx)
 	})
 }
@@ -109,7 +110,10 @@ func (d *demo) furnish(ctx context.Context, desk *organiser.Desk, smtpPort int) 
 	if err := d.client.Transfer(ctx, d.network.Treasury, account, demoFunds); err != nil {
 		return err
 	}
-	return desk.SetMail(organiser.Mail{Server: post.Server{Host: "127.0.0.1", Port: smtpPort, From: "The Harbour Association <polls@harbour.example>"}, PerMinute: 1200})
+	if _, err := desk.NewDraft(sampleDraft); err != nil {
+		return err
+	}
+	return desk.SetMail(organiser.Mail{Server: post.Server{Host: "127.0.0.1", Port: smtpPort, From: "Quorumglass demo <polls@demo.example>"}, PerMinute: 1200})
 }
 
 // voteAsMembers gives random answers. A member who fails only lowers the turnout.

@@ -29,7 +29,7 @@ This one machine is every party and holds every key, so it could read any ballot
 			}
 			config.Priced = true
 			config.Stakes = devnet.EqualStakes(max(operators, 0))
-			config.Address = devnet.FreePorts("127.0.0.1", port)
+			config.Address = devnet.FreePorts(loopback, port)
 			network, err := devnet.New(config)
 			if err != nil {
 				return err
@@ -53,12 +53,17 @@ This one machine is every party and holds every key, so it could read any ballot
 	return cmd
 }
 
-// describeDevnet prints the settings with which other commands reach a network.
 func describeDevnet(w io.Writer, network *devnet.Network) {
 	fmt.Fprintf(w, "The network is up: %d replicas, %d gateways, %d operators.\n",
 		len(network.Ledgers), len(network.Gateways), len(network.Operators))
-	fmt.Fprintf(w, "This one machine is every party, and holds every key. In another terminal:\n\n")
+	writeExports(w, network)
+	fmt.Fprintln(w)
+}
+
+// writeExports prints the settings with which other commands reach a network.
+func writeExports(w io.Writer, network *devnet.Network) {
+	fmt.Fprintf(w, "This one machine is every party, and holds every key. To give it commands from another terminal:\n\n")
 	fmt.Fprintf(w, "  export QUORUMGLASS_GENESIS=%s\n", network.GenesisPath)
 	fmt.Fprintf(w, "  export QUORUMGLASS_GATEWAY=%s\n", strings.Join(network.GatewayURLs(), ","))
-	fmt.Fprintf(w, "  export QUORUMGLASS_KEY=%s\n\n", network.TreasuryPath)
+	fmt.Fprintf(w, "  export QUORUMGLASS_KEY=%s\n", network.TreasuryPath)
 }

@@ -161,7 +161,7 @@ func (o *office) join() {
 	o.await("main pre", fmt.Sprintf("%x", o.Genesis.ID()))
 	o.inspect("console-join")
 	o.click("#join")
-	o.await("#balance", "0 in your account")
+	o.await("#balance", "0 coins in your account")
 	o.inspect("console-first")
 }
 
@@ -261,6 +261,7 @@ func (o *office) castWith(poll *client.Poll, link string, answers []client.Answe
 func (o *office) publish() {
 	o.await("#answers", "A library")
 	o.await("#archive-state", "Saved")
+	o.await("#audit-state", "Passed")
 	wantAll(o.t, o.text("main"), "48 of 4,926 voted", "50.0%, ahead by 12 votes")
 	o.inspect("console-result")
 	o.click(".filters button:nth-child(3)")

@@ -26,7 +26,7 @@ func TestDemo(t *testing.T) {
 	defer demo.Wait()
 	defer demo.Process.Signal(os.Interrupt)
 	printed := map[string]string{}
-	for lines := bufio.NewScanner(output); printed["mailbox"] == "" && lines.Scan(); {
+	for lines := bufio.NewScanner(output); printed["console"] == "" && lines.Scan(); {
 		if words := strings.Fields(lines.Text()); len(words) == 3 && words[0] == "The" {
 			printed[words[1]] = words[2]
 		}
@@ -34,7 +34,7 @@ func TestDemo(t *testing.T) {
 	browser := startBrowser(t)
 	page := browser.open(t, desktop, printed["console"])
 	page.await("main", "How it goes")
-	page.click("#new-poll")
+	page.click("a.row-link")
 	page.fill("closes-after", "date", "closes-date", time.Now().Add(time.Minute).Format("2006-01-02T15:04:05"))
 	page.click("#tab-import", "#sample", "#leave-out-repeats")
 	page.await("#import", "1 row left out")
@@ -57,7 +57,7 @@ func TestDemo(t *testing.T) {
 	page.click("#close", "#wording")
 	page.inspect("demo-wording")
 	page.click("#close", "#remind", "#confirm", "#tab-turnout")
-	page.await("#archive-state", "Saved")
+	page.await("#audit-state", "Passed")
 	page.do(chromedp.EmulateViewport(desktop, 900))
 	page.inspect("demo-result")
 }

@@ -120,10 +120,11 @@ func (c *Console) newTicket(r call) (any, error) {
 }
 
 func (c *Console) newDraft(call) (any, error) {
+	draft := plan.Poll{Closes: "7d", Questions: []plan.Question{{Kind: "pick"}}}
 	if c.demo != nil {
-		return c.desk.NewDraft(c.demo.Draft)
+		draft.Closes = c.demo.Closes
 	}
-	return c.desk.NewDraft(plan.Poll{Closes: "7d", Questions: []plan.Question{{Kind: "pick"}}})
+	return c.desk.NewDraft(draft)
 }
 
 func (c *Console) importRoll(r call) (any, error) {

@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/organiser"
-	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/web"
 )
 
@@ -37,9 +36,9 @@ const (
 type Demo struct {
 	// Mailbox is the page that shows all the mail that is sent.
 	Mailbox string `json:"mailbox"`
-	// Draft is what a new poll begins as, and Roll a file of voters to try.
-	Draft plan.Poll `json:"-"`
-	Roll  []byte    `json:"-"`
+	// Closes is when a new poll closes, and Roll a file of voters to try.
+	Closes string `json:"-"`
+	Roll   []byte `json:"-"`
 }
 
 // A Console listens on loopback only.

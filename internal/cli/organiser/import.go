@@ -207,8 +207,7 @@ func (in *Import) sumUp(groupMinimum int) {
 		}
 	}
 	if len(small) > 0 {
-		in.Warnings = append(in.Warnings, fmt.Sprintf("These groups have fewer than %d voters: %.300s. A result for so few could expose a vote, so theirs will be withheld. "+
-			"So may the next smallest group's, or a subtraction would show theirs. Their votes still count in everyone's result. "+
-			"Any group needs that many votes cast: the number is under Questions, More settings.", groupMinimum, strings.Join(small, ", ")))
+		in.Warnings = append(in.Warnings, fmt.Sprintf("These groups have fewer than %d voters: %.300s. They will get no result of their own, though their votes count in everyone's. "+
+			"The next smallest group may lose its result too. Merging small groups avoids that.", groupMinimum, strings.Join(small, ", ")))
 	}
 }

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"archive/zip"
 	"bufio"
 	"context"
 	"database/sql"
@@ -30,9 +31,12 @@ type Archive struct {
 	UntilMs int64  `json:"until_ms,omitempty"`
 	TriedMs int64  `json:"tried_ms,omitempty"`
 	Trouble string `json:"trouble,omitempty"`
+	// Audit is the verdict of a full audit of the file as it now is, and Finding the first thing that was wrong.
+	Audit   audit.Verdict `json:"audit,omitempty"`
+	Finding string        `json:"finding,omitempty"`
 }
 
-// keep saves a complete poll's result, and then its archive.
+// keep saves a complete poll's result, then its archive, and then audits that.
 func (d *Desk) keep(ctx context.Context, p *Poll) {
 	c, err := d.connect()
 	if err != nil || d.config.Render == nil || p.Stage() != Complete {
@@ -42,6 +46,8 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 	archive.UntilMs = p.job.GetFinal().GetTimeMs() + c.Genesis().RetentionMs
 	whole := archive.Path != "" && archive.Missing == 0
 	switch {
+	case archive.Path != "" && archive.Audit == "":
+		auditArchive(ctx, c.Genesis(), &archive)
 	case archive.TriedMs > archive.UntilMs:
 		return
 	case !p.HasResult:
@@ -117,6 +123,25 @@ func (d *Desk) saveArchive(ctx context.Context, c *client.Client, number uint64,
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	archive.Path, archive.Missing = path, len(missing)
+	archive.Path, archive.Missing, archive.Audit = path, len(missing), ""
 	return durable.SyncDir(dir)
+}
+
+// auditArchive checks the saved file and not the network, so it also shows that the file can be relied on.
+func auditArchive(ctx context.Context, g *client.Genesis, archive *Archive) {
+	file, err := zip.OpenReader(archive.Path)
+	if err != nil {
+		archive.Audit, archive.Finding = audit.Unavailable, "The file cannot be read."
+		return
+	}
+	defer file.Close()
+	report, err := audit.Archive(ctx, g, file, audit.Options{})
+	if err != nil {
+		archive.Audit, archive.Finding = audit.Unavailable, sentence(err.Error())
+		return
+	}
+	archive.Audit, archive.Finding = report.Verdict, ""
+	if len(report.Findings) > 0 {
+		archive.Finding = sentence(fmt.Sprintf("%s: %s", report.Findings[0].Fault, report.Findings[0].Detail))
+	}
 }

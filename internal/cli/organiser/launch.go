@@ -59,14 +59,14 @@ func signRequest(ctx context.Context, c *client.Client, key ed25519.PrivateKey, 
 		return nil, err
 	}
 	if quote.Total() > most {
-		return nil, problemf("The price has risen to %d. Nothing was paid. Reload this page to launch at that price.", quote.Total())
+		return nil, problemf("The price has risen to %d coins. Nothing was paid. Reload this page to launch at that price.", quote.Total())
 	}
 	balance, err := c.Balance(ctx, keyfile.Public(key))
 	if err != nil {
 		return nil, err
 	}
 	if balance < quote.Total() {
-		return nil, problemf("This poll costs %d, and your account holds %d. Settings shows how to fund it. Your draft is saved.", quote.Total(), balance)
+		return nil, problemf("This poll costs %d coins, and your account holds %d. Settings shows how to fund it. Your draft is saved.", quote.Total(), balance)
 	}
 	return c.SignRequest(key, quote.Spec)
 }

@@ -26,6 +26,7 @@ type proposal struct {
 	spec      *api.JobSpec
 	voters    roll.Roll
 	registrar ed25519.PrivateKey
+	warnings  []string
 }
 
 // request returns the request for a draft's questions and these voters.
@@ -98,7 +99,7 @@ func propose(s source, p *Poll, g *client.Genesis, account ed25519.PrivateKey) (
 	case spec.RollSize < spec.MinBallots:
 		return nil, problemf("The result is opened only if %d people vote, and the poll has %d voters. Add voters, or lower that number under More settings.", spec.MinBallots, spec.RollSize)
 	}
-	return &proposal{spec, in.roll, registrar}, nil
+	return &proposal{spec, in.roll, registrar, in.Warnings}, nil
 }
 
 // deriveRegistrar gives a draft the same key at every attempt, even from an old backup,
@@ -124,12 +125,14 @@ func (p *proposal) serials() []uint32 {
 
 // A Review is what to know before launching.
 type Review struct {
-	Voters     uint32   `json:"voters"`
-	Spare      uint32   `json:"spare"`
-	Groups     []string `json:"groups"`
-	MinBallots uint32   `json:"min_ballots"`
-	ClosesMs   int64    `json:"closes_ms"`
-	Price      uint64   `json:"price"`
+	Voters       uint32   `json:"voters"`
+	Spare        uint32   `json:"spare"`
+	Groups       []string `json:"groups"`
+	MinBallots   uint32   `json:"min_ballots"`
+	GroupMinimum uint32   `json:"group_minimum"`
+	Warnings     []string `json:"warnings"`
+	ClosesMs     int64    `json:"closes_ms"`
+	Price        uint64   `json:"price"`
 	// Refundable is the part of the price that comes back if the poll fails.
 	Refundable uint64 `json:"refundable"`
 	Odds       string `json:"odds"`
@@ -158,6 +161,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	spec := quote.Spec
 	return &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
+		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings,
 		ClosesMs: spec.ClosesMs, Price: quote.Total(), Refundable: quote.Fee, Odds: plan.Odds(spec),
 	}, nil
 }

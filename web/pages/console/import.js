@@ -40,6 +40,7 @@ export async function importTab(context) {
   const [sample, outcome] = [h("div"), h("div.stack", { id: "import" })];
   const draw = (found) => {
     const focus = document.activeElement?.id;
+    [joining.hidden, rounding.hidden] = [!reading.layout.group, !reading.layout.weight];
     fill(sample, sampleTable(found.top, reading));
     fill(outcome, findings(found, reading, apply), !found.faults && h("div.actions", h("a.button.primary", { href: `#/poll/${id}/launch` }, "Next: launch")));
     if (focus) document.getElementById(focus)?.focus();
@@ -49,10 +50,11 @@ export async function importTab(context) {
     await api("PUT", `${path}/reading`, reading);
     draw(await get(`${path}/roll`));
   }).catch(report));
-  draw(first);
-
   const columns = [[0, "None"], ...first.top[0].Cells.map((cell, i) => [i + 1, cell ? `${i + 1}: ${cell.slice(0, 30)}` : `Column ${i + 1}`])];
   const [layout, edit] = [editing(reading.layout, "column", apply), editing(reading, "reading", apply)];
+  const joining = edit.tick("join_groups", "“North” and “NORTH” are one group");
+  const rounding = edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Makes voters harder to tell apart.");
+  draw(first);
   return [
     card(["Columns of ", quoted(reading.file)], chooser(context, true),
       h("div.fields",
@@ -64,8 +66,7 @@ export async function importTab(context) {
       sample,
       h("div.fields",
         layout.tick("header", "The first row has headings"),
-        edit.tick("join_groups", "“North” and “NORTH” are one group"),
-        edit.choice("round_weights", "Round the weights", [[0, "No"], [2, "To two digits"], [1, "To one digit"]], "Only matters if votes are weighted.")),
+        joining, rounding),
     ),
     outcome,
   ];

@@ -26,6 +26,9 @@ export async function invitationsTab({ home, poll, path, latest }) {
       card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
     ),
     h("div.stack",
+      card("Backup", null,
+        h("p.small", "Only this computer can make this poll's links. Keep a backup somewhere safe: whoever has it can vote for anybody."),
+        h("div.actions", button("backup", "", "Save a backup", () => save("backup")))),
       card("Letters", null,
         h("p.small", "A page for each voter, with a QR code."),
         h("div.actions",
@@ -38,16 +41,20 @@ export async function invitationsTab({ home, poll, path, latest }) {
   );
 }
 
-function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
+function sendingState({ id, inviting, paused, voters, messages, closes_ms }, mail, path) {
   const { sent = 0, waiting = 0, failed = 0, dropped = 0, "no-address": unaddressed = 0 } = messages;
   const addressed = voters - unaddressed;
   const takes = (n) => `about ${duration(Math.max(1000, Math.round((60_000 * n) / mail.per_minute)))}`;
+  const unsent = inviting ? waiting : addressed;
+  const tooSlow = (60_000 * unsent) / mail.per_minute > closes_ms - Date.now()
+    && notice("warn", "At this rate the poll closes before everyone has a link.", "Raise “Messages a minute” under Mail server, if your provider allows it, or use the mail merge.");
   const invite = () => api("POST", `${path}/invite`);
   const resume = paused && button("resume", ".primary", "Go on sending", () => api("PUT", `${path}/paused`, false));
   if (!inviting) {
     const ask = () => confirm("Send the invitations?", `They come from ${mail.from}. You can pause, but not take back what has gone.`, "Send them", invite);
     return [
       h("p", `${count(addressed, "voter has", "voters have")} an address. At ${number(mail.per_minute)} a minute, sending takes ${takes(addressed)}. If the console is stopped, it goes on at its next start.`),
+      tooSlow,
       h("div.actions", resume, button("invite", mail.tested ? ".primary" : "", `Send ${count(addressed, "invitation")}`, mail.tested ? ask : invite)),
     ];
   }
@@ -57,6 +64,7 @@ function sendingState({ id, inviting, paused, voters, messages }, mail, path) {
       h("p", { id: "sent" }, h("span.figure", number(sent)), h("span.muted", ` of ${number(addressed)} sent`, waiting > 0 && `, ${number(waiting)} waiting`, waiting > 0 && !held && ` (${takes(waiting)})`,
         dropped > 0 && `, ${number(dropped)} not needed`)),
       bar(addressed - waiting, addressed, ".tall")),
+    tooSlow,
     waiting > 0 && !mail.tested && notice("warn", "Sending waits until a test message has gone through."),
     failed > 0 && notice("warn", `${count(failed, "message was", "messages were")} refused.`, h("a", { href: `#/poll/${id}/voters/failed` }, "The list of voters"), " says why, and lets you correct an address."),
     h("p.muted.small", "“Sent” means that your mail server took the message. If it bounces later, the notice goes to the sender's inbox."),

@@ -4,7 +4,7 @@ import { facts, h, notice, quoted } from "../common/dom.js";
 import { count, date, number } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { api, get, Problem } from "./api.js";
-import { button, live } from "./controls.js";
+import { button, live, reload } from "./controls.js";
 import { fundingCard } from "./settings.js";
 
 export async function launchTab({ home, poll, path }) {
@@ -13,9 +13,9 @@ export async function launchTab({ home, poll, path }) {
     review = await get(`${path}/review`);
   } catch (error) {
     if (!(error instanceof Problem)) throw error;
-    return notice("warn", "It is not ready to launch", error.message);
+    return [notice("warn", "It is not ready to launch", error.message), h("div.actions", button("review-again", "", "Check again", reload))];
   }
-  const { voters, spare, groups, min_ballots, closes_ms, price, refundable, odds } = review;
+  const { voters, spare, groups, min_ballots, group_minimum, warnings, closes_ms, price, refundable, odds } = review;
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
     h("div.stack",
@@ -26,15 +26,17 @@ export async function launchTab({ home, poll, path }) {
           ["Results by group", groups ? quoted(groups.join(", ")) : "No"],
           ["Closes", date(closes_ms)],
           ["A result needs", count(min_ballots, "vote")],
+          groups && ["A group's result needs", count(group_minimum, "vote")],
         ),
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch, and pay ${number(price)} from your account`, () => api("POST", `${path}/launch`, price))),
+        h("div.actions", button("launch", ".primary", `Launch, and pay ${count(price, "coin")}`, () => api("POST", `${path}/launch`, price))),
       ),
+      warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
       balance < price && fundingCard(home.network),
     ),
     h("div.stack",
       card("Price", null, live(async () => h("p", { id: "price" },
-        "This poll costs ", h("strong", number(price)), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
+        "This poll costs ", h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
       card("Secrecy", null, h("p", odds)),
     ),
   );

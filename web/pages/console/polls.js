@@ -23,15 +23,18 @@ export function stagePill({ stage }) {
 
 export const titleOf = ({ title }) => quoted(title || "Untitled poll");
 
+function howItGoes() {
+  const step = (title, text) => h("li", h("strong", title), h("span.muted.small", text));
+  return card("How it goes", null, h("ol.steps",
+    step("Write the poll", "See it as a voter would, before anybody does."),
+    step("Import your voters", "From a spreadsheet, which stays on this computer."),
+    step("Send each their link", "By email or letter. Remind those who have not voted."),
+    step("Share the result", "Votes stay encrypted. Only their totals are opened."),
+  ));
+}
+
 function pollList({ polls }) {
-  if (polls.length === 0) {
-    return card("How it goes", null, h("ol.steps",
-      h("li", h("strong", "Write the poll"), ", and see it as a voter would."),
-      h("li", h("strong", "Import your voters"), " from a spreadsheet, and launch."),
-      h("li", h("strong", "Send each their link"), ", by email or letter. Remind those who have not voted."),
-      h("li", h("strong", "Share the result"), ". Votes stay encrypted: only their totals are opened."),
-    ));
-  }
+  if (polls.length === 0) return null;
   const turnout = ({ voted, voters }) => voters > 0 && h("div.turnout", bar(voted, voters), h("span", number(voted), h("span.muted", ` of ${number(voters)}`)));
   return h("section.card", table("Your polls", [
     ["Poll", (poll) => h("a.row-link", { href: `#/poll/${poll.id}` }, titleOf(poll))],
@@ -43,10 +46,11 @@ function pollList({ polls }) {
 
 export function pollsPage({ network, polls, demo }) {
   const create = async () => go(`poll/${await api("POST", "polls")}`);
-  const unfunded = !demo && polls.every(({ stage }) => stage === "draft");
+  const isNewcomer = polls.every(({ stage }) => stage === "draft");
   return [
     h("div.top", heading("Your polls", "Drafts are saved as you type."), button("new-poll", ".primary", "New poll", create)),
     live(async () => pollList(await get("home"))),
-    unfunded && fundingCard(network),
+    isNewcomer && howItGoes(),
+    isNewcomer && !demo && fundingCard(network),
   ];
 }

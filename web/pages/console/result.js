@@ -2,7 +2,7 @@
 
 import { h, notice } from "../common/dom.js";
 import { answersCard, breakdown } from "../explorer/answers.js";
-import { date } from "../explorer/format.js";
+import { count, date } from "../explorer/format.js";
 import { card } from "../explorer/parts.js";
 import { get, openTab, save } from "./api.js";
 import { button, copy, live } from "./controls.js";
@@ -15,7 +15,9 @@ export function resultTab({ poll: { id }, path, latest }) {
     if (!poll.has_result) return notice(poll.archive.trouble ? "warn" : "busy", "Checking the result's proofs", poll.archive.trouble ?? "This takes a few seconds.");
     result ??= await get(`${path}/result`);
     return h("div.columns",
-      h("div.stack", answersCard(result), breakdown(result, view, () => page.refresh())),
+      h("div.stack",
+        poll.archive.audit === "faulty" && notice("bad", "Do not publish this result", `The audit found a fault. Keep the archive, and tell whoever runs the network. ${poll.archive.finding}`),
+        answersCard(result), breakdown(result, view, () => page.refresh())),
       h("div.stack",
         card("Publish", null,
           h("p.small", "This public page has the answer, the charts, the groups and a button to verify them. It names no voter."),
@@ -25,13 +27,24 @@ export function resultTab({ poll: { id }, path, latest }) {
             button("report", "", "Printable report", () => openTab(`${id}/result/html`)),
             button("csv", "", "CSV", () => save(`${id}/result/csv`)))),
         archiveCard(poll),
-        card("What was checked", null,
-          h("p.small", "The network's signed record has these figures, and proofs show them to be the true decryption of the total. ",
-            "That the total is the sum of valid votes was taken on trust. An audit of the archive checks that too.")),
+        auditCard(poll.archive, result),
       ),
     );
   });
   return page;
+}
+
+const auditPills = { ok: ["good", "Passed"], faulty: ["bad", "Failed"], unavailable: ["warn", "Incomplete"], waiting: ["busy", "To come"] };
+
+function auditCard({ audit = "waiting", finding }, { ballots }) {
+  const [tone, word] = auditPills[audit];
+  const words = {
+    ok: `This computer has checked ${count(ballots, "encrypted vote")}, one by one. Each is valid, and the figures are their true total.`,
+    faulty: "The archive does not bear these figures out.",
+    unavailable: `Not all the votes could be had and checked, so the figures are not confirmed. ${finding ?? ""}`,
+    waiting: "Proofs show that the total was opened correctly. Once the archive is saved, this computer checks every vote in it too.",
+  };
+  return card("Audit", h(`span.pill.${tone}`, { id: "audit-state" }, word), h("p.small", words[audit]));
 }
 
 function archiveCard({ id, archive: { path, missing, until_ms, trouble } }) {

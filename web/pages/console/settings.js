@@ -35,11 +35,11 @@ export function joinPage() {
 /** Shows the balance as it changes. */
 export function fundingCard({ account }) {
   return card("Fund your account", null,
-    h("p", "Polls are paid for from your account on the network. Send its number to whoever runs the network, or to anyone who has funds there. It is safe to share."),
+    h("p", "Polls are paid for in the network's own coins, from your account. Send its number to whoever runs the network, or to anyone who has funds there. It is safe to share."),
     h("pre", { id: "account" }, account),
     h("div.actions", button("copy-account", "", "Copy the number", () => copy(account, "The number"))),
     h("details", h("summary", "What they need to do"), h("div.stack", h("pre", `quorumglass transfer ${account} 10000`))),
-    live(async () => h("p", { id: "balance" }, h("span.figure", number(await get("balance"))), h("span.muted", " in your account"))),
+    live(async () => h("p", { id: "balance" }, h("span.figure", number(await get("balance"))), h("span.muted", " coins in your account"))),
   );
 }
 

@@ -45,7 +45,7 @@ export function votersTab({ poll, path, latest, detail }) {
   });
   return card("Voters",
     h("div.actions",
-      searchBox("Find a voter", view, list.refresh),
+      searchBox(poll.groups ? "Find a voter or a group" : "Find a voter", view, list.refresh),
       button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
       open && button("add-voter", ".primary", "Add a voter", () => addDialog(poll, path))),
     list,

@@ -8,7 +8,19 @@ const timeoutMs = 120_000;
 const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
 const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
 
-/** Checks the very result that the page shows. Returns {verdict}, which draws what was found, and the {proven} result. */
+function plainly({ signers }, details) {
+  return notice("good", "Your browser's check has passed",
+    h("ul",
+      h("li", "These figures are the ones in the network's signed public record."),
+      h("li", "The computers that guarded the votes were drawn fairly, by lot."),
+      h("li", "They have proved that the encrypted total held exactly these figures."),
+    ),
+    h("p", `It does not go through the votes one by one. ${signers.length} of those computers vouch that each is valid and was added in, and anyone can run a full audit to confirm that.`),
+    h("details.small", h("summary", "Technical details"), details),
+  );
+}
+
+/** Checks the very result that the page shows. Returns {verdict}, which draws what was found; and if all is well, a {plainVerdict} for the public and the {proven} result. */
 export async function check(id, shown) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
@@ -33,7 +45,8 @@ export async function check(id, shown) {
       `Members ${proven.signers.map(({ member }) => member).join(", ")} of its committee signed for the ballots. `,
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
-    return { verdict: () => notice("good", "The decryption is verified in this browser", text()), proven: { ...proven, trusted } };
+    const technical = () => notice("good", "The decryption is verified in this browser", text());
+    return { verdict: technical, plainVerdict: () => plainly(proven, text()), proven: { ...proven, trusted } };
   } catch (error) {
     return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) ? refuse(error.message) : unfinished(error.message);
   }

@@ -32,7 +32,7 @@ function shareView(job, view, draw) {
       h("h1", quoted(titleOf(job.id, title))),
       h("p.muted", organiser && [quoted(organiser), " · "], `${closesMs < Date.now() ? "Closed" : "Closes"} ${date(closesMs)}`)),
     outcome(job, view, draw),
-    h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's full record")),
+    h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's technical record")),
   ];
 }
 
@@ -44,7 +44,7 @@ function outcome(job, view, draw) {
   const result = view.proven ?? resultOf(job);
   const onclick = async () => {
     if (view.verdict === checking) return;
-    view.verdict = checking;
+    Object.assign(view, { verdict: checking, plainVerdict: undefined });
     draw();
     Object.assign(view, await check(Number(location.pathname.split("/").pop()), result));
     draw();
@@ -52,6 +52,8 @@ function outcome(job, view, draw) {
   return [
     answersCard(result),
     breakdown(result, view, draw),
-    card("Is this right?", h("button.primary", { id: "verify", onclick }, "Verify in this browser"), h("div", { id: "verdict", role: "status" }, view.verdict?.())),
+    card("Is this right?", h("button.primary", { id: "verify", onclick }, "Verify in this browser"),
+      !view.verdict && h("p.muted.small", "The count comes with proofs. Your own browser can check them in a few seconds."),
+      h("div", { id: "verdict", role: "status" }, (view.plainVerdict ?? view.verdict)?.())),
   ];
 }

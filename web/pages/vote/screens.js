@@ -13,7 +13,7 @@ const settleMs = 500;
 
 const eyebrow = (text) => h("p.eyebrow", text);
 const titleOf = (poll) => quoted(poll.title || say("poll.numbered", { poll: String(poll.id ?? "") }));
-const pollLink = (id, key) => h("a.button", { href: `/polls/${id}` }, say(key));
+const pollLink = (id, key) => h("a.button", { href: `/results/${id}` }, say(key));
 const dock = (status, button) => h("div.dock", h("p", status), button);
 const whyFailed = ({ failure }) => say(canSay(`failed.${failure}`) ? `failed.${failure}` : "failed.network");
 const notCast = (poll) => say(poll.isPreview ? "preview" : "notCast");
