@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"embed"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -37,7 +38,7 @@ const securityPolicy = "default-src 'none'; script-src 'self'; worker-src 'self'
 func Handler(briefGenesis, key []byte) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+StaticPath, Static())
-	given := map[string]any{"genesis": string(briefGenesis), "key": key}
+	given := map[string]any{"genesis": string(briefGenesis), "key": hex.EncodeToString(key)}
 	mux.Handle("GET /vote", lazily(func() *file { return page("vote", "'none'", given) }))
 	explorer := lazily(func() *file { return page("explorer", "'none'", nil) })
 	for _, pattern := range []string{"/{$}", "/polls/{id}", "/results/{id}", "/operators", "/operators/{identity}", "/network"} {

@@ -11,7 +11,7 @@ export type ConnectOptions = Retrying & {
   gateways?: string[];
   /** The round trip to a gateway, if you know it. On a slow link it keeps the first call from being sent twice. */
   roundTripMs?: number;
-  /** Where you reach a gateway, if not at the URL that its polls list: through a tunnel, say. Keys are in base 64. */
+  /** Where you reach a gateway, if not at the URL that its polls list: through a tunnel, say. Each is named by its key. */
   reachAt?: Record<string, string>;
 } & (
     | { /** The text of the network's genesis file. */ genesis: string }

@@ -7,7 +7,7 @@ import { read } from "./read.js";
 
 const trimmed = (url) => url.replace(/\/+$/, "");
 
-/** Takes a genesis or a request, and other URLs for some gateways by their keys in base 64. */
+/** Takes a genesis or a request, and other URLs for some gateways by their keys. */
 export function urlsOf({ gateways }, reachAt = {}) {
   return (gateways ?? []).map(({ key, url }) => trimmed(reachAt[key] ?? url));
 }
