@@ -7,7 +7,7 @@ import (
 	"html/template"
 	"io"
 	"mime"
-	"mime/quotedprintable"
+	"mime/multipart"
 	"net"
 	"net/http"
 	"net/mail"
@@ -26,10 +26,10 @@ const (
 	maxBytes = 64 << 10
 )
 
-// A Message is a plain one, decoded.
+// A Message is one of package post, decoded.
 type Message struct {
-	To, Subject, Body string
-	Time              time.Time
+	To, Subject, Body, HTML string
+	Time                    time.Time
 }
 
 var votingLink = regexp.MustCompile(`https?://\S+/vote#\S+`)
@@ -104,11 +104,22 @@ func (s *session) Data(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	body, err := io.ReadAll(quotedprintable.NewReader(parsed.Body))
+	_, parameters, err := mime.ParseMediaType(parsed.Header.Get("Content-Type"))
 	if err != nil {
 		return err
 	}
-	message := Message{To: s.to, Subject: subject, Body: string(body), Time: time.Now()}
+	message, parts := Message{To: s.to, Subject: subject, Time: time.Now()}, multipart.NewReader(parsed.Body, parameters["boundary"])
+	for _, form := range []*string{&message.Body, &message.HTML} {
+		part, err := parts.NextPart()
+		if err != nil {
+			return err
+		}
+		text, err := io.ReadAll(part)
+		if err != nil {
+			return err
+		}
+		*form = string(text)
+	}
 	if err := s.box.admit(message); err != nil {
 		return err
 	}

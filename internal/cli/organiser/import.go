@@ -176,6 +176,9 @@ func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 	for _, problem := range problems {
 		numbers = append(numbers, problem.Row)
 		faults = append(faults, Fault{What: sentence(problem.What), Repeat: problem.Repeat})
+		if problem.Row == 0 {
+			faults[len(faults)-1].What = "This file cannot be used: " + problem.What + ". " + sentence(problem.Fix)
+		}
 		if problem.Repeat {
 			faults[len(faults)-1].What = problem.What + "." // it begins with an address
 		}

@@ -67,7 +67,7 @@ func (d *Desk) setTested(server post.Server, tested bool) error {
 	})
 }
 
-// SendTest sends a poll's invitation, with links that cannot vote.
+// SendTest sends a poll's invitation, with the poll's public page in place of the links.
 func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	address, err := mail.ParseAddress(to)
 	if err != nil {
@@ -81,7 +81,7 @@ func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	if err != nil {
 		return err
 	}
-	m := i.fill(i.Wording.Invitation, Voter{Voter: roll.Voter{Name: address.Name, Email: address.Address}}, "(the voter's own link)", "(their second link)")
+	m := i.fill(i.Wording.Invitation, Voter{Voter: roll.Voter{Name: address.Name, Email: address.Address}}, i.summary().Page, i.summary().Page)
 	m.ID, m.Subject = rand.Text(), "[Test] "+m.Subject
 	connection, err := settings.Dial(ctx)
 	if err != nil {

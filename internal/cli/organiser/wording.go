@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"database/sql"
 	"fmt"
+	"html"
 	"net/mail"
 	"strings"
 
@@ -141,12 +142,36 @@ func (i *issuer) fill(text Text, v Voter, link, second string) post.Message {
 			paragraphs = append(paragraphs, paragraph)
 		}
 	}
-	fields := strings.NewReplacer(
+	values := []string{
 		"{name}", cmp.Or(v.Name, "voter"), "{title}", spec.GetTitle(), "{organiser}", cmp.Or(spec.GetOrganiser(), "The organiser"),
-		"{contact}", spec.GetContact(), "{closes}", i.closes().Format(dateFormat), "{link}", link, "{second_link}", second)
+		"{contact}", spec.GetContact(), "{closes}", i.closes().Format(dateFormat),
+	}
+	plain := strings.NewReplacer(append(values, "{link}", link, "{second_link}", second)...)
 	return post.Message{
 		To:      mail.Address{Name: v.Name, Address: v.Email},
-		Subject: fields.Replace(text.Subject),
-		Body:    fields.Replace(strings.Join(paragraphs, "\n\n")),
+		Subject: plain.Replace(text.Subject),
+		Body:    plain.Replace(strings.Join(paragraphs, "\n\n")),
+		HTML:    asHTML(paragraphs, values, spec.GetTitle(), link, second),
 	}
+}
+
+// Mail programs drop style sheets, so each element has its own. Nothing is fetched, so nobody learns who has read it.
+const (
+	pageHTML   = `<!doctype html><meta charset="utf-8"><div style="max-width:560px;font:16px/1.5 system-ui,Helvetica,Arial,sans-serif"><p>%s</p></div>`
+	buttonHTML = `<a href="%s" target="_blank" style="display:inline-block;padding:12px 22px;border-radius:10px;background:#0b756b;color:#fff;font-weight:bold;text-decoration:none">%s &rarr;</a>`
+	anchorHTML = `<a href="%s" target="_blank">%s</a>`
+)
+
+// asHTML shows the first link as a button and the second by its site. It adds no words, since the organiser's may be in any language.
+func asHTML(paragraphs, values []string, title, link, second string) string {
+	var escaped []string
+	for _, value := range values {
+		escaped = append(escaped, html.EscapeString(value))
+	}
+	site, _, _ := strings.Cut(second, client.VotePath)
+	fields := strings.NewReplacer(append(escaped,
+		"{link}", fmt.Sprintf(buttonHTML, html.EscapeString(link), html.EscapeString(title)),
+		"{second_link}", fmt.Sprintf(anchorHTML, html.EscapeString(second), html.EscapeString(site)),
+		"\n\n", "</p><p>", "\n", "<br>")...)
+	return fmt.Sprintf(pageHTML, fields.Replace(html.EscapeString(strings.Join(paragraphs, "\n\n"))))
 }

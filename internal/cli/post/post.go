@@ -1,15 +1,12 @@
-// Package post hands plain messages to a mail server, and says in plain words why it could not.
+// Package post hands messages to a mail server, and says in plain words why it could not.
 package post
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"mime"
-	"mime/quotedprintable"
 	"net"
 	"net/mail"
 	"strconv"
@@ -37,13 +34,6 @@ type Server struct {
 	Password string `json:"password,omitempty"`
 	// From is an address, with or without a name.
 	From string `json:"from"`
-}
-
-// A Message has one recipient. Sending it again with the same ID lets a mailbox see that it is a repeat.
-type Message struct {
-	ID            string
-	To            mail.Address
-	Subject, Body string
 }
 
 // A Blame says whose fault an [Error] is, and so what to do next.
@@ -188,26 +178,4 @@ func blame(err error, temporary, permanent Blame, text string) error {
 		temporary = Outage
 	}
 	return fail(temporary, "The mail server asks us to try later. It said: %d %.200s", reply.Code, reply.Message)
-}
-
-func (m Message) encode(from *mail.Address) []byte {
-	var text bytes.Buffer
-	for _, field := range [][2]string{
-		{"From", from.String()},
-		{"To", m.To.String()},
-		{"Subject", mime.QEncoding.Encode("utf-8", m.Subject)}, // which also encodes a line break
-		{"Date", time.Now().Format(time.RFC1123Z)},
-		{"Message-ID", "<" + m.ID + from.Address[strings.LastIndex(from.Address, "@"):] + ">"},
-		{"Auto-Submitted", "auto-generated"}, // so that no out-of-office reply quotes the link
-		{"MIME-Version", "1.0"},
-		{"Content-Type", "text/plain; charset=utf-8"},
-		{"Content-Transfer-Encoding", "quoted-printable"},
-	} {
-		fmt.Fprintf(&text, "%s: %s\r\n", field[0], field[1])
-	}
-	text.WriteString("\r\n")
-	body := quotedprintable.NewWriter(&text)
-	body.Write([]byte(m.Body)) // a buffer cannot fail
-	body.Close()
-	return text.Bytes()
 }

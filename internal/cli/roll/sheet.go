@@ -136,7 +136,7 @@ func decode(data []byte) (text, encoding string, err error) {
 		data, err = charmap.Windows1252.NewDecoder().Bytes(data)
 	}
 	if err != nil || !utf8.Valid(data) || bytes.IndexByte(data, 0) >= 0 {
-		return "", "", refuse(0, saveAsCSV, "this is not text in UTF-8, UTF-16 or Windows-1252")
+		return "", "", refuse(0, saveAsCSV, "this is not an Excel workbook, and not text that can be read")
 	}
 	return strings.TrimPrefix(string(data), "\ufeff"), encoding, nil
 }

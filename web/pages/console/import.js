@@ -140,7 +140,7 @@ function faultCard(id, title, advice, faults, reading, apply) {
     h("p.muted.small", advice, faults.length > shownRows && ` These are the first ${shownRows}.`),
     scrolls(title, table(title, [
       ["Row", ({ row }) => row.Number, ".id"],
-      ["What is wrong", ({ what }) => quoted(what)],
+      ["What is wrong", ({ what }) => quoted(what), ".fault"],
       mender("Address", email), mender("Name", name), mender("Weight", weight),
       [h("span.unseen", "Action"), (fault) => button(null, ".slight", ["Leave out", `row ${fault.row.Number}`], leaveOut([fault])), ".end"],
     ].filter(Boolean), faults.slice(0, shownRows))),

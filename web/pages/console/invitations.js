@@ -21,7 +21,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
       card("1. Send yourself a test", button("wording", ".slight", "Edit the messages", () => wordingDialog(poll.wording, path)),
         form("send-test", "Send a test message", sendTest,
           h("details", { open: !mail.host || (!mail.tested && !home.demo) }, h("summary", "Mail server"), h("div.stack", mailFields(mail))),
-          editing(test, "test").text("to", "Your own address", "The test has no real link in it.", { type: "email", required: true }))),
+          editing(test, "test").text("to", "Your own address", "The test's link cannot vote. It opens the poll's public page.", { type: "email", required: true }))),
       card("2. Send the invitations", null, live(sending)),
       card("3. Remind those who have not voted", null, live(async () => reminders(await latest(), await get("mail"), path))),
     ),

@@ -19,6 +19,7 @@ export function resultTab({ poll: { id }, path, latest }) {
         poll.archive.audit === "faulty" && notice("bad", "Do not publish this result", `The audit found a fault. Keep the archive, and tell whoever runs the network. ${poll.archive.finding}`),
         answersCard(result), breakdown(result, view, () => page.refresh())),
       h("div.stack",
+        auditCard(poll.archive, result),
         card("Publish", null,
           h("p.small", "This public page has the answer, the charts, the groups and a button to verify them. It names no voter."),
           h("p.small", h("a", { id: "public-page", href: poll.page, target: "_blank" }, h("code", poll.page))),
@@ -27,7 +28,6 @@ export function resultTab({ poll: { id }, path, latest }) {
             button("report", "", "Printable report", () => openTab(`${id}/result/html`)),
             button("csv", "", "CSV", () => save(`${id}/result/csv`)))),
         archiveCard(poll),
-        auditCard(poll.archive, result),
       ),
     );
   });

@@ -32,20 +32,20 @@ export function votersTab({ poll, path, latest, detail }) {
     return [
       h("div.filters", { role: "group", "aria-label": "Which voters" }, Object.entries(selections).map(([selection, name]) =>
         h("button", { id: `only-${selection}`, onclick: change({ selection, page: 0 }), "aria-pressed": String(selection === view.selection) }, name))),
-      table("Voters", [
+      h("div.folds", table("Voters", [
         ["Voter", ({ name, email }) => h("div.who", h("strong", quoted(name || email)), name && email && h("span", quoted(email))), ".voter-column"],
         poll.groups && ["Group", ({ group }) => quoted(group ?? ""), ".wide.group-column"],
         poll.weighted && ["Weight", ({ weight }) => number(weight), ".wide"],
         ["Vote", ({ voted }) => (voted ? h("span.pill.good", "Voted") : h("span.pill.plain", "Not voted"))],
         ["Latest message", delivery],
         open && [h("span.unseen", "Their link"), mend, ".end"],
-      ].filter(Boolean), voters, "Nobody."),
+      ].filter(Boolean), voters, "Nobody.")),
       pager(`${number(first + 1)}–${number(last)} of ${number(total)}`, page > 0 && change({ page: page - 1 }), last < total && change({ page: page + 1 })),
     ];
   });
   return card("Voters",
     h("div.actions",
-      searchBox(poll.groups ? "Find a voter or a group" : "Find a voter", view, list.refresh),
+      searchBox(poll.groups ? "Find a name or group" : "Find a voter", view, list.refresh),
       button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
       open && button("add-voter", ".primary", "Add a voter", () => addDialog(poll, path))),
     list,

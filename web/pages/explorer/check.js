@@ -8,14 +8,14 @@ const timeoutMs = 120_000;
 const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
 const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
 
-function plainly({ signers }, details) {
+function plainly(details) {
   return notice("good", "Your browser's check has passed",
     h("ul",
       h("li", "These figures are the ones in the network's signed public record."),
       h("li", "The computers that guarded the votes were drawn fairly, by lot."),
       h("li", "They have proved that the encrypted total held exactly these figures."),
     ),
-    h("p", `It does not go through the votes one by one. ${signers.length} of those computers vouch that each is valid and was added in, and anyone can run a full audit to confirm that.`),
+    h("p", "It does not go through the votes one by one. That each is valid and was added in is those computers' word, which anyone can test with a full audit."),
     h("details.small", h("summary", "Technical details"), details),
   );
 }
@@ -46,7 +46,7 @@ export async function check(id, shown) {
       `The command “quorumglass audit ${id}” checks all of those.`,
     ];
     const technical = () => notice("good", "The decryption is verified in this browser", text());
-    return { verdict: technical, plainVerdict: () => plainly(proven, text()), proven: { ...proven, trusted } };
+    return { verdict: technical, plainVerdict: () => plainly(text()), proven: { ...proven, trusted } };
   } catch (error) {
     return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) ? refuse(error.message) : unfinished(error.message);
   }

@@ -1,0 +1,18 @@
+package organiser
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestARollCannotAddMarkup(t *testing.T) {
+	const hostile = `<img src="//spy.example">{link}`
+	got := asHTML([]string{"Dear {name} <3", "{link}", "Or:\n{second_link}"}, []string{"{name}", hostile}, hostile, "https://a.example/vote#one", "https://b.example/vote#two")
+	for part, want := range map[string]int{
+		"<img": 0, "&lt;3</p>": 1, `href="https://a.example/vote#one"`: 1, `href="https://b.example/vote#two"`: 1, "Or:<br>": 1, ">https://b.example</a>": 1,
+	} {
+		if strings.Count(got, part) != want {
+			t.Errorf("want %s %d times in %s", part, want, got)
+		}
+	}
+}
