@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -78,7 +77,7 @@ members that signed for the missing ballots.`,
 // auditOptions wait for members only as long as a restart takes: a person can
 // run the command again.
 func (s *session) auditOptions(progress func(done, total int)) audit.Options {
-	return audit.Options{Progress: progress, Timeout: s.timeout, MemberWait: min(s.timeout, 5*time.Second)}
+	return audit.Options{Progress: progress, Timeout: s.timeout, MemberWait: min(s.timeout, quietFor)}
 }
 
 func runAudit(ctx context.Context, s *session, target string, options audit.Options) (*audit.Report, error) {

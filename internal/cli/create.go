@@ -90,7 +90,7 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	register.Voters = list.Roll
 	issued, err := cr.issuer.issue(ctx, s, c, spec, register, 0, list)
 	if err != nil {
-		return withHint(err, `poll %d was requested; get its credentials with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
+		return withHint(err, `poll %d was requested; get its passes with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
 	}
 	created := createdView{issuedView: issued, Closes: ledgerTime(spec.GetClosesMs())}
 	if !cr.noWait {

@@ -21,7 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// An issuer writes credentials to a CSV file.
+// An issuer writes passes to a CSV file.
 type issuer struct {
 	registrarPath, path string
 	registrar           ed25519.PrivateKey

@@ -196,7 +196,7 @@ func (d *demo) runPoll(ctx context.Context) error {
 	if !report.Established {
 		return d.printAudit(report, false)
 	}
-	d.say("An audit has checked every ballot and proof, and establishes the result:")
+	d.say("The poll passes. A full audit has checked every ballot and proof, and establishes this result:")
 	v := newResultView(result)
 	v.writeQuestions(d.out, v.Questions)
 	return nil

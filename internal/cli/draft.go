@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/console"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/web"
 )
@@ -128,6 +129,7 @@ func readDraft(path string) (*api.JobSpec, error) {
 	if err != nil {
 		return nil, err
 	}
+	spec = client.WithDefaults(new(client.Genesis), spec)
 	if err := plan.CheckSize("standard", spec); err != nil {
 		return nil, usageError{err}
 	}

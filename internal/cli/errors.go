@@ -100,6 +100,8 @@ func judge(err error) verdict {
 	reason := api.ReasonOf(err)
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
 		v.Error = plain(strings.Replace(err.Error(), refusal.GetMessage(), organiser.InOurWords(refusal.GetMessage()), 1))
+		// The other reasons' names mean something to a person.
+		v.Error = strings.Replace(v.Error, api.Reason_REASON_INVALID_JOB.Name(), "the poll cannot be run as asked", 1)
 	}
 	failed, pollFailed := errors.AsType[*client.FailedError](err)
 	switch {

@@ -99,7 +99,7 @@ func (p *pollFlags) load(path string) error {
 	return nil
 }
 
-// spec returns the request for a poll whose first credentials go to voters.
+// spec returns the request for a poll whose first passes go to voters.
 func (p *pollFlags) spec(questions []*api.Question, voters roll.Roll, registrar []byte) (*api.JobSpec, error) {
 	if p.GivenSpare.Given {
 		p.Spare = &p.GivenSpare.Number

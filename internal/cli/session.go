@@ -17,7 +17,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-const jsonFlag = "json"
+const (
+	jsonFlag = "json"
+	// quietFor is as long as a person at a terminal should wait without being told why.
+	quietFor = 5 * time.Second
+)
 
 // A session is one run of a command that a person types. All such commands take
 // the same settings, so that one environment or --config file suits them all.
@@ -78,7 +82,6 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 // limit applies the timeout. A mistyped gateway looks just like one that is
 // restarting, so the person is told early what the wait is for.
 func (s *session) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	const quietFor = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	notice := time.AfterFunc(quietFor, func() {
 		s.warn("still waiting for %s, for up to %v (--timeout)", strings.Join(s.gateways, ", "), s.timeout)

@@ -27,8 +27,12 @@ import (
 const (
 	// patience is for one talk with the network, which a person may be waiting for.
 	patience = 15 * time.Second
+	// longPatience is for what nobody waits for: some megabytes of proofs, or a mail server's return.
+	longPatience = 2 * time.Minute
 	// pace is how often open polls, and the work that is due, are looked at.
 	pace = 2 * time.Second
+	// deferral comes before another try at what could not be had just now: a mailbox, or a part of an archive.
+	deferral = 5 * time.Minute
 )
 
 // Config is for [Open].

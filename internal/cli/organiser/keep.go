@@ -16,13 +16,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-const (
-	// resultPatience allows for some megabytes of proofs.
-	resultPatience = 2 * time.Minute
-	// archiveRest is between attempts at an archive, which can be hundreds of megabytes.
-	archiveRest = 10 * time.Minute
-)
-
 // An Archive is the file with which anyone can audit a poll after the network has dropped its ballots.
 type Archive struct {
 	Path string `json:"path,omitempty"`
@@ -55,7 +48,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 		if isFinal(err) {
 			archive.TriedMs = now
 		}
-	case whole, now < archive.TriedMs+archiveRest.Milliseconds():
+	case whole, now < archive.TriedMs+deferral.Milliseconds():
 		return
 	default:
 		archive.TriedMs = now
@@ -68,7 +61,7 @@ func (d *Desk) keep(ctx context.Context, p *Poll) {
 }
 
 func (d *Desk) saveResult(ctx context.Context, c *client.Client, p *Poll) error {
-	ctx, cancel := context.WithTimeout(ctx, resultPatience)
+	ctx, cancel := context.WithTimeout(ctx, longPatience)
 	defer cancel()
 	result, err := c.Result(ctx, p.Number)
 	if err != nil {

@@ -54,7 +54,7 @@ func (p *Poll) request(g *client.Genesis, voters roll.Roll, registrar ed25519.Pu
 	}
 	spec = client.WithDefaults(g, spec)
 	if err := plan.CheckSize(g.Profile, spec); err != nil {
-		return nil, Problem(sentence(InOurWords(err.Error())))
+		return nil, err
 	}
 	spec.KeygenWindowMs, spec.DecryptWindowMs = 0, 0 // the quote fills them in, from the network's present settings
 	return spec, nil

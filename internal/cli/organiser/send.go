@@ -10,14 +10,9 @@ import (
 )
 
 const (
-	// idlePace is how often an empty queue is looked at.
-	idlePace = pace / 4
 	// perConnection is within what mail servers take on one connection.
 	perConnection = 50
-	// longestRest bounds the doubling wait for a mail server that is down.
-	longestRest = 2 * time.Minute
 	// A deferred message waits one deferral longer each time, and fails after maxTries.
-	deferral = 5 * time.Minute
 	maxTries = 8
 	// maxRefusals in a row are more likely a daily limit than bad addresses.
 	maxRefusals = 20
@@ -77,11 +72,11 @@ func (s *sender) step(ctx context.Context) time.Duration {
 		if ctx.Err() == nil {
 			s.set(p.ID, func(p *Poll) { p.MailTrouble = Explain(err) })
 		}
-		s.outage = min(max(2*s.outage, pace), longestRest)
+		s.outage = min(max(2*s.outage, pace), longPatience)
 		return s.outage
 	}
 	s.hangUp()
-	return idlePace
+	return pace
 }
 
 type waiting struct {

@@ -157,8 +157,8 @@ func (c *Connection) Send(ctx context.Context, m Message) error {
 
 // Close does not wait for the server, which has answered for every message already.
 func (c *Connection) Close() {
-	c.conn.SetDeadline(time.Now().Add(time.Second))
 	c.client.CommandTimeout = time.Second
+	c.conn.SetDeadline(time.Now().Add(c.client.CommandTimeout))
 	c.client.Quit()
 	c.conn.Close()
 }

@@ -43,10 +43,12 @@ func place(path string, data []byte, perm fs.FileMode, move func(from, to string
 
 // MkdirAll creates a private folder and any parents that it lacks.
 func MkdirAll(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(path)
+	parent := filepath.Dir(filepath.Clean(path))
+	// On Windows a root can be missing: a drive that is not there.
+	if !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	parent := filepath.Dir(filepath.Clean(path))
 	if err := MkdirAll(parent); err != nil {
 		return err
 	}
