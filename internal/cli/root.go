@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/inconshreveable/mousetrap"
 	"github.com/spf13/cobra"
 )
 
@@ -18,6 +19,11 @@ func Main() int {
 	defer stop()
 
 	root := newRoot()
+	// On Windows, a double click opens the console, where cobra would send the person to a terminal.
+	cobra.MousetrapHelpText = ""
+	if len(os.Args) == 1 && mousetrap.StartedByExplorer() {
+		root.SetArgs([]string{"console"})
+	}
 	var ran bool
 	noteRun(root, &ran)
 	explainArgs(root)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/chromedp/chromedp"
+
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -102,6 +104,9 @@ func (o *office) voteAndReplace() {
 	o.castWith(poll, o.mail.links("late@example.org")[0], []client.Answer{{0}, {1, 1}})
 	o.await("main tr", "right@example.orgSouth bankVoted")
 	o.inspect("console-voters")
+	o.do(chromedp.EmulateViewport(phone, 800))
+	o.inspect("console-voters")
+	o.do(chromedp.EmulateViewport(desktop, 800))
 
 	o.click("#tab-turnout")
 	o.await("#turnout li", "Everyone4 of 4,927")

@@ -98,7 +98,7 @@ func (p *Poll) need(stage Stage) error {
 	case now == stage:
 		return nil
 	case stage == Draft:
-		return Problem("This poll has been launched, so it cannot be changed. You can copy it.")
+		return Problem("This poll has been launched, so it cannot be changed. You can duplicate it.")
 	case now == Draft || now == Launching || now == Opening:
 		return Problem("This poll is not open yet.")
 	}

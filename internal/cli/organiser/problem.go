@@ -92,12 +92,12 @@ func isFinal(err error) bool {
 }
 
 var failures = map[api.Failure]string{
-	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS:  "The network has too few computers to guard this poll's key. Copy the poll, and choose fewer under More settings.",
+	api.Failure_FAILURE_NOT_ENOUGH_OPERATORS:  "The network has too few computers to guard this poll's key. Duplicate the poll, and choose fewer under More settings.",
 	api.Failure_FAILURE_TOO_FEW_BALLOTS:       "Too few people voted to keep each vote secret, so the votes were never opened.",
 	api.Failure_FAILURE_DECRYPTION_TIMEOUT:    "The network did not count the votes in time. Treat the totals as known to some, and do not repeat the poll with nearly the same voters.",
-	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: "Too many of the network's computers were out of reach for it to take votes. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_COMMITTEE_UNREACHABLE: "Too many of the network's computers were out of reach for it to take votes. Duplicate the poll, and launch the copy.",
 	api.Failure_FAILURE_CANCELLED:             "You cancelled it before anybody had voted.",
 	api.Failure_FAILURE_LEDGER_UNAVAILABLE:    "The network was down for too long.",
-	api.Failure_FAILURE_KEYGEN_TIMEOUT:        "The network could not open it in time. Copy the poll, and launch the copy.",
-	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    "The network could not open it in time. Copy the poll, and launch the copy.",
+	api.Failure_FAILURE_KEYGEN_TIMEOUT:        "The network could not open it in time. Duplicate the poll, and launch the copy.",
+	api.Failure_FAILURE_RANDOMNESS_TIMEOUT:    "The network could not open it in time. Duplicate the poll, and launch the copy.",
 }

@@ -46,7 +46,7 @@ type Turnout struct {
 
 var dangers = map[records.Danger]string{
 	records.AtRisk: "Several of the computers that guard this poll's key have lost their part. If more do, the votes cannot be counted.",
-	records.Doomed: "Too many of the computers that guard this poll's key have lost their part, so the votes cannot be counted. Copy the poll, and launch the copy.",
+	records.Doomed: "Too many of the computers that guard this poll's key have lost their part, so the votes cannot be counted. Duplicate the poll, and launch the copy.",
 }
 
 func (p *Poll) summary() Status {
