@@ -23,8 +23,10 @@ func (o *office) send() {
 	o.fill("mail-password", mailPassword)
 	o.click("#send-test")
 	o.await("#outcome", "The test message was sent")
-	if links := o.mail.links("clerk@example.org"); len(links) > 0 {
-		o.t.Errorf("the test message has links: %v", links)
+	for _, link := range o.mail.links("clerk@example.org") {
+		if !strings.HasSuffix(link, "/results/1") || strings.Contains(link, "#") {
+			o.t.Errorf("the test message links to more than the public page: %s", link)
+		}
 	}
 	letters := o.opened("#letters")
 	letters.await("h1", "Letters to print: 25")
