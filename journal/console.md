@@ -61,3 +61,20 @@ so `GetReceipt`'s refusal now hints at a revocation, and only then does the page
 
 A poll cannot close early, so one poll for all the steps would race its closing time on a slow machine. `TestConsole` mails a poll that is open for a week, and reads the result of a brief copy of it.
 It took 100 s at a load of 60, of which Mailpit's 9,800 messages took 45. Its messy roll found that a heading such as `Surname, first name` in a file of semicolons was refused; the second row now settles that.
+
+## A second look
+
+We went through every screen again, at 390 pixels as well, and with the network stopped.
+
+- **The list of voters was unreadable on a narrow screen**, 102 pixels too wide with names broken every three letters. The test had looked only at 1,280. Its rows now fold, and the test looks at both widths.
+- **An invitation was two links of 190 characters.** It now has an HTML form too, with a button. The button bears the poll's title, so that it adds no English to an organiser's own words.
+- **The result was never established for the organiser**, who was told of a command. The console now audits the archive that it saved, which also shows that the file is sound.
+- Nothing said that 5,000 invitations at 30 a minute outlast a poll of two hours. Now it warns.
+
+A letter's two QR codes were read back with zbar, and gave the voter's two links.
+
+## Windows
+
+The amd64 build ran under Debian's Wine 8: `--version`, `roll check`, `key`, `poll draft`, and in the console a whole poll, from joining to the audit of its archive, with letters, a backup and a restore. A second console was kept out of the file.
+Wine 8 needed two props, neither of which is in the product. It lacks `ProcessPrng`, which every Go program calls, so we gave it a library of three lines. And it names the calls for placeholders in memory without implementing them,
+so we hid one name in that copy of the program, and SQLite took its path for Windows before 2018. Its path for later ones has therefore not been run. Nor has sending mail there, opening the browser, or anything on macOS.

@@ -19,7 +19,7 @@ Not tried: Excel files, letters, weights, timed reminders, a real mail server, t
 
 ## What it tripped on
 
-Left open by the trial, worst first:
+Worst first. What became of each is [below](#what-became-of-them).
 
 1. **A replaced link still opens the whole form.** The console had said "The old link no longer works", so the replacement seemed to have failed.
    The voter reads "This link has been withdrawn" only after answering and casting.
@@ -45,3 +45,19 @@ Mended, in words only:
 | "2:", "3:" | columns with no heading | "Column 2" |
 | "Copy", "For everyone" | copy what, do what? | "Duplicate", "Print for everyone" |
 | "Round the weights" | offered with no weights | a hint says when it matters |
+
+## What became of them
+
+| | Now |
+|---|---|
+| 1 | A replaced link is refused as it opens. |
+| 2, 3 | The import passes over a title line, and joins a surname's column to the name. |
+| 4 | It gives three plain things that were checked and one that was not. The old words are folded away. The console runs the full audit itself, so the organiser needs no command. |
+| 5 | The message begins by saying that its link is new. |
+| 6 | Groups can be merged. One row's group is still mended only in the file. |
+| 7 | Prices are in coins, and the summary has the groups' minimum and the import's warnings. |
+| 8 | Sending asks first. "Cancel poll" stays, and says why it is refused. |
+| 9 | A new poll is empty. The sample is a draft of its own, and the sender is "Quorumglass demo". |
+| 10 | It prints 33 lines, and the console's address is the last. |
+
+No second newcomer has tried it since.

@@ -1,6 +1,7 @@
 package organiser
 
 import (
+	"archive/zip"
 	"bytes"
 	"context"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -201,6 +203,29 @@ func dueWhileShut(o *office) {
 	if string(result) != "[0 1]" || len(box.Messages()) != 1+29 {
 		o.Errorf("the result is %s, %v, after %d messages", result, err, len(box.Messages()))
 	}
+
+	archive := o.await(func(s Status) bool { return s.Archive.Audit == audit.OK }).Archive
+	dropBallots(o, archive.Path)
+	auditArchive(o.Context(), o.config.Client.Genesis(), &archive)
+	if archive.Audit != audit.Faulty || !strings.Contains(archive.Finding, "dropped") {
+		o.Errorf("an archive without its ballot gets %+v", archive)
+	}
+}
+
+// dropBallots rewrites an archive with only the proof of each batch.
+func dropBallots(o *office, path string) {
+	whole, err := zip.OpenReader(path)
+	o.must(err)
+	defer whole.Close()
+	var rest bytes.Buffer
+	kept := zip.NewWriter(&rest)
+	for _, file := range whole.File {
+		if !strings.HasPrefix(file.Name, "batches/") || strings.HasSuffix(file.Name, ".json") {
+			o.must(kept.Copy(file))
+		}
+	}
+	o.must(kept.Close())
+	o.must(os.WriteFile(path, rest.Bytes(), 0o600))
 }
 
 func keptAway(o *office) {
