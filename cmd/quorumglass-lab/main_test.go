@@ -85,6 +85,9 @@ func TestSmoke(t *testing.T) {
 			t.Errorf("the %s used %v s and %v MB", kind, r.CPU[kind], r.PeakPSS[kind])
 		}
 	}
+	if len(r.Ledger.Returns) == 0 || len(r.Ledger.Growth) == 0 || r.Ledger.Growth[len(r.Ledger.Growth)-1].Leaves == 0 {
+		t.Errorf("the report has %+v of the ledger", r.Ledger)
+	}
 	if page, _ := os.ReadFile(filepath.Join(out, "smoke.html")); !strings.Contains(string(page), "kill ledger-leader") {
 		t.Error("the page does not show the faults")
 	}

@@ -119,6 +119,7 @@ the replicas.`,
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().StringVar(&partText, "part", "0/1", "this machine's part `I/N` of the voters, with I from 0 to N-1")
+	cmd.Flags().IntVar(&s.Audits, "audits", 0, "audit only so many `polls` in all, drawn at random; give every part the same")
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {
 		var part, parts int
 		if _, err := fmt.Sscanf(partText, "%d/%d", &part, &parts); err != nil {

@@ -3,6 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -22,7 +24,8 @@ const (
 	answerWithin = 2 * time.Minute
 	askTimeout   = 5 * time.Second
 	askAgain     = 100 * time.Millisecond
-	auditWithin  = 10 * time.Minute
+	// An audit has auditWithin, and auditPerBallot for each ballot.
+	auditWithin, auditPerBallot = 10 * time.Minute, 5 * time.Millisecond
 )
 
 // examine questions the network once the polls are over and the faults healed.
@@ -30,15 +33,18 @@ func (p *player) examine(ctx context.Context) {
 	defer p.client.Close()
 	polls := slices.DeleteFunc(slices.Clone(p.plan.Polls), func(poll *plan.Poll) bool { return p.tracker.Job(poll.Index) == nil })
 	if !p.leads() {
-		p.auditShare(ctx, polls)
+		p.examineShare(ctx, polls)
 		return
 	}
 	p.Progress("asking every replica for %d final states", len(polls))
 	if !p.askReplicas(ctx, polls, 1) {
 		return
 	}
-	forEach(polls, callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
-	p.auditShare(ctx, polls)
+	// A long log takes as long to read as the audits do.
+	var reading sync.WaitGroup
+	reading.Go(func() { p.readCharges(ctx) }) // whatever it fails to read, balances tries again
+	p.examineShare(ctx, polls)
+	reading.Wait()
 	if balances, err := p.balances(ctx); err != nil {
 		p.log.Troublef("%v", err)
 	} else {
@@ -46,6 +52,45 @@ func (p *player) examine(ctx context.Context) {
 		p.log.Add(history.Event{Balances: balances})
 	}
 	p.askReplicas(ctx, polls, 2)
+}
+
+// examineShare lists and audits this player's share of the polls: a million ballots are 34 GB.
+func (p *player) examineShare(ctx context.Context, polls []*plan.Poll) {
+	var listing sync.WaitGroup
+	defer listing.Wait()
+	listing.Go(func() {
+		forEach(p.shareOf(polls, p.plan.Polls), callsAtOnce, func(poll *plan.Poll) { p.listBallots(ctx, poll) })
+	})
+	audited, spared := p.drawAudits()
+	if p.leads() && len(spared) > 0 {
+		p.log.Add(history.Event{Spared: &history.Spared{Polls: spared}})
+	}
+	p.Progress("auditing every ballot of %d polls", len(audited))
+	forEach(p.shareOf(polls, audited), auditsAtOnce, func(poll *plan.Poll) { p.audit(ctx, poll) })
+}
+
+// shareOf deals out all among the players, and returns those of ours that began.
+func (p *player) shareOf(began, all []*plan.Poll) (share []*plan.Poll) {
+	for i, poll := range all {
+		if i%p.parts == p.part && slices.Contains(began, poll) {
+			share = append(share, poll)
+		}
+	}
+	return share
+}
+
+// drawAudits gives every player the same draw, which differs from run to run.
+func (p *player) drawAudits() (audited []*plan.Poll, spared []int) {
+	polls := slices.Clone(p.plan.Polls)
+	if p.Audits == 0 || p.Audits >= len(polls) {
+		return polls, nil
+	}
+	seed := p.deriveKey(fmt.Sprint("audits ", p.log.Start.UnixMilli())).Seed()
+	rand.New(rand.NewChaCha8([32]byte(seed))).Shuffle(len(polls), func(i, j int) { polls[i], polls[j] = polls[j], polls[i] })
+	for _, poll := range polls[p.Audits:] {
+		spared = append(spared, poll.Index)
+	}
+	return polls[:p.Audits], spared
 }
 
 // askReplicas asks each replica itself for each poll, and reports whether any answered.
@@ -83,13 +128,24 @@ func (p *player) askReplica(ctx context.Context, poll *plan.Poll) *api.Job {
 	return nil
 }
 
-func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+// askForPage bounds the wait for one page of a list, however long the list is. The
+// replicas take turns, since each limits what it sends to strangers.
+func askForPage[In, Out any](ctx context.Context, turn int, call func(context.Context, In) (Out, error), request In) (Out, error) {
+	ctx, cancel := context.WithTimeout(hedge.Prefer(ctx, uint64(turn)), answerWithin)
 	defer cancel()
+	for {
+		page, err := call(ctx, request)
+		if !api.ReasonOf(err).Retryable() || sleep.For(ctx, askAgain) != nil {
+			return page, err
+		}
+	}
+}
+
+func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 	counted := history.Counted{Poll: poll.Index}
 	for {
 		request := &api.ListBatchesRequest{Job: p.tracker.Job(poll.Index).GetId(), From: uint32(counted.Batches), Limit: 256}
-		page, err := p.direct.ListBatches(ctx, request)
+		page, err := askForPage(ctx, poll.Index+counted.Batches, p.direct.ListBatches, request)
 		if err != nil {
 			p.log.Troublef("listing the ballots of poll %d: %v", poll.Index, err)
 			return
@@ -114,22 +170,12 @@ func (p *player) listBallots(ctx context.Context, poll *plan.Poll) {
 	}
 }
 
-// auditShare audits this player's share of the polls: a million ballots are 34 GB.
-func (p *player) auditShare(ctx context.Context, polls []*plan.Poll) {
-	p.Progress("auditing every ballot")
-	forEach(polls, auditsAtOnce, func(poll *plan.Poll) {
-		if poll.Index%p.parts == p.part {
-			p.audit(ctx, poll)
-		}
-	})
-}
-
 func (p *player) audit(ctx context.Context, poll *plan.Poll) {
 	job := p.tracker.Job(poll.Index)
 	if job.GetFinal() == nil || time.Since(time.UnixMilli(job.GetFinal().GetTimeMs())) > p.network.Genesis.Retention() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, auditWithin)
+	ctx, cancel := context.WithTimeout(ctx, auditWithin+time.Duration(poll.Voters)*auditPerBallot)
 	defer cancel()
 	record := history.Audit{Poll: poll.Index, From: p.log.Now()}
 	report, err := audit.Live(ctx, p.client, job.GetId(), audit.Options{Depth: audit.Full})

@@ -40,6 +40,9 @@ type Options struct {
 	// and so no sign that the machine was suspended.
 	ClockJumps bool
 
+	// Audits, if set, is how many polls are audited, drawn at random. Otherwise all are.
+	Audits int
+
 	// Script, if set, acts beside the workload.
 	Script *Script
 

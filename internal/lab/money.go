@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -17,9 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // priceFlags let a charge double at most four times, so that the treasury can pay for any workload.
@@ -58,11 +55,11 @@ func (p *player) fund(ctx context.Context) (err error) {
 // balances reads the account of every operator and requester, and what the log had
 // charged each by then. An account that is charged meanwhile is read again.
 func (p *player) balances(ctx context.Context) (*history.Balances, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
 	balances := &history.Balances{Accounts: map[string]uint64{}, Charged: map[string]uint64{}, TimesCharged: map[string]uint64{}}
 	unread := slices.Collect(maps.Keys(p.names))
 	_, err := p.readCharges(ctx)
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
 	for err == nil && len(unread) > 0 {
 		if err = p.readAccounts(ctx, unread, balances); err == nil {
 			unread, err = p.readCharges(ctx)
@@ -86,48 +83,4 @@ func (p *player) readAccounts(ctx context.Context, keys []string, into *history.
 		}
 	})
 	return failure
-}
-
-// A chargeReader has added up the charges in the log's first leaves.
-type chargeReader struct {
-	leaves       uint64
-	byKey, times map[string]uint64
-}
-
-// readCharges goes on to the end of the log, and returns the named accounts that it finds charged.
-func (p *player) readCharges(ctx context.Context) (charged []string, err error) {
-	const page = 1000
-	r := &p.charges
-	if r.byKey == nil {
-		r.byKey, r.times = map[string]uint64{}, map[string]uint64{}
-	}
-	for {
-		response, err := p.direct.GetLeaves(ctx, &api.GetLeavesRequest{From: r.leaves, Limit: page})
-		if api.ReasonOf(err).Retryable() && sleep.For(ctx, askAgain) == nil {
-			continue
-		}
-		if len(response.GetProof().GetLeaves()) == 0 {
-			return charged, err
-		}
-		for _, leaf := range response.Proof.Leaves {
-			event := new(api.Event)
-			if err := proto.Unmarshal(leaf.Data, event); err != nil {
-				return nil, err
-			}
-			if event.Charge != nil && !chargeable(event) {
-				return nil, fmt.Errorf("leaf %d has a charge, for something that must be free", r.leaves)
-			}
-			r.leaves++
-			if key := string(event.Charge.GetAccount()); p.names[key] != "" {
-				r.byKey[key] += event.Charge.Amount
-				r.times[key]++
-				charged = append(charged, key)
-			}
-		}
-	}
-}
-
-func chargeable(event *api.Event) bool {
-	w, _ := records.ActionOf(cmp.Or(event.Signed...))
-	return event.GetRequested() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
 }

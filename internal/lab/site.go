@@ -10,11 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab/faults"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 const sampleEvery = time.Second
@@ -95,6 +97,12 @@ func (s *site) run(ctx context.Context) {
 	striking, heal := context.WithCancel(context.WithoutCancel(ctx))
 	var injector sync.WaitGroup
 	injector.Go(func() { s.injector.Run(striking) })
+	var following sync.WaitGroup
+	for _, node := range s.local {
+		if node.Kind == devnet.Ledger {
+			following.Go(func() { s.follow(ctx, node) })
+		}
+	}
 
 	for next := max(0, s.log.Now()); s.log.Sleep(ctx, next); next += sampleEvery.Seconds() {
 		s.noticeSuspension()
@@ -106,9 +114,25 @@ func (s *site) run(ctx context.Context) {
 	total := s.meter.Total()
 	total.Relayed = s.relayed() - s.relayedBefore
 	s.log.Add(history.Event{Usage: &total})
+	following.Wait()
 	heal()
 	injector.Wait()
 	s.injector.Finish()
+}
+
+// follow records how far a replica has got, whenever it will say.
+func (s *site) follow(ctx context.Context, replica *devnet.Node) {
+	for s.log.Sleep(ctx, s.log.Now()+sampleEvery.Seconds()) {
+		asking, cancel := context.WithTimeout(hedge.Pin(ctx, replica.Index), sampleEvery)
+		status, err := s.direct.GetStatus(asking, &api.GetStatusRequest{})
+		cancel()
+		if err == nil {
+			s.log.Add(history.Event{Replica: &history.Replica{
+				Name: replica.Name, At: s.log.Now(), Open: status.Open,
+				Revision: status.Revision, Leaves: status.Head.GetSize(), Kept: usage.FolderSize(replica.DataDir),
+			}})
+		}
+	}
 }
 
 // noticeSuspension spoils the run if the wall clock has jumped, as it does when a

@@ -11,7 +11,7 @@ import (
 func (j *judge) audit(p *Poll) {
 	switch audit := p.Audit; {
 	case audit == nil:
-		if j.lastSighting-*p.Record.Ended < j.history.Run.Retention {
+		if !p.Spared && j.lastSighting-*p.Record.Ended < j.history.Run.Retention {
 			j.violateIn(p, KeptBallots, "was not audited")
 		}
 	case audit.Verdict == history.AuditOK:

@@ -86,6 +86,8 @@ type Poll struct {
 	Lost, LostOwed int
 	// Excused is set if the poll failed, or never began, and was right to.
 	Excused bool
+	// Spared is set if the run audited only a sample of its polls, and not this one.
+	Spared bool
 	// WaitedForThreshold is set if too few members were live after the close.
 	WaitedForThreshold bool
 
@@ -185,6 +187,11 @@ func (j *judge) gather() {
 	}
 	for _, audit := range h.Audits {
 		poll(audit.Poll).Audit = &audit
+	}
+	for _, spared := range h.Spared {
+		for _, index := range spared.Polls {
+			poll(index).Spared = true
+		}
 	}
 }
 

@@ -162,6 +162,12 @@ var wrongHistories = []planted{
 	{name: "a voter left in doubt", rule: Receipts, words: "neither a receipt nor", world: func(w *world) { firstOf(w.casts, plan.Late).Refusal = "" }},
 
 	{name: "an audit that finds fraud", rule: KeptBallots, words: "fraud", world: func(w *world) { w.audit = history.AuditFraud }},
+	{name: "a poll that was not audited", rule: KeptBallots, words: "was not audited", history: func(h *history.History) {
+		h.Audits, h.Spared = nil, []history.Spared{{}}
+	}},
+	{name: "fraud in a poll that need not have been audited", rule: KeptBallots, words: "fraud", history: func(h *history.History) {
+		h.Audits[0].Verdict, h.Spared = history.AuditFraud, []history.Spared{{Polls: []int{0}}}
+	}},
 	{name: "ballots lost with three disks", rule: KeptBallots, words: "no more than 3", world: func(w *world) {
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)
 		w.audit = history.AuditUnavailable
@@ -246,6 +252,9 @@ var rightHistories = []planted{
 		w.strike(workload.Kill, operators(10, 10), 10, 500)
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)
 		w.audit = history.AuditUnavailable
+	}},
+	{name: "a poll outside the audits' sample", history: func(h *history.History) {
+		h.Audits, h.Spared = nil, []history.Spared{{Polls: []int{0}}}
 	}},
 	{name: "ballots lost with four disks", world: func(w *world) {
 		w.strike(workload.Wipe, operators(1, 3), 20, 21)

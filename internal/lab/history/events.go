@@ -26,6 +26,8 @@ type Event struct {
 	Counted  *Counted  `json:"counted,omitempty"`
 	Balances *Balances `json:"balances,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
+	Spared   *Spared   `json:"spared,omitempty"`
+	Replica  *Replica  `json:"replica,omitempty"`
 	Sample   *Sample   `json:"sample,omitempty"`
 	Usage    *Usage    `json:"usage,omitempty"`
 	Trouble  *Trouble  `json:"trouble,omitempty"`
@@ -214,6 +216,21 @@ type Audit struct {
 	To      float64 `json:"to"`
 	Verdict Verdict `json:"verdict"`
 	Detail  string  `json:"detail,omitempty"`
+}
+
+// Spared lists the polls that a run was told not to audit. The rest were drawn at random.
+type Spared struct {
+	Polls []int `json:"polls"`
+}
+
+// Replica is how far one replica had got, by its own word, and what its data folder held.
+type Replica struct {
+	Name     string  `json:"name"`
+	At       float64 `json:"at"`
+	Open     bool    `json:"open"`
+	Revision uint64  `json:"revision"`
+	Leaves   uint64  `json:"leaves"`
+	Kept     uint64  `json:"kept"`
 }
 
 // Sample is the state of one machine's processes, by kind, at one moment.

@@ -76,6 +76,8 @@ type History struct {
 	Counted   []Counted
 	Balances  []Balances
 	Audits    []Audit
+	Spared    []Spared
+	Replicas  []Replica
 	Samples   []Sample
 	Usages    []Usage
 	Troubles  []Trouble
@@ -155,6 +157,8 @@ func (h *History) add(e Event) error {
 	collect(&h.Counted, e.Counted)
 	collect(&h.Balances, e.Balances)
 	collect(&h.Audits, e.Audit)
+	collect(&h.Spared, e.Spared)
+	collect(&h.Replicas, e.Replica)
 	collect(&h.Samples, e.Sample)
 	collect(&h.Usages, e.Usage)
 	collect(&h.Troubles, e.Trouble)

@@ -41,6 +41,7 @@ type Report struct {
 	SendLag  Wait       `json:"send_lag"`
 	Audits   Audits     `json:"audits"`
 	Gateways []*Gateway `json:"gateways"`
+	Ledger   Ledger     `json:"ledger"`
 
 	history   *history.History
 	judgement *check.Judgement
@@ -83,8 +84,10 @@ type Faults struct {
 // Audits counts the full audits by verdict. Several run at once.
 type Audits struct {
 	Verdicts map[history.Verdict]int `json:"verdicts"`
-	Seconds  float64                 `json:"seconds"`
-	Longest  float64                 `json:"longest"`
+	// Spared counts the polls that were left out, when only a random sample was audited.
+	Spared  int     `json:"spared,omitempty"`
+	Seconds float64 `json:"seconds"`
+	Longest float64 `json:"longest"`
 }
 
 // Wait summarizes some waits, in seconds.
@@ -119,6 +122,7 @@ func New(h *history.History) *Report {
 	r.countGateways()
 	r.countFaults()
 	r.countAudits()
+	r.Ledger = ledgerOf(h)
 	r.Resources = resourcesOf(h, r.Ballots.Acknowledged, r.Polls.Planned)
 	return r
 }
@@ -207,6 +211,11 @@ func (r *Report) countFaults() {
 
 func (r *Report) countAudits() {
 	r.Audits.Verdicts = map[history.Verdict]int{}
+	for _, p := range r.judgement.Polls {
+		if p.Spared && p.Audit == nil {
+			r.Audits.Spared++
+		}
+	}
 	from := math.Inf(1)
 	for _, audit := range r.history.Audits {
 		from = min(from, audit.From)

@@ -15,6 +15,7 @@ type Resources struct {
 	CPU     map[string]float64 `json:"cpu_s"`
 	PeakPSS map[string]float64 `json:"peak_pss_mb"`
 	Bytes   Bytes              `json:"bytes"`
+	Kinds   map[string]Kind    `json:"kinds"`
 	// These divide all that the nodes used by the acknowledged ballots, or by the polls.
 	PerBallot Cost `json:"per_ballot"`
 	PerJob    Cost `json:"per_job"`
@@ -42,6 +43,15 @@ type Bytes struct {
 	Ballot int `json:"ballot"`
 }
 
+// Kind is the bytes of all the processes of one kind. Read and Written count files
+// and sockets alike, Disk is what reached the disk, and MostKept the largest data folder.
+type Kind struct {
+	Read     uint64 `json:"read"`
+	Written  uint64 `json:"written"`
+	Disk     uint64 `json:"disk"`
+	MostKept uint64 `json:"most_kept"`
+}
+
 // Cost is the nodes' use of everything, for one unit of work.
 type Cost struct {
 	CPUMs   float64 `json:"cpu_ms"`
@@ -51,7 +61,7 @@ type Cost struct {
 }
 
 func resourcesOf(h *history.History, ballots, polls int) Resources {
-	r := Resources{CPU: map[string]float64{}, PeakPSS: map[string]float64{}, Bytes: Bytes{Kept: map[string]uint64{}}}
+	r := Resources{CPU: map[string]float64{}, PeakPSS: map[string]float64{}, Bytes: Bytes{Kept: map[string]uint64{}}, Kinds: map[string]Kind{}}
 	machines := map[string]history.Usage{}
 	var relayed, written uint64
 	for _, usage := range h.Usages {
@@ -96,6 +106,8 @@ func medianSize(casts []history.Cast) int {
 func (r *Resources) add(process history.Process) {
 	r.CPU[process.Kind] += process.CPU
 	r.PeakPSS[process.Kind] = max(r.PeakPSS[process.Kind], round(float64(process.PeakPSS)/1e6))
+	k := r.Kinds[process.Kind]
+	r.Kinds[process.Kind] = Kind{k.Read + process.Read, k.Written + process.Written, k.Disk + process.Disk, max(k.MostKept, process.Kept)}
 	if process.Kind != history.Client {
 		r.Bytes.Disk += process.Disk
 		r.Bytes.Kept[process.Kind] += process.Kept

@@ -34,7 +34,12 @@ func (r *Report) writeCounts(w io.Writer) {
 	for _, missed := range r.Faults.Missed[:min(len(r.Faults.Missed), worstShown)] {
 		fmt.Fprintf(w, "\tmissed %s\n", missed)
 	}
-	fmt.Fprintf(w, "audits\t%s, in %.1f s; the longest took %.1f s\n\n", tallied(r.Audits.Verdicts), r.Audits.Seconds, r.Audits.Longest)
+	fmt.Fprintf(w, "audits\t%s, in %.1f s; the longest took %.1f s\n", tallied(r.Audits.Verdicts), r.Audits.Seconds, r.Audits.Longest)
+	if r.Audits.Spared > 0 {
+		fmt.Fprintf(w, "\tthose were drawn at random, and %d polls were not audited\n", r.Audits.Spared)
+	}
+	r.Ledger.write(w)
+	fmt.Fprintln(w)
 }
 
 func (r *Report) writeWaits(w io.Writer) {
@@ -64,9 +69,11 @@ func (r *Report) writeWaits(w io.Writer) {
 }
 
 func (r *Report) writeResources(w io.Writer) {
-	fmt.Fprintf(w, "\nin %.0f s\tCPU s\tlargest PSS\tdata kept\n", r.Seconds)
+	fmt.Fprintf(w, "\nin %.0f s\tCPU s\tlargest PSS\tdata kept\tby the fullest\tdisk written\tall read\tall written\n", r.Seconds)
 	for _, kind := range allKinds {
-		fmt.Fprintf(w, "%s\t%.1f\t%.0f MB\t%s\n", kind, r.CPU[kind], r.PeakPSS[kind], size(r.Bytes.Kept[kind]))
+		k := r.Kinds[kind]
+		fmt.Fprintf(w, "%s\t%.1f\t%.0f MB\t%s\t%s\t%s\t%s\t%s\n",
+			kind, r.CPU[kind], r.PeakPSS[kind], size(r.Bytes.Kept[kind]), size(k.MostKept), size(k.Disk), size(k.Read), size(k.Written))
 	}
 	fmt.Fprintln(w, "\nall nodes\tCPU ms\tnetwork\tdisk written\tdata kept")
 	row := func(name string, cost Cost) {

@@ -1,0 +1,100 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// leavesPerPage is the most that a replica gives.
+const leavesPerPage = 1000
+
+// A chargeReader has added up the charges in the log's first leaves.
+type chargeReader struct {
+	leaves       uint64
+	byKey, times map[string]uint64
+}
+
+// A stretch is what was found in some consecutive leaves.
+type stretch struct {
+	leaves  uint64
+	charges []*api.Charge
+}
+
+// readCharges goes on to the end of the log, and returns the named accounts that it finds
+// charged. A log may have millions of leaves, so it reads ever more pages at once.
+func (p *player) readCharges(ctx context.Context) (charged []string, err error) {
+	r := &p.charges
+	if r.byKey == nil {
+		r.byKey, r.times = map[string]uint64{}, map[string]uint64{}
+	}
+	for pages := 1; ; pages = min(2*pages, 4*callsAtOnce) {
+		stretches, err := p.readStretches(ctx, r.leaves, pages)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range stretches {
+			r.leaves += s.leaves
+			for _, charge := range s.charges {
+				if key := string(charge.Account); p.names[key] != "" {
+					r.byKey[key] += charge.Amount
+					r.times[key]++
+					charged = append(charged, key)
+				}
+			}
+			if s.leaves < leavesPerPage {
+				return charged, nil
+			}
+		}
+	}
+}
+
+func (p *player) readStretches(ctx context.Context, from uint64, pages int) ([]stretch, error) {
+	stretches := make([]stretch, pages)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(callsAtOnce)
+	for i := range stretches {
+		group.Go(func() (err error) {
+			stretches[i], err = p.readStretch(ctx, from+uint64(i)*leavesPerPage, i)
+			return err
+		})
+	}
+	return stretches, group.Wait()
+}
+
+// readStretch reads leavesPerPage leaves, or to the end of the log. A page of large ones is cut short.
+func (p *player) readStretch(ctx context.Context, from uint64, turn int) (s stretch, err error) {
+	for s.leaves < leavesPerPage {
+		request := &api.GetLeavesRequest{From: from + s.leaves, Limit: uint32(leavesPerPage - s.leaves)}
+		response, err := askForPage(ctx, turn, p.direct.GetLeaves, request)
+		if len(response.GetProof().GetLeaves()) == 0 {
+			return s, err
+		}
+		for _, leaf := range response.Proof.Leaves {
+			event := new(api.Event)
+			if err := proto.Unmarshal(leaf.Data, event); err != nil {
+				return s, err
+			}
+			s.leaves++
+			if event.Charge == nil {
+				continue
+			}
+			if !chargeable(event) {
+				return s, fmt.Errorf("leaf %d has a charge, for something that must be free", leaf.Index)
+			}
+			s.charges = append(s.charges, event.Charge)
+		}
+	}
+	return s, nil
+}
+
+func chargeable(event *api.Event) bool {
+	w, _ := records.ActionOf(cmp.Or(event.Signed...))
+	return event.GetRequested() != nil || w.GetTransfer() != nil || w.GetRegister() != nil || w.GetRotate() != nil || w.GetEntrust() != nil
+}
