@@ -33,7 +33,7 @@ func http2Config() *http.HTTP2Config {
 		MaxConcurrentStreams:          2000,
 		MaxEncoderHeaderTableSize:     1 << 10,
 		MaxReadFrameSize:              maxFrame,
-		MaxReceiveBufferPerStream:     4<<20 - 1,
+		MaxReceiveBufferPerStream:     12 << 20,
 		MaxReceiveBufferPerConnection: 16 << 20,
 		SendPingTimeout:               20 * time.Second,
 		PingTimeout:                   10 * time.Second,

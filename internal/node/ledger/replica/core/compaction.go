@@ -37,6 +37,9 @@ func (n *Node) compact(appliedBytes uint64) {
 		limit, aged = limit*holdFactor, false
 	}
 	index := min(c.boundary, n.droppable())
+	if n.followedFrom(index) {
+		limit = n.cfg.LogBytes / 2 * holdFactor
+	}
 	if (c.young < limit && !aged) || index < n.log.base.Index {
 		return
 	}
@@ -49,4 +52,16 @@ func (n *Node) compact(appliedBytes uint64) {
 	n.log.base = base
 	n.write(Write{Base: &base})
 	c.boundary, c.young, c.began = n.applied.Index, 0, n.now.Mono
+}
+
+// followedFrom reports whether a peer is catching up through the log before index. A busy
+// log lasts seconds, so one that has just installed a snapshot would else need another, for ever.
+func (n *Node) followedFrom(index uint64) bool {
+	for peer := range n.peers {
+		m := &n.members[peer]
+		if n.awake < m.openUntil && n.log.base.Index <= m.applied && m.applied < index {
+			return true
+		}
+	}
+	return false
 }

@@ -292,6 +292,25 @@ func TestTheLogIsCompacted(t *testing.T) {
 	}
 }
 
+func TestTheLogIsKeptForAPeerThatIsCatchingUp(t *testing.T) {
+	// The log holds some 25 s of ticks, and up to holdFactor times as much for a peer.
+	for behind, wantsSnapshot := range map[time.Duration]bool{time.Minute: false, 8 * time.Minute: true} {
+		w := newWorld(0, 3)
+		w.logBytes = 100 * entryOverhead
+		err := w.play(func(w *world) {
+			w.bootAll()
+			w.run(time.Second)
+			slow := w.follower().id
+			w.intercept = func(m Message) bool { return m.To == slow && m.Raft.GetType() == raftpb.MsgApp }
+			w.run(behind)
+			w.heal()
+		})
+		if err != nil || (w.judge.snapshots > 0) != wantsSnapshot {
+			t.Errorf("%v behind, it took %d snapshots (%v)", behind, w.judge.snapshots, err)
+		}
+	}
+}
+
 // A quiet network takes hours to fill the log, and its disks grew all that time.
 func TestTheLogIsCompactedByAge(t *testing.T) {
 	w := newWorld(0, 3)
@@ -321,7 +340,7 @@ func TestSnapshotNoticeForEntriesAlreadyHeld(t *testing.T) {
 		leader.step(func(n *Node) {
 			n.log.compaction.boundary = follower.disk.Last.Index
 			n.Saved(follower.disk.Last.Index, 0)
-			n.compact(n.cfg.LogBytes)
+			n.compact(holdFactor * n.cfg.LogBytes)
 		})
 		w.cut = [MaxMembers][MaxMembers]bool{}
 		follower.step(func(n *Node) {
