@@ -28,7 +28,7 @@ type queue struct {
 
 // queueUp opens links that name the gateway that the poll's ballots go to first, and returns that too.
 func (o *outage) queueUp(t *testing.T, poll *client.Poll, voters uint32) (q queue, first *devnet.Node) {
-	index := voter.Order(poll.Job.Id, 0, len(o.Gateways))[0]
+	index := voter.Order(poll.Job.Id, 0, voter.Stripe(poll.Job.Requested), len(o.Gateways))[0]
 	for serial := range voters {
 		pass := o.pass(poll, serial)
 		page := o.browser.incognito(t, "").open(t, phone, o.GatewayURLs()[index]+"/vote#"+pass.Text())

@@ -93,6 +93,8 @@ export interface Poll {
   readonly threshold: number;
   /** The URLs that take its ballots. */
   readonly gateways: string[];
+  /** How many consecutive voter numbers try the same gateway first. */
+  readonly stripe: number;
   readonly stage: "Drawing" | "KeyGen" | "Voting" | "Decrypting" | "Complete" | "Failed";
   /** Why the poll failed, such as "TooFewBallots". */
   readonly failure?: string;

@@ -8,6 +8,7 @@ import { isLegal, leastAnswer, noAnswer } from "./crypto/question.js";
 import { Engine } from "./engine.js";
 import { cast } from "./net/cast.js";
 import { pause } from "./net/gateways.js";
+import { stripeOf } from "./net/policy.js";
 import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
 import { describe } from "./records.js";
@@ -33,8 +34,8 @@ class Network {
   #link;
   #reachAt;
   #engine = new Engine();
-  /** The gateways of each poll that has been fetched, which never change. */
-  #gatewaysOf = new Map();
+  /** The gateways and the stripe of each poll that has been fetched, which never change. */
+  #routeOf = new Map();
 
   constructor({ evidence, gateways, link, reachAt }) {
     Object.assign(this, { id: evidence.id, name: evidence.genesis.name, profile: evidence.genesis.profile });
@@ -42,7 +43,7 @@ class Network {
   }
 
   #read(id, ask, { turn = 0, ...options } = {}) {
-    const all = [...this.#gateways, ...(this.#gatewaysOf.get(id) ?? [])];
+    const all = [...this.#gateways, ...(this.#routeOf.get(id)?.gateways ?? [])];
     return read(all.map((_, i) => all[(i + turn) % all.length]), this.#link, ask, options);
   }
 
@@ -56,9 +57,9 @@ class Network {
       const response = await call("GetJob", { id, withProof: true, withKey: true, atLeast: "STAGE_VOTING" });
       const record = checked(() => this.#evidence.record(id, response));
       const setting = record.stage === "Voting" && checked(() => this.#evidence.setting(record, response.key));
-      const gateways = urlsOf(record.requested, this.#reachAt);
-      this.#gatewaysOf.set(id, gateways);
-      return new Poll({ ...record, gateways }, setting, this.id, this.#engine);
+      const route = { gateways: urlsOf(record.requested, this.#reachAt), stripe: stripeOf(record.requested) };
+      this.#routeOf.set(id, route);
+      return new Poll({ ...record, ...route }, setting, this.id, this.#engine);
     }, options);
   }
 
@@ -74,8 +75,8 @@ class Network {
   async cast(sealed, options) {
     const ballot = fromBase64(sealed);
     const voter = termsOf(ballot);
-    const gateways = this.#gatewaysOf.get(voter.poll) ?? (await this.poll(voter.poll, options)).gateways;
-    const receipt = await cast(ballot, gateways, this.#link, (given) => this.#receiptOf(voter, given), options);
+    const route = this.#routeOf.get(voter.poll) ?? (await this.poll(voter.poll, options));
+    const receipt = await cast(ballot, route, this.#link, (given) => this.#receiptOf(voter, given), options);
     if (receipt.fingerprint !== toHex(digestOf(ballot))) {
       throw Object.assign(new Refusal("AlreadyVoted", `another ballot of voter ${voter.serial} was counted`), { receipt });
     }
@@ -125,8 +126,8 @@ class Poll {
   #networkId;
   #engine;
 
-  constructor({ id, stage, requested, final, gateways }, setting, networkId, engine) {
-    Object.assign(this, { id, stage, failure: final?.failure, gateways }, describe(requested.spec));
+  constructor({ id, stage, requested, final, gateways, stripe }, setting, networkId, engine) {
+    Object.assign(this, { id, stage, failure: final?.failure, gateways, stripe }, describe(requested.spec));
     [this.#setting, this.#registrar, this.#networkId, this.#engine] = [setting, fromHex(requested.spec.registrar), fromHex(networkId), engine];
   }
 

@@ -35,12 +35,13 @@ const hasVoted = (lookUp) => (response, { url }) => (url.includes("GetReceipt") 
 /** Casts for voter 0 of poll 0, who tries the scripts in their order. */
 async function castTo(scripts, options) {
   const urls = await Promise.all(scripts.map(serve));
-  const order = orderOf(0, 0, urls.length);
+  const stripe = 4096;
+  const order = orderOf(0, 0, stripe, urls.length);
   const check = (receipt) => {
     if (receipt?.serial !== good.serial) throw new Refusal("FalseAnswer", "it is not in the log");
     return receipt;
   };
-  return cast(new Uint8Array(200), urls.map((_, gateway) => urls[order.indexOf(gateway)]), new Link(), check, options);
+  return cast(new Uint8Array(200), { gateways: urls.map((_, gateway) => urls[order.indexOf(gateway)]), stripe }, new Link(), check, options);
 }
 
 async function readFrom(scripts) {

@@ -4,7 +4,7 @@ import { test } from "node:test";
 import { toHex } from "../module/bytes.js";
 import { digestOf } from "../module/crypto/ballot.js";
 import { isLegal } from "../module/crypto/question.js";
-import { orderOf, Policy } from "../module/net/policy.js";
+import { orderOf, Policy, stripeOf } from "../module/net/policy.js";
 import { multiply, pack, q, reduce, unpack, vector } from "../module/prover/field.js";
 import { makeBallot } from "../module/prover/vote.js";
 import { vectors } from "./vectors.js";
@@ -42,12 +42,21 @@ test("products in doubles are exact, even at the edges", () => {
   unpack(pack(Float64Array.from(values)), values.length).forEach((x, i) => assert.ok(reduce(x - values[i]) === 0));
 });
 
+test("a ballot begins at the gateway that Go's does", () => {
+  const cases = JSON.parse(readFileSync(new URL("../../internal/net/voter/testdata/stripes.json", import.meta.url)));
+  assert.ok(cases.length > 0);
+  for (const { timeMs, opensMs, closesMs, stripe, poll, serial, gateways, first } of cases) {
+    assert.equal(stripeOf({ timeMs, spec: { opensMs, closesMs } }), stripe);
+    assert.equal(orderOf(poll, serial, stripe, gateways)[0], first);
+  }
+});
+
 test("the policy does what Go's does", () => {
   const stories = JSON.parse(readFileSync(new URL("../../internal/net/voter/testdata/vectors.json", import.meta.url)));
   assert.ok(stories.length > 0);
   for (const { name, poll = 0, serial = 0, order, roundTrip = 0, upload = 0, turns } of stories) {
-    assert.deepEqual(orderOf(poll, serial, order.length), order, name);
-    const policy = new Policy(poll, serial, order.length, { roundTrip, upload });
+    assert.deepEqual(orderOf(poll, serial, 4096, order.length), order, name);
+    const policy = new Policy(order, { roundTrip, upload });
     for (const { at = 0, event, gateway = 0, reason, send = [], copies = [], wake = 0, verdict } of turns) {
       if (event === "receipt") break;
       if (event) policy[event](gateway, at, reason);

@@ -98,7 +98,7 @@ type casting struct {
 func (w *world) cast(v *vote, cast history.Cast) {
 	cast.Sent = w.seconds()
 	c := &casting{w: w, vote: v, cast: cast, attempts: make([]int, len(w.gateways))}
-	c.policy = voter.New(v.poll.job, v.Serial, len(w.gateways), voter.Link{RoundTrip: 2 * w.oneWay()})
+	c.policy = voter.New(voter.Order(v.poll.job, v.Serial, voter.LeastStripe, len(w.gateways)), voter.Link{RoundTrip: 2 * w.oneWay()})
 	c.alarm = alarm{in: w.public, ring: c.step}
 	c.step()
 }

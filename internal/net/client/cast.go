@@ -21,11 +21,11 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	urls, err := c.Gateways(ctx, credential.Job)
+	to, err := c.route(ctx, credential.Job)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := c.newCasting(ctx, data, credential, urls).run(ctx)
+	receipt, err := c.newCasting(ctx, data, credential, to).run(ctx)
 	if err != nil {
 		return nil, err
 	}

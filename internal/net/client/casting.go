@@ -42,11 +42,11 @@ type news struct {
 	err     error
 }
 
-func (c *Client) newCasting(ctx context.Context, data []byte, credential ballot.Credential, urls []string) *casting {
+func (c *Client) newCasting(ctx context.Context, data []byte, credential ballot.Credential, to route) *casting {
 	k := &casting{client: c, data: data, credential: credential, news: make(chan news)}
 	k.trace, _ = ctx.Value(castTraceKey{}).(CastTrace)
-	k.policy = voter.New(credential.Job, credential.Serial, len(urls), c.link.estimate(len(data)))
-	for _, url := range urls {
+	k.policy = voter.New(voter.Order(credential.Job, credential.Serial, to.stripe, len(to.urls)), c.link.estimate(len(data)))
+	for _, url := range to.urls {
 		k.targets = append(k.targets, target{url: url, hangUp: func() {}})
 	}
 	return k

@@ -7,22 +7,30 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 // maxRoutes bounds the polls whose gateways are remembered.
 const maxRoutes = 4096
 
-// routes remembers polls' gateways, so that casting needs no other call first.
-type routes struct {
-	mu     sync.Mutex
-	byPoll map[uint64][]string
+// A route is where a poll's ballots go.
+type route struct {
+	urls   []string
+	stripe uint32
 }
 
-func gatewayURLs(job *api.Job) (urls []string) {
+// routes remembers polls' routes, so that casting needs no other call first.
+type routes struct {
+	mu     sync.Mutex
+	byPoll map[uint64]route
+}
+
+func routeOf(job *api.Job) route {
+	r := route{stripe: voter.Stripe(job.GetRequested())}
 	for _, g := range job.GetRequested().GetGateways() {
-		urls = append(urls, strings.TrimRight(g.GetUrl(), "/"))
+		r.urls = append(r.urls, strings.TrimRight(g.GetUrl(), "/"))
 	}
-	return urls
+	return r
 }
 
 // note takes a proven record.
@@ -30,35 +38,41 @@ func (r *routes) note(job *api.Job) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byPoll == nil || len(r.byPoll) == maxRoutes {
-		r.byPoll = map[uint64][]string{}
+		r.byPoll = map[uint64]route{}
 	}
-	r.byPoll[job.GetId()] = gatewayURLs(job)
+	r.byPoll[job.GetId()] = routeOf(job)
 }
 
-func (r *routes) of(id uint64) (urls []string, known bool) {
+func (r *routes) of(id uint64) (route, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	urls, known = r.byPoll[id]
-	return urls, known
+	found, known := r.byPoll[id]
+	return found, known
 }
 
 // Gateways returns the URLs to which this client sends a poll's ballots. There is at least one.
 func (c *Client) Gateways(ctx context.Context, id uint64) ([]string, error) {
-	if c.castViaGateways {
-		return c.urls(), nil
-	}
-	urls, known := c.routes.of(id)
-	if !known {
+	r, err := c.route(ctx, id)
+	return slices.Clone(r.urls), err
+}
+
+func (c *Client) route(ctx context.Context, id uint64) (route, error) {
+	r, known := c.routes.of(id)
+	switch {
+	case known:
+	case c.castViaGateways:
+		r.stripe = voter.LeastStripe
+	default:
 		job, err := c.Job(ctx, id)
 		if err != nil {
-			return nil, err
+			return r, err
 		}
-		urls = gatewayURLs(job)
+		r = routeOf(job)
 	}
-	if len(urls) == 0 {
-		return c.urls(), nil
+	if c.castViaGateways || len(r.urls) == 0 {
+		r.urls = c.urls()
 	}
-	return slices.Clone(urls), nil
+	return r, nil
 }
 
 func (c *Client) urls() (urls []string) {

@@ -3,17 +3,34 @@ package voter
 import (
 	"cmp"
 	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
-// serialsPerGateway is how many of a poll's serials begin at the same gateway.
-// A small poll's ballots thus all meet in one place, and make large batches.
-const serialsPerGateway = 4096
+// A poll's serials are dealt out among its gateways in stripes. Each gateway with a stripe
+// makes batches of its own, and the ledger pays by the batch, so a stripe should bring
+// enough ballots to fill them. It must also leave its gateway room for a surge.
+const (
+	// LeastStripe keeps all of a small poll's ballots in one place.
+	LeastStripe = 1 << 12
+	// mostStripe spreads the largest poll over 16 gateways, however long it is open.
+	mostStripe = 1 << 16
+	// stripeRate is the ballots a second that a stripe brings, if all vote and they come evenly.
+	stripeRate = 40
+)
+
+// Stripe returns how many consecutive serials of a poll begin at the same gateway.
+func Stripe(requested *api.Requested) uint32 {
+	spec := requested.GetSpec()
+	seconds := (spec.GetClosesMs() - max(requested.GetTimeMs(), spec.GetOpensMs())) / 1000
+	return uint32(min(max(stripeRate*seconds, LeastStripe), mostStripe))
+}
 
 // Order returns the order in which a voter tries a poll's n gateways, which are
 // numbered from 0 as the poll's record lists them. After the first it is a shuffle
 // that differs from voter to voter, so a dead gateway's voters spread over all the rest.
-func Order(poll uint64, serial uint32, n int) []int {
-	first := int((poll + uint64(serial/serialsPerGateway)) % uint64(n))
+func Order(poll uint64, serial, stripe uint32, n int) []int {
+	first := int((poll + uint64(serial/stripe)) % uint64(n))
 	order := []int{first}
 	for gateway := range n {
 		if gateway != first {

@@ -86,8 +86,9 @@ type Refusal struct {
 	Reason  api.Reason
 }
 
-// New returns the policy for one ballot of a poll that has at least one gateway.
-func New(poll uint64, serial uint32, gateways int, link Link) *Policy {
+// New returns the policy for one ballot, given its voter's [Order] of at least one gateway.
+func New(order []int, link Link) *Policy {
+	gateways := len(order)
 	p := &Policy{
 		link:     Link{min(link.RoundTrip, longestDelay), min(link.Upload, longestDelay)},
 		attempts: make([]attempt, gateways),
@@ -96,7 +97,7 @@ func New(poll uint64, serial uint32, gateways int, link Link) *Policy {
 			LongestPause: (longestRound / time.Duration(gateways)).Truncate(time.Millisecond),
 		},
 	}
-	p.race.Enter(Order(poll, serial, gateways)...)
+	p.race.Enter(order...)
 	return p
 }
 

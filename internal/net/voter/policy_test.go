@@ -125,8 +125,8 @@ func TestADeadGatewaysVotersSpreadOverTheRest(t *testing.T) {
 	const gateways = 8
 	for poll := range uint64(20) {
 		first, second := map[int]int{}, map[int]int{}
-		for serial := range uint32(serialsPerGateway) {
-			order := Order(poll, serial, gateways)
+		for serial := range uint32(LeastStripe) {
+			order := Order(poll, serial, LeastStripe, gateways)
 			first[order[0]]++
 			second[order[1]]++
 		}
@@ -134,7 +134,7 @@ func TestADeadGatewaysVotersSpreadOverTheRest(t *testing.T) {
 			t.Errorf("poll %d begins at %d gateways, and so makes small batches", poll, len(first))
 		}
 		for gateway, voters := range second {
-			if even := serialsPerGateway / (gateways - 1); voters > even*5/4 {
+			if even := LeastStripe / (gateways - 1); voters > even*5/4 {
 				t.Errorf("poll %d: gateway %d gets %d voters, where %d is even", poll, gateway, voters, even)
 			}
 		}

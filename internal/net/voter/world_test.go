@@ -83,8 +83,8 @@ func (v *vector) play(conducts []conduct) {
 		word
 		at, gateway int
 	}
-	v.Order = Order(v.Poll, v.Serial, len(conducts))
-	p := New(v.Poll, v.Serial, len(conducts), Link{time.Duration(v.RoundTrip) * time.Millisecond, time.Duration(v.Upload) * time.Millisecond})
+	v.Order = Order(v.Poll, v.Serial, LeastStripe, len(conducts))
+	p := New(v.Order, Link{time.Duration(v.RoundTrip) * time.Millisecond, time.Duration(v.Upload) * time.Millisecond})
 	var coming []due
 	for t := (turn{}); t.At < never; {
 		if t.Event == "receipt" {

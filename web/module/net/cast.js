@@ -5,15 +5,15 @@ import { decode } from "../log/wire.js";
 import { checked, Refusal } from "../refusal.js";
 import { drive } from "./drive.js";
 import { asRefusal, call, sendBallot } from "./gateways.js";
-import { Policy } from "./policy.js";
+import { orderOf, Policy } from "./policy.js";
 
 /**
  * Returns check(receipt) for the first receipt of the ballot's serial that passes, which may be
  * another ballot's. onProgress is told "inLine" or "retrying" whenever that changes.
  */
-export function cast(ballot, gateways, link, check, { signal, onProgress } = {}) {
+export function cast(ballot, { gateways, stripe }, link, check, { signal, onProgress } = {}) {
   const { poll, serial } = termsOf(ballot);
-  const policy = new Policy(poll, serial, gateways.length, { roundTrip: link.roundTrip, upload: link.uploadOf(ballot.length) });
+  const policy = new Policy(orderOf(poll, serial, stripe, gateways.length), { roundTrip: link.roundTrip, upload: link.uploadOf(ballot.length) });
   const errors = new Map();
   let [progress, isFirstTry, isSetBack] = [undefined, true, false];
 

@@ -4,7 +4,8 @@
 import { isRetryable } from "../refusal.js";
 import { Race, sooner } from "./race.js";
 
-const serialsPerGateway = 4096;
+/** A stripe of serials brings its gateway so many ballots a second on average, within these sizes. */
+const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];
 /** How long a gateway has to say "in line", on a perfect link. */
 const leastPatienceMs = 400;
 /** How long a ballot is in line at only one gateway. */
@@ -16,9 +17,15 @@ const widenEveryMs = 30_000;
 /** Bounds a link's two measures, which a gateway can make worse. */
 const longestDelayMs = 4000;
 
+/** Returns how many consecutive serials of a poll begin at the same gateway. */
+export function stripeOf({ timeMs, spec }) {
+  const seconds = Math.floor((Number(spec.closesMs) - Math.max(Number(timeMs), Number(spec.opensMs ?? 0))) / 1000);
+  return Math.min(Math.max(stripeRate * seconds, leastStripe), mostStripe);
+}
+
 /** Returns the order in which a voter tries a poll's gateways, which are numbered from 0. */
-export function orderOf(poll, serial, gateways) {
-  const first = (poll + Math.floor(serial / serialsPerGateway)) % gateways;
+export function orderOf(poll, serial, stripe, gateways) {
+  const first = (poll + Math.floor(serial / stripe)) % gateways;
   const seed = mix(mix(poll) + serial);
   const others = Array.from({ length: gateways }, (_, i) => i).filter((gateway) => gateway !== first);
   return [first, ...others.sort((a, b) => mix(seed + a) - mix(seed + b))];
@@ -49,11 +56,11 @@ export class Policy {
   /** When there was last a reason to doubt a refusal, or the first one came. */
   #hope;
 
-  constructor(poll, serial, gateways, { roundTrip, upload }) {
+  constructor(order, { roundTrip, upload }) {
     this.#roundTrip = Math.min(roundTrip, longestDelayMs);
     this.#upload = Math.min(upload, longestDelayMs);
-    this.#race = new Race(orderOf(poll, serial, gateways));
-    this.#attempts = Array.from({ length: gateways }, () => ({ number: 0 }));
+    this.#race = new Race([...order]);
+    this.#attempts = order.map(() => ({ number: 0 }));
   }
 
   /** Whether some gateway has the ballot in line now, by its own word. */

@@ -118,8 +118,8 @@ export class Booth {
 
   /** A gateway has two round trips to say "in line", and a new connection would use them up. */
   #connectEarly() {
-    const { gateways } = this.#poll;
-    const [first] = orderOf(this.#voter.poll, this.#voter.serial, gateways.length);
+    const { gateways, stripe } = this.#poll;
+    const [first] = orderOf(this.#voter.poll, this.#voter.serial, stripe, gateways.length);
     document.head.append(h("link", { rel: "preconnect", href: gateways[first], crossorigin: true }));
   }
 
