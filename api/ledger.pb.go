@@ -1524,7 +1524,11 @@ type WatchJobsRequest struct {
 	KeepaliveMs uint32 `protobuf:"varint,6,opt,name=keepalive_ms,json=keepaliveMs,proto3" json:"keepalive_ms,omitempty"`
 	// Attach to each job the proof of its milestones. The stream then waits for
 	// the replicas' signatures, which saves its reader asking for them.
-	WithProof     bool `protobuf:"varint,7,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	WithProof bool `protobuf:"varint,7,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	// With proof, leave out of each job the milestones that the proof has, and the
+	// signatures that await a leaf. A job that is publishing then comes with no
+	// proof, if the stream has proved its total.
+	Brief         bool `protobuf:"varint,8,opt,name=brief,proto3" json:"brief,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1604,6 +1608,13 @@ func (x *WatchJobsRequest) GetKeepaliveMs() uint32 {
 func (x *WatchJobsRequest) GetWithProof() bool {
 	if x != nil {
 		return x.WithProof
+	}
+	return false
+}
+
+func (x *WatchJobsRequest) GetBrief() bool {
+	if x != nil {
+		return x.Brief
 	}
 	return false
 }
@@ -2744,7 +2755,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"listedOnly\"O\n" +
 	"\x10ListJobsResponse\x12'\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x13.quorumglass.v1.JobR\x04jobs\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xe0\x01\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xf6\x01\n" +
 	"\x10WatchJobsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\fR\boperator\x12%\n" +
@@ -2754,7 +2765,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_total\x18\x05 \x01(\bR\twithTotal\x12!\n" +
 	"\fkeepalive_ms\x18\x06 \x01(\rR\vkeepaliveMs\x12\x1d\n" +
 	"\n" +
-	"with_proof\x18\a \x01(\bR\twithProof\"\xe2\x02\n" +
+	"with_proof\x18\a \x01(\bR\twithProof\x12\x14\n" +
+	"\x05brief\x18\b \x01(\bR\x05brief\"\xe2\x02\n" +
 	"\x11WatchJobsResponse\x12B\n" +
 	"\aupdates\x18\x01 \x03(\v2(.quorumglass.v1.WatchJobsResponse.UpdateR\aupdates\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +

@@ -43,7 +43,7 @@ func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, str
 		return err
 	}
 	limit.Work(ctx, workPerID*len(request.Ids))
-	s := &watchStream{node: n, request: request, stream: stream, keepalive: keepalive, sent: request.AfterRevision}
+	s := &watchStream{node: n, request: request, stream: stream, keepalive: keepalive, sent: request.AfterRevision, decrypting: map[uint64]bool{}}
 	// Operators are thousands, and each has the log proved whenever a stream speaks.
 	if request.AfterRevision > 0 && len(request.Operator) == 0 {
 		if err := s.resume(ctx); err != nil {
@@ -136,6 +136,9 @@ type watchStream struct {
 	// Once it has passed its barrier it is caught up, and synced at its next position.
 	caughtUp, synced bool
 
+	// decrypting has the jobs whose totals a brief stream has proved, until it sends their next stage.
+	decrypting map[uint64]bool
+
 	chunk     []*api.WatchJobsResponse_Update
 	chunkSize int
 }
@@ -194,7 +197,10 @@ func (s *watchStream) add(ctx context.Context, update watch.Update) error {
 	if s.request.WithTotal {
 		message.Total = update.Total
 	}
-	if s.request.WithProof {
+	if s.request.WithProof && s.request.Brief {
+		message.Job = withoutMilestones(update.Job)
+	}
+	if s.request.WithProof && !s.hasProved(update.Job) {
 		var err error
 		message.Proof, err = s.node.proveJob(ctx, update.Job)
 		if err != nil {
@@ -204,6 +210,29 @@ func (s *watchStream) add(ctx context.Context, update watch.Update) error {
 	s.chunk = append(s.chunk, message)
 	s.chunkSize += proto.Size(message)
 	return nil
+}
+
+// hasProved notes that a job is being sent, and reports whether its reader has the proof already.
+func (s *watchStream) hasProved(job *api.Job) bool {
+	proved := s.decrypting[job.Id] && job.Stage == api.Stage_STAGE_PUBLISHING
+	delete(s.decrypting, job.Id)
+	if s.request.Brief && job.Stage == api.Stage_STAGE_DECRYPTING {
+		s.decrypting[job.Id] = true
+	}
+	return proved
+}
+
+// withoutMilestones halves what each member must decode in a poll's busiest second.
+func withoutMilestones(job *api.Job) *api.Job {
+	brief := &api.Job{
+		Id: job.Id, Revision: job.Revision, Stage: job.Stage, DeadlineMs: job.DeadlineMs,
+		Shares: job.Shares, Turnout: job.Turnout, BatchesSigned: job.BatchesSigned,
+		Anchors: job.Anchors, Lost: job.Lost, Roll: job.Roll, Holds: job.Holds,
+	}
+	if job.Keyed == nil {
+		brief.Dealings = job.Dealings
+	}
+	return brief
 }
 
 func (s *watchStream) flush() error {

@@ -15,7 +15,7 @@ const watchKeepalive = 2500 * time.Millisecond
 // watch passes the news of this operator's jobs to their seats. It calls checked
 // whenever a replica has begun a stream, and has proved its log.
 func (n *node) watch(ctx context.Context, checked func()) error {
-	request := &api.WatchJobsRequest{Operator: n.public, WithProof: true, WithTotal: true, KeepaliveMs: uint32(watchKeepalive.Milliseconds())}
+	request := &api.WatchJobsRequest{Operator: n.public, WithProof: true, Brief: true, WithTotal: true, KeepaliveMs: uint32(watchKeepalive.Milliseconds())}
 	// unseen has the jobs that the present stream has yet to show open.
 	var unseen map[uint64]bool
 	return n.ledger.Stand(ctx, request, func(response *api.WatchJobsResponse, first bool) error {
@@ -43,10 +43,9 @@ func (n *node) watch(ctx context.Context, checked func()) error {
 }
 
 func (n *node) hear(update *api.WatchJobsResponse_Update) {
-	job := update.GetJob()
-	if job.MemberNumber(n.public) == 0 {
-		return
+	news := seat.News{Heard: update.GetJob()}
+	if update.Proof != nil {
+		news.Proved, _ = n.prove(news.Heard.GetId(), update.Proof) // without one, the seat asks elsewhere
 	}
-	proved, _ := n.prove(job.Id, update.Proof) // without one, the seat asks elsewhere
-	n.seats.tell(job.Id, seat.News{Heard: job, Proved: proved}, update.Total)
+	n.seats.tell(news.Heard.GetId(), news, update.Total)
 }
