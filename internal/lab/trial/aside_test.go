@@ -167,7 +167,7 @@ func (w *town) seeItReturn() {
 	w.must(err)
 	ballot, err := poll.Make(c.Issue(w.Treasury, job.Id, 0, 1), []client.Answer{{1}})
 	w.must(err)
-	_, err = rpc.Cast(w.ctx, http.DefaultClient, w.GatewayURLs()[0], ballot.Data, false, func() {})
+	_, err = rpc.Cast(w.ctx, http.DefaultClient, w.GatewayURLs()[0], ballot.Data, false, func(rpc.Place) {})
 	w.must(err)
 	w.await(job.Id, api.Stage_STAGE_COMPLETE)
 	if record := w.record(w.idler); record.Misses > 0 {
