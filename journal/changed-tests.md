@@ -380,3 +380,10 @@ The same reviewer found that as strict, and found that each of the three tests w
 |---|---|---|
 | the trial `threshold` in `TestTrials` | It asserted [the speed of a crowded machine](ci.md#the-threshold-trial) | It runs twice: unchanged but alone, and beside the same three trials with windows of 6 s. That misses only a delay of 2 to 6 s that needs a crowded machine |
 | `expectBallots`, in the operator's tests | It found "25 of 24 ballots". A slow voter's copy had been certified by a second gateway, and logged as skipped, which is right | It fetches and checks every ballot as before, and the sum leaves out the skipped |
+
+## Overload, and a log that is held
+
+| Test | Why it changed | Now |
+|---|---|---|
+| `TestOnlyABallotThatIsInLineIsCopied` | It wanted an original after a first gateway that hung, which [had ballots certified twice](overload-at-the-close.md) | As `TestOnlyABallotThatMayBeInLineIsCopied` it wants a copy there, and still an original after one that refused or broke |
+| The replica's `TestSimulation` | Once the log was held for a peer that is catching up, 1,000 schedules took 886 snapshots, not 1,346, and failed as "exercised too little". We could pass it by holding the log only for 0.7 s after a peer's last progress, but that would have been tuning the product to a test | Every schedule is played as before, and again with a log that is 16 times shorter. The snapshots of the second playing, 1,814, must meet the same limit |

@@ -55,6 +55,9 @@ func randomSchedule(w *world) {
 	const ms = time.Millisecond
 	s := &storm{world: w, wrongClock: pick(w, w.machines...)}
 	w.logBytes = pick[uint64](w, 2<<10, 16<<10, 1<<20)
+	if w.shortLog {
+		w.logBytes /= holdFactor
+	}
 	w.weather = weather{
 		delay:     pick(w, ms, 5*ms, 40*ms),
 		diskDelay: pick(w, ms, 5*ms, 40*ms),
@@ -272,19 +275,24 @@ func partOfTheSeeds(parts int, f func(seed uint64)) {
 
 func TestSimulation(t *testing.T) {
 	var runs, commands, reads, terms, snapshots atomic.Int64
-	eachSeed(func(seed uint64) {
+	play := func(seed uint64, shortLog bool) *world {
 		w := newWorld(seed, membersFor(seed))
+		w.shortLog = shortLog
 		if *schedules == 1 {
 			w.trace = t.Logf
 		}
 		if err := w.play(randomSchedule); err != nil {
-			t.Errorf("replay with -seed=%d -schedules=1: %v", seed, err)
+			t.Errorf("replay with -seed=%d -schedules=1 (short log: %v): %v", seed, shortLog, err)
 		}
+		return w
+	}
+	eachSeed(func(seed uint64) {
+		w := play(seed, false)
 		runs.Add(1)
 		commands.Add(int64(len(w.judge.appliedAt)))
 		reads.Add(int64(w.judge.reads))
 		terms.Add(int64(len(w.judge.leaders)))
-		snapshots.Add(int64(w.judge.snapshots))
+		snapshots.Add(int64(play(seed, true).judge.snapshots))
 	})
 	t.Logf("%d schedules: %d commands, %d reads, %d leaders, %d snapshots",
 		runs.Load(), commands.Load(), reads.Load(), terms.Load(), snapshots.Load())

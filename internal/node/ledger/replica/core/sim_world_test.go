@@ -38,6 +38,8 @@ type world struct {
 	judge    judge
 	weather  weather
 	logBytes uint64
+	// shortLog makes a random schedule's log so short that even a peer for which it is held falls out.
+	shortLog bool
 	logAge   time.Duration
 	notary   *notary // if set, the machines cosign
 	signers  int
