@@ -68,6 +68,7 @@ before this repository and is not in it.
 | [first-rush](first-rush.md) | the first rush collapsed; the baseline |
 | [pacing-draws](pacing-draws.md) | holding draws back in a rush |
 | [overload](overload.md) | why a starved network never recovered, and how it does now |
+| [overload-at-the-close](overload-at-the-close.md) | why six cores lost voters in a surge, and the window that stopped it |
 | [limits](limits.md) | an owner and a bound for everything that a stranger can use up |
 | [breaking-the-limits](breaking-the-limits.md) | what somebody who had not written them got past those bounds, and a review of sealing |
 | [the-close](the-close.md) | from the close to a verified tally |
