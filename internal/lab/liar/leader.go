@@ -86,7 +86,7 @@ func (t *town) poisonSnapshot(ctx context.Context) error {
 }
 
 // leaveBehind keeps entries from the victim, until the next lie, and meanwhile logs
-// more rubbish than the replicas keep.
+// more rubbish than the replicas keep, even for a peer that seems to be catching up.
 func (t *town) leaveBehind(ctx context.Context) error {
 	tell(&t.lies.toPeers, func(l link, m message) bool {
 		kind := m.raft.GetType()
@@ -94,7 +94,7 @@ func (t *town) leaveBehind(ctx context.Context) error {
 	})
 	t.proposals.Lock()
 	defer t.proposals.Unlock()
-	for range 8 {
+	for range 32 {
 		refusals := watchLogs(t.honest()[:1], "refused a command")
 		err := t.slipIn(ctx, func() (bool, error) { return len(refusals.first()) > 0, nil }, bytes.Repeat([]byte{0xff}, 600<<10))
 		if err != nil {
