@@ -9,7 +9,7 @@ session, mostly reading. The trials were on a devnet with two gateways and five 
 the room with each poll, so sixteen polls take all 32,768 places. A late ballot needs no sound proof and waits for the seal, and the organiser's own
 gateway can put that off for five minutes by calling `KeepHolds` and never releasing. So it took sixteen polls' charges, and no stake.
 Tried with `--line 16`, five closed polls and a gateway's key that only called: a voter of a sixth poll got `Overloaded` at each of three tries.
-Late ballots now get no place once the line is half full, which for a lone poll changes nothing. The same trial then gave a receipt.
+Late ballots then got no place once the line was half full, which for a lone poll changed nothing. The same trial then gave a receipt.
 
 **One replica could have a poll cut short.** A gateway did not sign a release once its watch had said that the poll had ended, which is one replica's word.
 It went on calling, so it did not lapse either. Found by reading, and shown in a unit test. Now only a proved end spares the release.
@@ -27,21 +27,32 @@ of five polls; a sixth poll's voter gets `Overloaded`. That trial was before the
 The last quarter of the line is now kept for polls with fewer than 32 places, so at the default size it takes about 260 such polls, not 16 (a unit test has 200).
 But two of them still hold everybody else to 32 places, which is too few for a rush. The price is that four or more large polls share three quarters of the line.
 A cure must either evict from a poll that has had no threshold for long, or keep the line on disk. The first changes a promise.
+Since then, polls that fewer than half their members can stop share half the line. So this attack now squeezes only polls of that kind, and not those with the default threshold.
 
-## Left alone
+## Left alone at first, and mended since
 
-| What | How we know | What would end it |
-|---|---|---|
-| Refused writes are free, and go through raft. The bound on remembered answers is no bound on their rate, since the writer picks the expiry | an account with one coin sent 800 transfers of five in 0.6 s: 855 revisions, no leaves, no charge. By reading, a request may have 64 KiB | charge for a refusal that is remembered |
-| A revocation's leaf keeps the list as it was signed | one voter number named 1,000 times: a proof of 3,552 bytes, against 517. The charge allows 700 for a voter | refuse a list with repeats, or with numbers that are revoked already |
-| A request that waits for a receipt is charged 16 KiB | 10,000 copies of one 33 KB ballot took about 26 KB each, so all 65,536 would take 1.7 GB. One pass is enough | a bound on the requests that wait for one place |
-| With 256 polls, a gateway's false releases cost 12 ms a call again | by reading | charge the rate for each signature |
-| A replica signs a lapse for each silent gateway at every tick, under the lock that `KeepHolds` needs, and tells only 256, in map order. Many polls with dead gateways of their own that close together could delay other polls' lapses | by reading | sign less often; tell the network's gateways first |
-| A member's false proof is checked and logged however often it comes, one at a time for each seat | by reading | a pause for those who are distrusted |
-| A counted ballot is public, and whoever sends it again is treated as a voter | by reading | |
-| Accounts are in memory, have no bound, and cost two coins each | by reading | a least balance |
-| The 2,048 ballots that may wait for a poll to be looked up are not shared by caller | by reading; it matters only while the ledger is slow, and to polls that the gateway has not heard of | make it a budget |
-| On a replica's false word that a poll has ended, a gateway still drops its idle lane after 30 s. It fetches the poll again when asked, but has forgotten whom it turned away, and since when it has served | by reading | drop a lane only on proof, or after its last time |
+| What was found | How | What was done | Test |
+|---|---|---|---|
+| Refused writes were free, and went through raft | an account with one coin sent 800 transfers of five in 0.6 s: 855 revisions, no charge | they are rationed by signer. A charge would not do, since the cheapest come from empty accounts | `ledger.TestWritesThatComeToNothingAreRationed` |
+| A revocation's leaf kept the list as it was signed | one number named 1,000 times: 3,552 bytes, against 517 | half of a list must be new | `rules.TestScenarios/clashes.txt` |
+| A request that waited for a receipt was charged 16 KiB | 10,000 of them took about 26 KB each | 32 KiB and its headers, from a budget that follows the line | `gateway.TestRequestsThatWaitForReceiptsFitInAGibibyte` |
+| False releases and false proofs were checked however often they came | by reading | rationed by signer; a true release is checked once | `ledger.TestAGatewayWhoseReleasesAreFalseMustWait`, `TestAMemberWhoseProofsFailMustWait` |
+| Polls' dead gateways could delay other polls' lapses | by reading | 256 at a tick, in an order that replicas share | `holds.TestManyDeadGatewaysDelayNoOtherPoll` |
+| Whoever sent a counted ballot again was taken for a voter | by reading | not once the gateway knows that it was counted | `line.TestACountedBallotThatIsSentAgainIsNoVoter` |
+| Accounts had no bound | by reading | a new one's charge doubles with every 262,144 | `rules.TestOpeningAccountsGrowsDearer` |
+| Ballots that waited for a poll's look-up were not shared by caller | by reading | they stay in the budget for uploads | `gateway.TestBallotsThatWaitForAPollAreSharedByCaller` |
+| One replica's word dropped a lane | by reading | only proof does, or the poll's last time | `line.TestOneReplicasWordDropsNoLane` |
+
+[What is still left](../docs/limits.md#what-is-left) is in the manual.
+
+## A second reading
+
+Somebody who had written none of those mends read them in turn.
+
+**Keeping half the line from stalled polls had made one attack cheaper.** Late ballots and fragile polls' ballots shared that half, but only the latter were held to a share of it.
+So one poll's late ballots, which need no seat and no sound proof, took all 16,384 places for as long as its own gateway put off the seal. A poll of 7 in 11 then got no place at all,
+where before the mend it would have had 8,192. Nor did anybody who sent a counted ballot again for its receipt. Found by reading, and shown in a unit test.
+Late ballots now have a quarter of the line, shared among polls like the rest. The price is that a lone poll has 4,096 such places at a gateway, and not 16,384.
 
 ## What held
 

@@ -155,7 +155,8 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - ledger: idle connections used up the descriptors that the disk needed. Tests: `limit.TestIdleConnectionsGiveWay`, `limit.TestDescriptorsAreKeptBack`.
 - gateway: ballots for polls that do not exist could fill its room for looking polls up, and it sent no HSTS. Test: `TestBallotsForUnknownPollsUseUpOnlyTheirSendersShare`.
 - limit: requests on a connection that read nothing outlived their eviction. Test: `TestAConnectionThatReadsNothingCannotPileUpRequests`.
-- gateway: [late ballots](breaking-the-limits.md) for sixteen polls that their organiser held open took the whole line, and shut every other poll's voters out. Test: `line.TestLateBallotsLeaveHalfTheLine`.
+- gateway: [late ballots](breaking-the-limits.md) for sixteen polls that their organiser held open took the whole line, and shut every other poll's voters out. Test: `line.TestLateBallotsTakeAQuarterOfTheLine`.
+- gateway: one poll's late ballots could take [all the places](breaking-the-limits.md#a-second-reading) of polls such as 7 of 11, and those of every other late ballot. Test: `line.TestLateBallotsLeaveRoomForFragilePollsAndForEachOther`.
 - gateway: so did ballots for sixteen polls whose committees stood still. It now takes about 260. Test: `line.TestPollsThatStandStillLeaveRoomForAShortLine`.
 - gateway: one replica's unproved word that a poll had ended stopped its release, so that it could be cut short. Test: `TestOneReplicaCannotKeepAPollFromItsRelease`.
 - ledger: one release, named 256 times in a message, was checked 256 times, in a call that waits for no turn. Test: `TestAMessageReleasesAPollOnce`.

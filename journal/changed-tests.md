@@ -388,3 +388,9 @@ The same reviewer found that as strict, and found that each of the three tests w
 | `TestOnlyABallotThatIsInLineIsCopied` | It wanted an original after a first gateway that hung, which [had ballots certified twice](overload-at-the-close.md) | As `TestOnlyABallotThatMayBeInLineIsCopied` it wants a copy there, and still an original after one that refused or broke |
 | The replica's `TestSimulation` | Once the log was held for a peer that is catching up, 1,000 schedules took 886 snapshots, not 1,346, and failed as "exercised too little". We could pass it by holding the log only for 0.7 s after a peer's last progress, but that would have been tuning the product to a test | Every schedule is played as before, and again with a log that is 16 times shorter. The snapshots of the second playing, 1,814, must meet the same limit |
 | The act `snapshot` of `dishonest-replica` | For the same reason it could not be staged: its victim no longer fell out of the log | It logs 19 MB of rubbish, not 5. What it demands is the same |
+
+## Late ballots
+
+| Test | Before | Now |
+|---|---|---|
+| `line.TestLateBallotsLeaveHalfTheLine`, now `TestLateBallotsTakeAQuarterOfTheLine` | late ballots have 8 of 16 places | 4 of 16, since [the bound](breaking-the-limits.md#a-second-reading) was lowered. The same voters must then get places |

@@ -34,7 +34,7 @@ type Ballot struct {
 	inLine  bool // it came in time, with a serial that could still vote
 	alone   bool // it must have a batch to itself
 	repeat  bool // its serial was known to be spent when it came
-	stalls  bool // an organiser could keep it waiting
+	late    bool // it came after the close, or as a repeat
 }
 
 // Repeat reports whether the ballot may be only a copy of a counted one, which anybody can send.
@@ -77,6 +77,7 @@ type lane struct {
 	// waiting counts the ballots in places. Holding counts the live ones, and those
 	// that have arrived in time and are yet to be admitted.
 	waiting, holding int
+	late             int // of those waiting
 
 	closed, released    bool
 	reported            bool
@@ -137,15 +138,10 @@ func (ls *Lines) Admit(now time.Time, poll uint64, timely bool, b *Ballot) (*Bal
 		}
 		return nil, api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway's line for poll %d is full; try another gateway, or again in 1 s", poll)
 	}
-	b.arrived, b.state = now, settled
+	b.arrived, b.state, b.late = now, settled, !fresh
 	l.places[b.Serial] = append(others, b)
 	l.ballots = append(l.ballots, b)
-	l.waiting++
-	ls.places++
-	b.stalls = !fresh || l.fragile()
-	if b.stalls {
-		ls.stalling++
-	}
+	l.countPlace(b, 1)
 	if fresh {
 		l.enter(b)
 	}
@@ -220,11 +216,7 @@ func (l *lane) answer(b *Ballot, proof *api.LogProof, err error) {
 	if len(rest) == 0 {
 		delete(l.places, b.Serial)
 	}
-	l.waiting--
-	l.lines.places--
-	if b.stalls {
-		l.lines.stalling--
-	}
+	l.countPlace(b, -1)
 	l.lines.act(Answer{b, proof, err})
 }
 

@@ -59,7 +59,7 @@ type Lines struct {
 	due    []*lane // those that want a worker
 
 	places, working int
-	stalling        int // of the places, those that an organiser could keep
+	stalling, late  int // of the places, those that an organiser could keep; and of those, the late ballots'
 	pace
 	// congestedUntil is pushed back whenever batches are seen to be slow.
 	congestedUntil time.Time

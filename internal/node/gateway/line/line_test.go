@@ -356,7 +356,7 @@ func TestAFullLineEvictsNobodyAndLeavesRoomForOtherPolls(t *testing.T) {
 	b.expect("1 receipt", "2 receipt", "3 receipt", "4 receipt", "release 1 turning away 1")
 }
 
-func TestLateBallotsLeaveHalfTheLine(t *testing.T) {
+func TestLateBallotsTakeAQuarterOfTheLine(t *testing.T) {
 	b := newBench(t, Config{Capacity: 16})
 	for poll := uint64(2); poll < 8; poll++ {
 		b.open(poll, 0)
@@ -364,7 +364,7 @@ func TestLateBallotsLeaveHalfTheLine(t *testing.T) {
 			b.admit(poll, &Ballot{Serial: serial, Weight: 1})
 		}
 	}
-	if b.Places() != 8 {
+	if b.Places() != 4 {
 		t.Errorf("late ballots have %d of 16 places", b.Places())
 	}
 	b.cast(1, 2, 3, 4)

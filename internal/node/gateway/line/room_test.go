@@ -82,3 +82,23 @@ func TestOneReplicasWordDropsNoLane(t *testing.T) {
 		t.Error("a poll was kept after its last time")
 	}
 }
+
+// They need no seat and no sound proof, so they are the cheapest to come by.
+func TestLateBallotsLeaveRoomForFragilePollsAndForEachOther(t *testing.T) {
+	const capacity = 32768
+	for _, attackers := range []uint64{1, 600} {
+		b := newBench(t, Config{Capacity: capacity})
+		for poll := range attackers {
+			b.open(10+poll, 0)
+			b.fill(10 + poll)
+		}
+		b.open(2, 0)
+		if places := b.fill(2); attackers == 1 && places < capacity/16 {
+			t.Errorf("one poll left another's late ballots %d places", places)
+		}
+		b.Open(b.now, Poll{ID: 3, Members: 11, Threshold: 7, Closes: epoch.Add(time.Hour), MaxWeight: capacity}, nil)
+		if places := b.fill(3); places < capacity/8 {
+			t.Errorf("the late ballots of %d polls left a poll of 7 in 11 %d places", attackers, places)
+		}
+	}
+}
