@@ -238,7 +238,7 @@ func (p *Pool) send(i int, request *http.Request) (*http.Response, error) {
 	}
 	if p.IsSuspect(i) {
 		// A probe is lost, and not late, if a request that was sent well after it is answered.
-		p.dropProbe(i, sent.Add(-longestPause*stretch))
+		p.dropProbe(i, sent.Add(-LongestPause*stretch))
 	}
 	return response, nil
 }

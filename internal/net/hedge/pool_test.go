@@ -328,7 +328,7 @@ func TestALostProbeIsGivenUp(t *testing.T) {
 			pool, fakes := newPool()
 			fakes[0].paused.Store(true)
 			pool.Check(0)
-			time.Sleep(2 * longestPause)
+			time.Sleep(2 * LongestPause)
 			fakes[0].paused.Store(false)
 			sign(t.Context(), pool)
 			synctest.Wait()

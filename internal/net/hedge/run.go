@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// These bound the pause before a peer that failed is asked again. Thousands of
-// callers must leave a server the processors to recover with.
-const leastPause, longestPause = 20 * time.Millisecond, time.Second
+// LeastPause and LongestPause bound the wait before a peer that failed is asked again.
+// Thousands of callers must leave a server the processors to recover with.
+const LeastPause, LongestPause = 20 * time.Millisecond, time.Second
 
 // ErrNobodyLeft means that a call ended because no peer was left to ask or to wait for.
 var ErrNobodyLeft = errors.New("nobody is left to ask")
@@ -58,7 +58,7 @@ func Run[T any](ctx context.Context, call Call[T]) error {
 	defer cancel()
 	r := &running[T]{
 		Call:    call,
-		race:    Race{Want: max(call.Want, 1), LeastPause: leastPause, LongestPause: longestPause, Spread: call.Health.Backoff},
+		race:    Race{Want: max(call.Want, 1), LeastPause: LeastPause, LongestPause: LongestPause, Spread: call.Health.Backoff},
 		pending: map[int]attempt{},
 		suspect: map[int]bool{},
 		answers: make(chan answer[T], len(call.Peers)),

@@ -16,12 +16,8 @@ import (
 )
 
 const (
-	defaultKeepalive = 2 * time.Second
 	// keepaliveSlack is how late a keepalive may be before the server is left.
 	keepaliveSlack = time.Second
-
-	minWatchBackoff = 20 * time.Millisecond
-	maxWatchBackoff = time.Second
 
 	// maxHeld bounds the open jobs with which a watch begins.
 	maxHeld          = 512 << 20
@@ -50,7 +46,7 @@ func (c *Client) Stand(ctx context.Context, request *api.WatchJobsRequest, handl
 
 func (c *Client) run(ctx context.Context, w *watch) error {
 	// Whoever asks for frequent keepalives wants to know soon that an outage is over.
-	backoff, longest := minWatchBackoff, min(max(w.keepalive(), minWatchBackoff), maxWatchBackoff)
+	backoff, longest := hedge.LeastPause, min(max(w.keepalive(), hedge.LeastPause), hedge.LongestPause)
 	for attempt, worked := 0, time.Now(); ; attempt++ {
 		// The best server first; but in an outage all are suspect, so take turns.
 		order := c.Pool.Order(ctx)
@@ -66,19 +62,19 @@ func (c *Client) run(ctx context.Context, w *watch) error {
 		}
 		if w.standing && time.Since(worked) > longOutage {
 			server = c.sitOut(ctx)
-			worked, backoff = time.Now(), minWatchBackoff
+			worked, backoff = time.Now(), hedge.LeastPause
 		}
 		w.heard = false
 		if err := w.follow(ctx, server); err != nil {
 			return err
 		}
 		c.Pool.Suspect(server)
-		if c.direct && longest < maxWatchBackoff {
+		if c.direct && longest < hedge.LongestPause {
 			c.Pool.Out() // its probes also make the connections that the next attempts need
 		}
 		backoff = min(2*backoff, longest)
 		if w.heard {
-			backoff, worked = minWatchBackoff, time.Now()
+			backoff, worked = hedge.LeastPause, time.Now()
 		}
 		select {
 		case <-ctx.Done():
@@ -101,7 +97,7 @@ type watch struct {
 }
 
 func (w *watch) keepalive() time.Duration {
-	return cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
+	return cmp.Or(time.Duration(w.request.KeepaliveMs)*time.Millisecond, rpc.DefaultKeepalive)
 }
 
 // follow reads one stream. It returns nil if another should be tried.

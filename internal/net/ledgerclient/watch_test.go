@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A scripted replica is reached with no network, so that it can run in simulated time.
@@ -93,7 +94,7 @@ func TestAWatchLeavesOnlyAReplicaThatStaysSilent(t *testing.T) {
 			c, replicas := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
 				for {
 					select {
-					case <-time.After(defaultKeepalive + test.late):
+					case <-time.After(rpc.DefaultKeepalive + test.late):
 						send(&api.WatchJobsResponse{Revision: 1, Synced: true})
 					case <-ctx.Done():
 						return

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -22,6 +23,9 @@ const MaxMessageSize = 8 << 20
 // LargeBody is the size beyond which a request, such as a dealing, is sent only once
 // the server is ready to read it. That costs a round trip, and makes a refusal or a wait free.
 const LargeBody = 256 << 10
+
+// DefaultKeepalive is how often a watch speaks when it has no news, unless it is asked otherwise.
+const DefaultKeepalive = 2 * time.Second
 
 // BulkyProcedures are the ledger's calls whose replies may be megabytes.
 var BulkyProcedures = []string{

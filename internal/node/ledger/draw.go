@@ -19,8 +19,7 @@ const (
 	partsQueue = 256
 	// drawRetry is how often parts are repeated, and how soon a new leader, or one
 	// whose draw failed, looks for undrawn jobs.
-	drawRetry   = 100 * time.Millisecond
-	drawTimeout = 5 * time.Second
+	drawRetry = 100 * time.Millisecond
 )
 
 var errFalsePart = errors.New("its part of a beacon does not verify")
@@ -139,7 +138,7 @@ func (d *drawer) proposeDraws(ctx context.Context, waiting []*api.Job) {
 
 func (d *drawer) drawJob(ctx context.Context, record *api.Job, beacon *api.Beacon) error {
 	defer d.pacer.Wait(ctx, record, d.replica.Now())()
-	ctx, cancel := context.WithTimeout(ctx, drawTimeout)
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	draw := &rulespb.Draw{Entries: []*rulespb.Draw_Entry{{Job: record.Id, Beacon: beacon}}}
 	_, err := d.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Draw{Draw: draw}})

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// barrierTimeout bounds a read on a replica that cannot keep up.
+	// barrierTimeout bounds a read, or a proposal of its own, on a replica that cannot keep up.
 	barrierTimeout = 5 * time.Second
 
 	// A replica that takes longer than touchTimeout to catch up is out of touch.

@@ -3,11 +3,11 @@ package ledger
 import (
 	"strconv"
 	"sync"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 )
 
 // refusalLogs keeps a replica that sends nothing but faults from filling the log.
@@ -27,7 +27,7 @@ func (n *node) expectRefusals(kinds ...string) {
 func (n *node) refuseFrom(replica int, what string, why error) {
 	sender := strconv.Itoa(replica + 1)
 	n.metrics.peerRefusals.WithLabelValues(sender, what).Inc()
-	sometimes, _ := n.refusalLogs.bySource.LoadOrStore(sender+what, &rate.Sometimes{Interval: 10 * time.Second})
+	sometimes, _ := n.refusalLogs.bySource.LoadOrStore(sender+what, &rate.Sometimes{Interval: core.ComplainEvery})
 	sometimes.(*rate.Sometimes).Do(func() {
 		n.log.Error("refused a replica's "+what, "replica", replica+1, "reason", why)
 	})

@@ -11,13 +11,13 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 )
 
 const (
-	defaultKeepalive = 2 * time.Second
-	minKeepalive     = 200 * time.Millisecond
-	maxKeepalive     = 30 * time.Second
+	minKeepalive = 200 * time.Millisecond
+	maxKeepalive = 30 * time.Second
 
 	maxWatchedIDs = 4096
 	// perWatchedID is the memory of an id in the hub's index.
@@ -29,7 +29,7 @@ const (
 )
 
 func (n *node) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
-	keepalive := cmp.Or(time.Duration(request.KeepaliveMs)*time.Millisecond, defaultKeepalive)
+	keepalive := cmp.Or(time.Duration(request.KeepaliveMs)*time.Millisecond, rpc.DefaultKeepalive)
 	switch {
 	case keepalive < minKeepalive || keepalive > maxKeepalive:
 		return api.Refuse(api.Reason_REASON_MALFORMED, "the keepalive must be from %v to %v", minKeepalive, maxKeepalive)

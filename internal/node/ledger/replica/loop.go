@@ -9,12 +9,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 )
 
-const (
-	// queueLength bounds each of the loop's queues, and so the work of one turn.
-	queueLength = 1024
-	// waitReport is how often a replica that stays at the gate says why.
-	waitReport = 5 * time.Second
-)
+// queueLength bounds each of the loop's queues, and so the work of one turn.
+const queueLength = 1024
 
 // An event is something that has happened, as a call on the Node.
 type event func(*core.Node)
@@ -184,9 +180,9 @@ func finish(waiting map[uint64]chan<- answer, id uint64, a answer) {
 func (l *loop) publish(now core.Instant) {
 	status := l.node.Status()
 	if status.Waiting == "" || l.reportAt == 0 {
-		l.reportAt = now.Mono + waitReport
+		l.reportAt = now.Mono + core.ComplainEvery
 	} else if now.Mono >= l.reportAt {
-		l.reportAt = now.Mono + waitReport
+		l.reportAt = now.Mono + core.ComplainEvery
 		l.r.cfg.Logger.Warn("replica is not serving yet", "why", status.Waiting)
 	}
 	l.mu.Lock()

@@ -23,9 +23,10 @@ const (
 	maxUnwritten = 256 << 20
 	// maxIndex leaves a log that begins at a snapshot room to grow.
 	maxIndex = 1 << 62
-	// complaintInterval spaces the log's lines about one peer.
-	complaintInterval = 5 * time.Second
 )
+
+// ComplainEvery spaces a replica's log lines about one trouble that lasts.
+const ComplainEvery = 5 * time.Second
 
 // Why a message is refused.
 var (
@@ -51,7 +52,7 @@ func (n *Node) complain(from int, err error) {
 	}
 	n.refused++
 	if p := &n.members[from]; n.now.Mono >= p.complainAt {
-		p.complainAt = n.now.Mono + complaintInterval
+		p.complainAt = n.now.Mono + ComplainEvery
 		n.cfg.Logger.Warn("refused a message from a replica", "replica", from+1, "why", err)
 	}
 }

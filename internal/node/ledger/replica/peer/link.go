@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
@@ -95,7 +96,7 @@ func (l *link) run(fail func(error)) {
 		} else if accepted {
 			opening = deadAfter
 		}
-		if time.Since(lastReport) > 10*time.Second {
+		if time.Since(lastReport) > core.ComplainEvery {
 			lastReport = time.Now()
 			log.Warn("cannot reach replica", "address", address, "error", err)
 		}
