@@ -48,6 +48,7 @@ func siegeCommand() *cobra.Command {
 	flags.DurationVar(&options.Length, "length", 2*time.Minute, "how long the siege lasts")
 	flags.IntVar(&options.Addresses, "addresses", 256, "how many loopback addresses the strangers have")
 	flags.IntVar(&options.Idle, "idle", 17, "idle connections from each address to each port; the lab needs three descriptors for each")
+	flags.BoolVar(&options.Read, "read", false, "have the attackers read all that they ask for")
 	flags.BoolVar(&compare, "compare", true, "first play the polls with no attack, and compare the waits for a receipt")
 	return cmd
 }

@@ -64,25 +64,27 @@ func (s *siege) insider(ctx context.Context, requests []request) {
 func about(mean time.Duration) time.Duration { return rand.N(2 * mean) }
 
 func (s *siege) press(ctx context.Context, who string, t target, requests []request, pace time.Duration) {
-	client, url := t.deafClient()
+	client, url := t.client(s.Read)
 	defer client.CloseIdleConnections()
 	for sleep.For(ctx, about(pace)) == nil {
 		r := requests[rand.IntN(len(requests))]
 		s.count(who+r.attack, 1, 0)
 		s.attackers.Go(func() {
-			if !hold(ctx, client, url, r) {
+			if !hold(ctx, client, url, r, s.Read) {
 				s.count(who+r.attack, 0, 1)
 			}
 		})
 	}
 }
 
-// deafClient's window lets a node send one byte of each reply.
-func (t target) deafClient() (client *http.Client, url string) {
+// client's window lets a node send only one byte of each reply, unless it reads.
+func (t target) client(reads bool) (client *http.Client, url string) {
 	client = transport.Dialer{Identity: t.key}.Client(ed25519.PublicKey(t.node.Identity))
 	settings := client.Transport.(*http.Transport)
 	settings.DialContext = t.dialer().DialContext
-	settings.HTTP2.MaxReceiveBufferPerStream = 1
+	if !reads {
+		settings.HTTP2.MaxReceiveBufferPerStream = 1
+	}
 	settings.Protocols.SetUnencryptedHTTP2(true)
 	if t.node.Kind == devnet.Gateway {
 		return client, "http://" + t.node.Address
@@ -93,7 +95,7 @@ func (t target) deafClient() (client *http.Client, url string) {
 func (t target) dialer() *net.Dialer { return &net.Dialer{LocalAddr: &net.TCPAddr{IP: t.from}} }
 
 // hold makes a request and leaves it hanging. It reports whether the node took it.
-func hold(ctx context.Context, client *http.Client, url string, r request) bool {
+func hold(ctx context.Context, client *http.Client, url string, r request, reads bool) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	data := r.body()
@@ -115,6 +117,9 @@ func hold(ctx context.Context, client *http.Client, url string, r request) bool 
 		return ctx.Err() != nil
 	}
 	defer response.Body.Close()
+	if reads {
+		io.Copy(io.Discard, response.Body) // until it ends, however
+	}
 	<-ctx.Done() // a refusal is left unread too
 	return response.StatusCode == http.StatusOK
 }

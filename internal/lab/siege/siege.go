@@ -38,6 +38,8 @@ type Options struct {
 	Addresses int
 	// Idle is how many idle connections each address holds at a replica's port.
 	Idle int
+	// Read has the attackers read their replies after all, which costs them their own bandwidth.
+	Read bool
 }
 
 // Calm returns the honest polls alone, to compare with.
