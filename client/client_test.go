@@ -25,14 +25,26 @@ func TestFromRequestToResult(t *testing.T) {
 	must(err)
 	options := []string{"a", "b"}
 	number, links, err := network.Create(t.Context(), running.Treasury, client.Poll{
-		Questions: []client.Question{{Options: options}, {Kind: client.Scale, Options: options, Max: 4}, {Kind: client.Ranking, Options: options}},
-		Voters:    []client.Voter{{Group: "North"}, {Group: "North"}, {Weight: 2, Group: "South"}},
-		Closes:    time.Now().Add(20 * time.Second), Committee: 3,
+		Questions: []client.Question{
+			{Options: options},
+			{Kind: client.Scale, Options: options, Max: 4},
+			{Kind: client.Ranking, Options: options},
+			{Kind: client.Scale, Min: 1, Max: 2, Labels: []string{"bad", "good"}, Optional: true},
+			{Kind: client.Number, Max: 10, Variance: true},
+			{Kind: client.Budget, Options: options, Max: 8},
+			{Kind: client.Quadratic, Options: options, Max: 5},
+			{Kind: client.Borda, Options: []string{"a", "b", "c"}, Ties: true},
+		},
+		Voters: []client.Voter{{Group: "North"}, {Group: "North"}, {Weight: 2, Group: "South"}},
+		Closes: time.Now().Add(20 * time.Second), Committee: 3,
 	})
 	must(err)
+	answers := func(i int) [][]int {
+		return [][]int{{i % 2}, {i, 4}, {2, 1}, {[]int{client.NoAnswer, 2, 2}[i]}, {4 * i}, {i, 6}, {-i, 1}, {1, client.NoAnswer, 1}}
+	}
 	var receipt []byte
 	for i, link := range links {
-		receipt, err = network.Vote(t.Context(), link, []int{i % 2}, []int{i, 4}, []int{2, 1})
+		receipt, err = network.Vote(t.Context(), link, answers(i)...)
 		must(err)
 	}
 	roll, err := network.Roll(t.Context(), running.Treasury, number)
@@ -43,18 +55,26 @@ func TestFromRequestToResult(t *testing.T) {
 	}
 	must(roll.Enlarge(t.Context(), 4))
 	must(roll.Revoke(t.Context(), 3))
-	if _, err := network.Vote(t.Context(), spare, []int{1}, []int{0, 0}, []int{1, 2}); client.Reason(err) != "Revoked" {
+	if _, err := network.Vote(t.Context(), spare, answers(1)...); client.Reason(err) != "Revoked" {
 		t.Errorf("a revoked link gets %v", err)
 	}
-	if _, err := network.Vote(t.Context(), links[0], []int{1}, []int{0, 0}, []int{1, 2}); client.Reason(err) != "AlreadyVoted" {
+	if _, err := network.Vote(t.Context(), links[0], answers(1)...); client.Reason(err) != "AlreadyVoted" {
 		t.Errorf("a second vote gets %v", err)
 	}
 	result, err := network.Result(t.Context(), number)
 	must(err)
 	want := client.Tally{Ballots: 3, Questions: []client.Outcome{
 		{Totals: []int64{3, 1}},
-		{Totals: []int64{5, 16}, Means: []float64{1.25, 4}},
-		{Totals: []int64{0, 4}, Places: []int{2, 1}},
+		{Totals: []int64{5, 16}, Values: []client.Values{
+			{Answered: 4, Mean: 1.25, Variance: 0.6875, Counts: []uint64{1, 1, 2, 0, 0}, Median: 1.5},
+			{Answered: 4, Mean: 4, Counts: []uint64{0, 0, 0, 0, 4}, Median: 4},
+		}},
+		{Totals: []int64{0, 4}, Places: []int{2, 1}, Beats: [][]uint64{{0, 0}, {4, 0}}},
+		{Totals: []int64{6}, Values: []client.Values{{Answered: 3, Mean: 2, Counts: []uint64{0, 3}, Median: 2}}},
+		{Totals: []int64{20}, Values: []client.Values{{Answered: 4, Mean: 5, Variance: 11}}},
+		{Totals: []int64{5, 24}, Values: []client.Values{{Answered: 4, Mean: 1.25}, {Answered: 4, Mean: 6}}},
+		{Totals: []int64{-5, 4}},
+		{Totals: []int64{4, 0, 4}, Places: []int{1, 3, 1}},
 	}}
 	if diff := cmp.Diff(want, result.Tally); diff != "" || len(result.Groups) > 0 || len(result.Trusted) == 0 {
 		t.Errorf("%s, with %v", diff, result)

@@ -28,10 +28,18 @@ const (
 
 // A Question of the kind Scale or Number may have no options, and is then answered with one value.
 type Question struct {
-	Text     string
-	Kind     Kind
-	Options  []string
-	Min, Max uint32
+	Text, Description string
+	Kind              Kind
+	Options           []string
+	Min, Max          uint32
+	// Labels name a Scale's steps, from Min to Max.
+	Labels []string
+	// Optional lets a Scale or a Number be given [NoAnswer].
+	Optional bool
+	// Variance has a Number's variance counted too.
+	Variance bool
+	// Ties lets options of a Ranking or a Borda share a place, or be given [NoAnswer], which comes last.
+	Ties bool
 }
 
 // A Voter's zero value has weight 1 and no group. Either every voter has a group, or none has.
@@ -49,6 +57,12 @@ type Poll struct {
 	Closes                                 time.Time
 	// Committee is how many operators share the key, of whom a majority can open the total. Zero means 11.
 	Committee uint32
+	// MinBallots is the fewest that are ever decrypted. Zero means a twentieth of the voters, from 3 to 100.
+	MinBallots uint32
+	// GroupMinimum is the fewest ballots that give a group a tally of its own. Zero means 20.
+	GroupMinimum uint32
+	// Shuffle has the voting page show each voter the options in an order of their own.
+	Shuffle bool
 	// Unlisted leaves the poll out of the explorer's list, which does not make it secret.
 	Unlisted bool
 }
@@ -57,15 +71,18 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 	const defaultCommittee = 11
 	committee, size := cmp.Or(p.Committee, defaultCommittee), uint32(len(p.Voters))
 	spec := &api.JobSpec{
-		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Unlisted: p.Unlisted,
+		Title: p.Title, Description: p.Description, Organiser: p.Organiser, Contact: p.Contact, Shuffle: p.Shuffle, Unlisted: p.Unlisted,
 		Committee: committee, Threshold: committee/2 + 1, Registrar: key.Public().(ed25519.PublicKey),
-		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size),
+		ClosesMs: p.Closes.UnixMilli(), RollSize: size, MaxVoters: size + inner.Spare(size), MinBallots: p.MinBallots, GroupMinimum: p.GroupMinimum,
 	}
 	for _, q := range p.Questions {
 		if q.Kind == Pick && q.Min == 0 && q.Max == 0 {
 			q.Min, q.Max = 1, 1
 		}
-		spec.Questions = append(spec.Questions, &api.Question{Text: q.Text, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max})
+		spec.Questions = append(spec.Questions, &api.Question{
+			Text: q.Text, Description: q.Description, Kind: api.Question_Kind(q.Kind), Options: q.Options, Min: q.Min, Max: q.Max,
+			Labels: q.Labels, Optional: q.Optional, Variance: q.Variance, Ties: q.Ties,
+		})
 	}
 	for _, v := range p.Voters {
 		spec.MaxWeight += v.weight()
@@ -77,7 +94,7 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 		spec.MaxWeight += uint64(inner.Spare(size)) * ((spec.MaxWeight-1)/uint64(size) + 1)
 	}
 	if len(spec.Groups) < 2 {
-		spec.Groups = nil
+		spec.Groups, spec.GroupMinimum = nil, 0
 	}
 	return spec
 }

@@ -26,9 +26,24 @@ type Tally struct {
 type Outcome struct {
 	// Totals are weighted votes, points, sums or Borda scores.
 	Totals []int64
-	Means  []float64
+	// Values describes the answers to a Scale, a Number or a Budget.
+	Values []Values
 	// Places count from 1.
 	Places []int
+	// Beats[a][b] is the weight that put option a above option b in a Ranking.
+	Beats [][]uint64
+}
+
+// Values describes what one option was given. All its figures are weighted.
+type Values struct {
+	// Answered leaves out those who gave [NoAnswer].
+	Answered uint64
+	Mean     float64
+	// Variance is given for a Scale, and for a Number that asks for it.
+	Variance float64
+	// Counts has the weight at each step of a Scale, which alone has a Median.
+	Counts []uint64
+	Median float64
 }
 
 // Result waits for a poll to end. If it ends with no result, the error says why.
@@ -54,9 +69,9 @@ func (n *Network) Result(ctx context.Context, number uint64) (*Result, error) {
 func tally(ballots uint32, questions []inner.QuestionResult) Tally {
 	t := Tally{Ballots: ballots}
 	for _, q := range questions {
-		outcome := Outcome{Totals: q.Totals, Places: q.Places}
+		outcome := Outcome{Totals: q.Totals, Places: q.Places, Beats: q.Beats}
 		for _, values := range q.Values {
-			outcome.Means = append(outcome.Means, values.Mean)
+			outcome.Values = append(outcome.Values, Values(values))
 		}
 		t.Questions = append(t.Questions, outcome)
 	}

@@ -394,3 +394,8 @@ The same reviewer found that as strict, and found that each of the three tests w
 | Test | Before | Now |
 |---|---|---|
 | `line.TestLateBallotsLeaveHalfTheLine`, now `TestLateBallotsTakeAQuarterOfTheLine` | late ballots have 8 of 16 places | 4 of 16, since [the bound](breaking-the-limits.md#a-second-reading) was lowered. The same voters must then get places |
+
+## The organiser's tools
+
+`client.TestFromRequestToResult` asked three kinds of question, since the Go client could not give ties, labels, "no answer" or a variance. It now asks all seven in the same poll, and compares every figure.
+`Means` became `Values`, with the same means. The CLI's scripts `invite`, `mistakes` and `rolls` gained lines and lost none.
