@@ -34,6 +34,7 @@ func TestDesk(t *testing.T) {
 		"a restored desk gives nobody two links":       restoredVoters,
 		"an unreachable network loses no work":         cutOff,
 		"a failing mail server loses nobody":           failingMail,
+		"one voter's message goes before the roll's":   oneBeforeMany,
 		"many refusals pause the mail":                 dailyLimit,
 		"what fell due while shut is done":             dueWhileShut,
 		"a second desk and a bad backup are kept away": keptAway,

@@ -150,6 +150,25 @@ func failingMail(o *office) {
 	}
 }
 
+func oneBeforeMany(o *office) {
+	o.open()
+	box := o.mailbox(func(mailbox.Message) error { return nil })
+	o.stop()
+	o.must(o.Invite(o.id))
+	o.must(o.Resend(o.id, 25))
+	o.must(o.Replace(o.Context(), o.id, 20, "new@example.org"))
+	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Email: "late@example.org", Weight: 1}))
+	o.run()
+	o.await(func(s Status) bool { return s.Messages["sent"] == 31 })
+	var order []string
+	for _, m := range box.Messages()[1:] {
+		order = append(order, m.To)
+	}
+	if want := []string{address(25), "new@example.org", "late@example.org", address(0)}; !slices.Equal(order[:4], want) || slices.Contains(order, address(20)) {
+		o.Errorf("they went to %v", order)
+	}
+}
+
 func dailyLimit(o *office) {
 	o.open()
 	var full atomic.Bool

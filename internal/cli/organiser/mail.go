@@ -124,8 +124,25 @@ func (d *Desk) Pause(id string, paused bool) error {
 func (d *Desk) Resend(id string, voter uint32) error {
 	return d.changeIn(Voting, id, func(tx *sql.Tx, _ *Poll) error {
 		_, err := queue(tx, id, invitation, "v.id = ? AND ifnull(m.state, '') != 'waiting'", voter)
-		return err
+		if err != nil {
+			return err
+		}
+		return hurry(tx, id, voter)
 	})
+}
+
+// inviteNewLink queues the invitation of an added or replaced link, if the others have had theirs.
+func inviteNewLink(tx *sql.Tx, p *Poll, voter uint32) error {
+	if err := queueInvitations(tx, p); err != nil {
+		return err
+	}
+	return hurry(tx, p.ID, voter)
+}
+
+// hurry puts a voter's message before those of a whole roll, which can take hours: somebody has asked for it.
+func hurry(tx *sql.Tx, poll string, voter uint32) error {
+	_, err := tx.Exec("UPDATE messages SET time_ms = -1 WHERE poll = ? AND voter = ? AND state = 'waiting'", poll, voter)
+	return err
 }
 
 func queueInvitations(tx *sql.Tx, p *Poll) error {

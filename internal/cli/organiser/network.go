@@ -48,10 +48,12 @@ func LookUp(ctx context.Context, address string) (*Network, error) {
 func fetchGenesis(ctx context.Context, address string) (g *client.Genesis, url string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	url = strings.TrimRight(strings.TrimSpace(address), "/")
-	if !strings.Contains(url, "://") {
-		url = "https://" + url
+	scheme, rest, hasScheme := strings.Cut(strings.TrimSpace(address), "://")
+	if !hasScheme {
+		scheme, rest = "https", scheme
 	}
+	site, _, _ := strings.Cut(rest, "/") // people paste the address of any of its pages
+	url = scheme + "://" + site
 	g, err = client.FetchGenesis(ctx, url)
 	if err != nil {
 		return nil, "", problemf("No Quorumglass network answers at %s. Check the address and your connection.", url)

@@ -99,7 +99,7 @@ func (d *Desk) settleReplacement(ctx context.Context, id string) error {
 		if err != nil {
 			return err
 		}
-		return queueInvitations(tx, p)
+		return inviteNewLink(tx, p, r.Voter)
 	})
 	if err != nil {
 		return err

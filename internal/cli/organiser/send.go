@@ -52,7 +52,8 @@ func (s *sender) hangUp() {
 // step sends one message, if any is due, and returns how long after its start the next may go.
 func (s *sender) step(ctx context.Context) time.Duration {
 	settings, _ := s.mail(s.db) // if the disk fails, so does every page
-	polls, _ := queryPolls(s.db, "WHERE EXISTS (SELECT 1 FROM messages WHERE poll = polls.id AND state = 'waiting')")
+	const earliest = "(SELECT min(time_ms) FROM messages WHERE poll = polls.id AND state = 'waiting')"
+	polls, _ := queryPolls(s.db, "WHERE "+earliest+" IS NOT NULL ORDER BY "+earliest+", rowid")
 	for _, p := range polls {
 		if !settings.Tested || p.Paused || p.Stage() != Voting {
 			continue

@@ -157,7 +157,7 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 		if err := insertVoters(tx, id, serial, roll.Roll{v}, nil); err != nil {
 			return err
 		}
-		return queueInvitations(tx, p)
+		return inviteNewLink(tx, p, serial)
 	})
 }
 

@@ -75,8 +75,8 @@ func (s Server) Dial(ctx context.Context) (*Connection, error) {
 	if err != nil {
 		return nil, fail(Settings, "The sender must be an address, such as polls@example.org or Our Club <polls@example.org>.")
 	}
-	if s.Host == "" {
-		return nil, fail(Settings, "Give the mail server's name, such as smtp.example.org.")
+	if s.Host == "" || (strings.ContainsAny(s.Host, ":/@ ") && net.ParseIP(s.Host) == nil) {
+		return nil, fail(Settings, "Give the mail server's name alone, such as smtp.example.org. Its port is a setting of its own.")
 	}
 	address := net.JoinHostPort(s.Host, strconv.Itoa(cmp.Or(s.Port, DefaultPort)))
 	conn, err := (&net.Dialer{Timeout: patience / 4}).DialContext(ctx, "tcp", address)

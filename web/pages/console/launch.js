@@ -19,6 +19,7 @@ export async function launchTab({ home, poll, path }) {
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
     h("div.stack",
+      warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
       card("Ready to launch", null,
         facts(
           ["Questions", number(poll.plan.questions.length)],
@@ -31,7 +32,6 @@ export async function launchTab({ home, poll, path }) {
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
         h("div.actions", button("launch", ".primary", `Launch, and pay ${count(price, "coin")}`, () => api("POST", `${path}/launch`, price))),
       ),
-      warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
       balance < price && fundingCard(home.network),
     ),
     h("div.stack",
