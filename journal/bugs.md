@@ -164,3 +164,5 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - gateway: a new gateway that dialled its fellows before they had the settings that name it stayed a stranger to them for good, and its requests for pieces hung. [Found by CI](ci.md#a-no-that-was-remembered). Test: `members.TestAKeyThatWasUnknownWhenItDialledIsServedOnceItIsKnown`.
 - replica: one whose keys' disk hung, or that was still applying a copied log, [counted as a signer](cosigning.md#answering-is-not-signing), so deadlines ran while no proof came. The second could lead, and then nothing was drawn. Tests: `core.TestTimeWithHungDisksIsAnOutage`, `TestAReplicaThatIsCatchingUpNeitherCountsNorLeads`.
 - replica: damage that applying met made it [give up the only copy](damaged-disks.md#what-we-chose) of confirmed entries. Test: `TestDamageThatApplyingMeetsLosesNothing`.
+- console: a replaced link's message waited behind the whole roll's, which at the default rate is hours with the old link already dead. Test: `organiser.TestDesk`, "one voter's message goes before the roll's".
+- cli: `poll voters --only not-voted` listed nobody without `--csv`. Test: the script `invite`.

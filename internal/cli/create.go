@@ -13,6 +13,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -69,6 +70,9 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	c, err := s.connect()
 	if err != nil {
 		return err
+	}
+	if open := time.Until(time.UnixMilli(spec.GetClosesMs())); open <= 0 || open > records.MaxDuration {
+		return usagef("the poll would close at %s; --closes must be in the next %.0f days", localTime(ledgerTime(spec.GetClosesMs())), records.MaxDuration.Hours()/24)
 	}
 	needed := client.WithDefaults(c.Genesis(), spec).GetMinBallots()
 	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -95,6 +96,9 @@ type verdict struct {
 	Code   int    `json:"exit_code"`
 }
 
+// socketWords are what Go adds to the cause of a failed call.
+var socketWords = regexp.MustCompile(`Unavailable: dial tcp(?: \S+)?: (?:connect: )?|: context deadline exceeded$`)
+
 func judge(err error) verdict {
 	v := verdict{Error: plain(err.Error()), Code: exitError}
 	reason := api.ReasonOf(err)
@@ -102,6 +106,9 @@ func judge(err error) verdict {
 		v.Error = plain(strings.Replace(err.Error(), refusal.GetMessage(), organiser.InOurWords(refusal.GetMessage()), 1))
 		// The other reasons' names mean something to a person.
 		v.Error = strings.Replace(v.Error, api.Reason_REASON_INVALID_JOB.Name(), "the poll cannot be run as asked", 1)
+	}
+	if reason == api.Reason_REASON_UNAVAILABLE {
+		v.Error = socketWords.ReplaceAllString(v.Error, "")
 	}
 	failed, pollFailed := errors.AsType[*client.FailedError](err)
 	switch {

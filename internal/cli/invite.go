@@ -121,13 +121,24 @@ what has not been sent. "poll voters" shows what became of each message.`,
 			return err
 		}
 		if testTo != "" {
-			return desk.SendTest(ctx, id, testTo)
+			if err := desk.SendTest(ctx, id, testTo); err != nil {
+				return err
+			}
+			return s.print(testedView{testTo})
 		}
 		if err := desk.Invite(id); err != nil {
 			return err
 		}
 		return sendAll(ctx, s, desk, id)
 	})
+}
+
+type testedView struct {
+	To string `json:"test_sent_to"`
+}
+
+func (v testedView) writeText(w io.Writer) {
+	fmt.Fprintf(w, "The test message was sent to %s. If it arrives, run this again without --test.\n", v.To)
 }
 
 func remindCommand() *cobra.Command {
@@ -154,6 +165,9 @@ func remindCommand() *cobra.Command {
 		if err := desk.Pause(id, false); err != nil {
 			return err
 		}
+		if time.Until(due) > 0 && !s.json {
+			s.note("Waiting until %s. Leave this running; Ctrl-C calls the reminder off.", localTime(due))
+		}
 		return sendAll(ctx, s, desk, id)
 	})
 }
@@ -176,7 +190,7 @@ func sendAll(ctx context.Context, s *session, desk *organiser.Desk, id string) e
 			return withHint(organiser.Problem(status.MailTrouble), `nobody is lost: "poll invite" goes on from here`)
 		case !status.HasMailToSend():
 			clear()
-			return s.print(turnoutView{status})
+			return s.print(turnoutView{status: status})
 		}
 		report(status.Voters-status.Messages["waiting"], status.Voters)
 		time.Sleep(time.Second / 2)
@@ -191,11 +205,11 @@ func votersCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "voters POLL",
 		Short: "Show turnout by group and who has voted, or write letters or a mail merge",
-		Example: `  quorumglass poll voters 7 --only not-voted --csv
+		Example: `  quorumglass poll voters 7 --only not-voted
   quorumglass poll voters 7 --only no-address --letters letters.html`,
 	}
-	cmd.Flags().StringVar(&selection, "only", "all", "which voters: all, voted, not-voted, no-address, or failed, whose message was refused")
-	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them, with what became of their messages")
+	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: all, voted, not-voted, no-address, or failed, whose message was refused")
+	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them as CSV")
 	cmd.Flags().StringVar(&linksPath, "links", "", "write their links to this new CSV `file`, for a mail merge")
 	cmd.Flags().StringVar(&lettersPath, "letters", "", "write letters with QR codes to this new HTML `file`, to print")
 	cmd.MarkFlagsMutuallyExclusive("csv", "links", "letters")
@@ -214,7 +228,10 @@ func votersCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return s.print(turnoutView{status})
+			if !cmd.Flags().Changed("only") {
+				voters = nil
+			}
+			return s.print(turnoutView{status, voters})
 		}
 		var text bytes.Buffer
 		if err := write(&text, id, voters); err != nil {
@@ -224,17 +241,34 @@ func votersCommand() *cobra.Command {
 	})
 }
 
-type turnoutView struct{ status organiser.Status }
+type turnoutView struct {
+	status organiser.Status
+	listed []organiser.Voter
+}
 
 func (v turnoutView) MarshalJSON() ([]byte, error) {
 	var text bytes.Buffer
 	s := v.status
-	err := writeJSON(&text, map[string]any{"poll": s.Number, "voters": s.Voters, "voted": s.Voted, "groups": s.Groups, "messages": s.Messages})
+	fields := map[string]any{"poll": s.Number, "voters": s.Voters, "voted": s.Voted, "groups": s.Groups, "messages": s.Messages, "reminders": s.Reminders}
+	if v.listed != nil {
+		fields["listed"] = v.listed
+	}
+	err := writeJSON(&text, fields)
 	return text.Bytes(), err
 }
 
 func (v turnoutView) writeText(w io.Writer) {
 	s := v.status
+	if len(v.listed) > 0 {
+		table(w, func(w io.Writer) {
+			fmt.Fprintln(w, "NAME\tEMAIL\tGROUP\tVOTED\tLATEST MESSAGE")
+			for _, voter := range v.listed {
+				m, voted := voter.Message, map[bool]string{true: "yes", false: "no"}[voter.Voted]
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s %s %s\n", plain(voter.Name), plain(voter.Email), plain(voter.Group), voted, m.Kind, m.State, plain(m.Detail))
+			}
+		})
+		fmt.Fprintln(w)
+	}
 	fmt.Fprintf(w, "%d of %d have voted in poll %d.\n", s.Voted, s.Voters, s.Number)
 	table(w, func(w io.Writer) {
 		for _, g := range s.Groups {
@@ -243,4 +277,9 @@ func (v turnoutView) writeText(w io.Writer) {
 	})
 	m := s.Messages
 	fmt.Fprintf(w, "Messages: %d sent, %d waiting, %d failed. Voters without an address: %d.\n", m["sent"], m["waiting"], m["failed"], m["no-address"])
+	for _, r := range s.Reminders {
+		if r.Done && !r.Missed {
+			fmt.Fprintf(w, "The reminder of %s was for %s.\n", localTime(time.UnixMilli(r.DueMs)), count(int(r.Messages), "voter"))
+		}
+	}
 }

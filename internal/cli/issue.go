@@ -105,6 +105,9 @@ func (l *lateIssue) run(ctx context.Context, s *session, c *client.Client, id ui
 	if err != nil {
 		return err
 	}
+	if l.replace != "" && !s.json {
+		s.note("The old pass, of voter number %d, is revoked.", old)
+	}
 	return s.print(issued)
 }
 

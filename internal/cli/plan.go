@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
@@ -92,11 +95,37 @@ func (p *pollFlags) load(path string) error {
 	decoder.KnownFields(true)
 	if err := decoder.Decode(p); err != nil {
 		if typeErr, ok := err.(*yaml.TypeError); ok {
-			return usagef("%s: %s", path, typeErr.Errors[0])
+			return withHint(usagef("%s: %s", path, withoutGoTypes(typeErr.Errors[0])), `"quorumglass poll create --help" lists what the file may have`)
 		}
-		return usagef("%s: %v", path, err)
+		if errors.Is(err, io.EOF) {
+			return usagef("%s is empty", path)
+		}
+		return usagef("%s: %s", path, strings.TrimPrefix(err.Error(), "yaml: "))
 	}
 	return nil
+}
+
+// withoutGoTypes rewords the YAML decoder's complaint.
+func withoutGoTypes(complaint string) string {
+	complaint, _, _ = strings.Cut(complaint, " in type ")
+	line, rest, isMismatch := strings.Cut(complaint, "cannot unmarshal ")
+	if !isMismatch {
+		return complaint
+	}
+	wanted := "lines such as text: and options:"
+	switch goType := rest[strings.LastIndex(rest, " ")+1:]; {
+	case strings.HasPrefix(goType, "[]"):
+		wanted = "a list, as [a, b] or on lines that begin with a dash"
+	case strings.HasPrefix(goType, "uint"):
+		wanted = "a whole number, not negative and not too large"
+	case goType == "bool":
+		wanted = "true or false"
+	case goType == "string":
+		wanted = "a text; put it in quotes"
+	case goType == "time.Duration":
+		wanted = "a length of time, such as 90s or 2h"
+	}
+	return line + "this should be " + wanted
 }
 
 // spec returns the request for a poll whose first passes go to voters.

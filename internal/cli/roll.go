@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,7 @@ type rollSource struct {
 	GroupColumn  string `yaml:"group-column,omitempty"`
 	RoundWeights uint8  `yaml:"round-weights,omitempty"`
 	NoHeader     bool   `yaml:"no-header,omitempty"`
+	SkipBadRows  bool   `yaml:"skip-bad-rows,omitempty"`
 }
 
 func (r *rollSource) addFlags(flags *pflag.FlagSet) {
@@ -41,6 +43,7 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups, by which results are given too")
 	flags.Uint8Var(&r.RoundWeights, "round-weights", 0, "round each weight to so many significant `digits`, which makes voters harder to tell apart")
 	flags.BoolVar(&r.NoHeader, "no-header", false, "the roll's first row is a voter")
+	flags.BoolVar(&r.SkipBadRows, "skip-bad-rows", false, `leave out the rows that "roll check" finds fault with, such as repeated and bad addresses`)
 }
 
 func (r *rollSource) load() (rollView, error) {
@@ -68,11 +71,22 @@ func (r *rollSource) read() (rollView, error) {
 	if err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
+	if !r.NoHeader {
+		sheet.DropTitles()
+	}
 	layout, err := sheet.Layout(roll.Choice{Email: r.EmailColumn, Name: r.NameColumn, Weight: r.WeightColumn, Group: r.GroupColumn, NoHeader: r.NoHeader})
 	if err != nil {
 		return rollView{}, r.refusal(err, " (--email-column, --name-column, --weight-column, --group-column, --no-header)")
 	}
 	voters, err := sheet.Read(layout)
+	var skipped []int
+	if problems, ok := errors.AsType[roll.Problems](err); ok && r.SkipBadRows {
+		for _, problem := range problems {
+			skipped = append(skipped, problem.Row)
+		}
+		sheet.Take(skipped)
+		voters, err = sheet.Read(layout)
+	}
 	if err != nil {
 		return rollView{}, r.refusal(err, "")
 	}
@@ -82,7 +96,9 @@ func (r *rollSource) read() (rollView, error) {
 	if r.RoundWeights > 0 {
 		voters = voters.Rounded(int(r.RoundWeights))
 	}
-	return newRollView(r.Roll, sheet, layout, voters), nil
+	v := newRollView(r.Roll, sheet, layout, voters)
+	v.Skipped = slices.Compact(skipped)
+	return v, nil
 }
 
 // refusal gives the first problem and its remedy. "roll check" lists the others.
@@ -99,6 +115,7 @@ type rollView struct {
 	Separator   string       `json:"separator"`
 	Columns     roll.Layout  `json:"columns"`
 	Ignored     []string     `json:"ignored_columns"`
+	Skipped     []int        `json:"skipped_rows,omitempty"`
 	NoAddress   int          `json:"without_address"`
 	Distinctive int          `json:"distinctive_weights"`
 	Groups      []roll.Group `json:"groups,omitempty"`
@@ -152,6 +169,9 @@ func (v rollView) writeSummary(w io.Writer) {
 	}
 	if v.Distinctive > 0 {
 		fmt.Fprintf(w, "With a weight that nobody else has: %s. Weights are public, so the totals may show how they voted; --round-weights makes that harder.\n", count(v.Distinctive, "voter"))
+	}
+	if len(v.Skipped) > 0 {
+		fmt.Fprintf(w, "Left out, and given no pass: %s, which \"roll check\" lists without --skip-bad-rows.\n", count(len(v.Skipped), "row"))
 	}
 	if len(v.Ignored) > 0 {
 		fmt.Fprintf(w, "Columns that are not read: %s.\n", plain(strings.Join(v.Ignored, ", ")))

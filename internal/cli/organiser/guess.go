@@ -2,7 +2,6 @@ package organiser
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
@@ -13,28 +12,14 @@ import (
 var (
 	nameHeading    = regexp.MustCompile(`(?i)name`)
 	surnameHeading = regexp.MustCompile(`(?i)^(sur|last|family).?name$`)
-	anyHeading     = regexp.MustCompile(`(?i)^[^@]*(name|mail)[^@]*$`)
 )
 
-func filled(row roll.Row) int {
-	return len(slices.DeleteFunc(slices.Clone(row.Cells), func(cell string) bool { return cell == "" }))
-}
-
-// parse passes over lines of title: rows of one cell that stand above a row of headings.
 func parse(content []byte) (*roll.Sheet, error) {
-	const mostTitles = 3
 	sheet, err := roll.Parse(content)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		sheet.DropTitles()
 	}
-	first := slices.IndexFunc(sheet.Rows, func(row roll.Row) bool { return filled(row) > 1 })
-	if first < 1 || first > mostTitles || !anyHeading.MatchString(strings.Join(sheet.Rows[first].Cells, " ")) {
-		return sheet, nil
-	}
-	width := len(sheet.Rows[0].Cells)
-	sheet.Rows = sheet.Rows[first:]
-	sheet.Rows[0].Set(width, sheet.Rows[0].Cell(width)) // the first row says how wide the others may be
-	return sheet, nil
+	return sheet, err
 }
 
 func guessReading(file string, sheet *roll.Sheet) Reading {

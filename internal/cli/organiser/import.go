@@ -107,7 +107,7 @@ func readRoll(s source, p *Poll) (*Import, error) {
 		return in, nil
 	}
 	p.Reading.mend(sheet)
-	in.LeftOut = takeRows(sheet, p.Reading.LeftOut)
+	in.LeftOut = sheet.Take(p.Reading.LeftOut)
 	in.roll, err = sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
@@ -156,19 +156,6 @@ func (r Reading) mend(sheet *roll.Sheet) {
 	}
 }
 
-// takeRows removes rows from a sheet, and returns them.
-func takeRows(sheet *roll.Sheet, numbers []int) (taken []roll.Row) {
-	numbers = slices.Sorted(slices.Values(numbers))
-	sheet.Rows = slices.DeleteFunc(sheet.Rows, func(row roll.Row) bool {
-		_, found := slices.BinarySearch(numbers, row.Number)
-		if found {
-			taken = append(taken, row)
-		}
-		return found
-	})
-	return taken
-}
-
 // takeFaults removes the rows that have problems, and returns one fault for each.
 func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 	problems = slices.CompactFunc(problems, func(a, b roll.Problem) bool { return a.Row == b.Row })
@@ -183,7 +170,7 @@ func takeFaults(sheet *roll.Sheet, problems roll.Problems) (faults []Fault) {
 			faults[len(faults)-1].What = problem.What + "." // it begins with an address
 		}
 	}
-	for i, row := range takeRows(sheet, numbers) {
+	for i, row := range sheet.Take(numbers) {
 		faults[i].Row = row
 	}
 	return faults

@@ -66,8 +66,8 @@ func Explain(err error) string {
 
 var (
 	// apiWords also matches quoted text, which is the user's own and stays as it is.
-	apiWords = regexp.MustCompile(`"[^"]*"|\b(?:job|serial)s?\b|\b(?:bfv|ballot|question): `)
-	ourWords = strings.NewReplacer("job", "poll", "serial", "voter number", "bfv: ", "", "ballot: ", "", "question: ", "")
+	apiWords = regexp.MustCompile(`"[^"]*"|\b(?:job|serial)s?\b|\b(?:bfv: invalid job|invalid question|bfv|ballot|question): `)
+	ourWords = strings.NewReplacer("bfv: invalid job: ", "", "invalid question: ", "", "job", "poll", "serial", "voter number", "bfv: ", "", "ballot: ", "", "question: ", "")
 )
 
 // InOurWords puts a refusal into the words that organisers and voters are given elsewhere.

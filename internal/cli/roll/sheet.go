@@ -85,6 +85,39 @@ func (r *Row) Set(column int, text string) {
 	r.Cells[column-1] = tidy(text)
 }
 
+// Take removes the rows with these numbers, and returns them.
+func (s *Sheet) Take(numbers []int) (taken []Row) {
+	numbers = slices.Sorted(slices.Values(numbers))
+	s.Rows = slices.DeleteFunc(s.Rows, func(row Row) bool {
+		_, found := slices.BinarySearch(numbers, row.Number)
+		if found {
+			taken = append(taken, row)
+		}
+		return found
+	})
+	return taken
+}
+
+// DropTitles passes over up to three rows of one cell that stand above a row of headings.
+func (s *Sheet) DropTitles() {
+	const mostTitles = 3
+	for i, row := range s.Rows[:min(len(s.Rows), mostTitles+1)] {
+		text := strings.ToLower(strings.Join(row.Cells, " "))
+		if strings.Contains(text, "@") { // a voter
+			return
+		}
+		if first := slices.IndexFunc(row.Cells, isFilled); !slices.ContainsFunc(row.Cells[first+1:], isFilled) {
+			continue
+		}
+		if strings.Contains(text, "name") || strings.Contains(text, "mail") {
+			width := len(s.Rows[0].Cells)
+			s.Rows = s.Rows[i:]
+			s.Rows[0].Set(width, s.Rows[0].Cell(width)) // the first row says how wide the others may be
+		}
+		return
+	}
+}
+
 func isFilled(cell string) bool { return cell != "" }
 
 // tidy also trims the invisible characters that come with text pasted from the web.
