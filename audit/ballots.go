@@ -155,7 +155,7 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	delete(files, name+unavailableSuffix)
 	switch {
 	case !present && !lost:
-		count.find(BallotDropped, "serial %d was acknowledged in batch %d, and is not in the archive", entry.Serial, count.logged.GetNumber())
+		count.find(BallotDropped, "voter number %d was acknowledged in batch %d, and is not in the archive", entry.Serial, count.logged.GetNumber())
 		return
 	case !present || r.poll == nil:
 		count.unavailable = append(count.unavailable, entry.Serial)
@@ -166,11 +166,11 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	case err == nil && verified.Entry == entry:
 		count.verified = append(count.verified, verified)
 	case ballot.Digest(data) != entry.Digest:
-		count.find(BallotAltered, "serial %d is not the ballot that was acknowledged", entry.Serial)
+		count.find(BallotAltered, "voter number %d is not the ballot that was acknowledged", entry.Serial)
 	case err != nil:
-		count.find(InvalidBallot, "serial %d, %s: %v", entry.Serial, signedBy(count.logged), err)
+		count.find(InvalidBallot, "voter number %d, %s: %v", entry.Serial, signedBy(count.logged), err)
 	default:
-		count.find(InvalidBallot, "serial %d was counted with a serial, group or weight that its credential does not give", entry.Serial)
+		count.find(InvalidBallot, "voter number %d was counted with a number, group or weight that its pass does not give", entry.Serial)
 	}
 }
 
@@ -195,7 +195,7 @@ func (r *recount) add(count *batchCount) {
 	}
 	for _, entry := range records.Counted(count.logged) {
 		if _, twice := r.serials[entry.GetSerial()]; twice {
-			r.check.find(BallotAdded, "serial %d was counted twice", entry.GetSerial())
+			r.check.find(BallotAdded, "voter number %d was counted twice", entry.GetSerial())
 		}
 		r.serials[entry.GetSerial()] = number
 		r.search.see(count.logged, entry)
@@ -248,7 +248,7 @@ func (r *recount) conclude() {
 	case !r.weightsAddUp():
 		c.find(BrokenRule, "a batch misstates the weight so far")
 	case r.record.GetSealed() != nil && !equal(r.serialsHash(), r.record.Sealed.GetSerialsHash()):
-		c.find(WrongSeal, "the seal does not name the serials that were counted")
+		c.find(WrongSeal, "the seal does not name the voter numbers that were counted")
 	case closed != nil && r.summed == len(r.numbers) && !equal(r.sum.Digest(), closed.GetTotalDigest()):
 		c.find(WrongTotal, "the committed total is not the sum of the acknowledged ballots")
 	default:
@@ -277,7 +277,7 @@ func soundBallots(count uint32, totalled bool) string {
 	case count == 1:
 		return "1 ballot is valid; it was never decrypted"
 	case totalled:
-		return fmt.Sprintf("%d valid ballots, each with its own credential, add up to the committed total", count)
+		return fmt.Sprintf("%d valid ballots, each with its own pass, add up to the committed total", count)
 	}
 	return fmt.Sprintf("%d ballots are valid; they were never decrypted", count)
 }

@@ -103,9 +103,9 @@ func (r *recount) checkSkips() {
 		switch first, counted := r.serials[s.serial]; {
 		case counted && first < s.batch:
 		case s.unsure:
-			r.check.cannot("batch %d skipped serial %d, and nothing could be had that shows it to be revoked", s.batch, s.serial)
+			r.check.cannot("batch %d skipped voter number %d, and nothing could be had that shows it to be revoked", s.batch, s.serial)
 		default:
-			r.check.find(BallotDropped, "batch %d skipped serial %d, which had not voted and was not revoked", s.batch, s.serial)
+			r.check.find(BallotDropped, "batch %d skipped voter number %d, which had not voted and was not revoked", s.batch, s.serial)
 		}
 	}
 }

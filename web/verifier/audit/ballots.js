@@ -99,7 +99,7 @@ class Count {
     rule(named.length === skipped.length && 2 * skipped.length <= serials.length, `batch ${number} skips too many serials, or ones that it lacks`);
     const revoked = await revokedBefore(this.poll, proved);
     const wrong = skipped.find((serial) => !this.counted.has(serial) && !revoked.includes(serial));
-    notDropped(wrong === undefined, `batch ${number} skips serial ${wrong}, which had neither voted nor been revoked`);
+    notDropped(wrong === undefined, `batch ${number} skips voter number ${wrong}, which had neither voted nor been revoked`);
     notAdded(serials.every((serial) => skipped.includes(serial) || !revoked.includes(serial)), `batch ${number} counts a revoked serial`);
   }
 
@@ -143,7 +143,7 @@ export async function checkBallots(poll, report) {
     await report.attempt(() => count.checkPlace(proved));
     if (whole) await report.attempt(() => count.checkSkipped(proved));
     const twice = count.add(batch);
-    await report.attempt(() => notAdded(twice.length === 0, `serial ${twice[0]} counts twice`));
+    await report.attempt(() => notAdded(twice.length === 0, `voter number ${twice[0]} counts twice`));
     const { sum, unavailable } = await checkBallotsOf(poll, report, job, folder, batch);
     count.unavailable.push(...unavailable);
     if (!sum) continue;
@@ -159,5 +159,5 @@ export async function checkBallots(poll, report) {
   if (summed === batches.length && !equal(ciphertextDigest(pack(total)), record.closed.totalDigest)) {
     throw new Finding("wrong total", "the committed total is not the sum of the ballots");
   }
-  return `${count.counted.size} valid ballots, each with its own credential, add up to the committed total`;
+  return `${count.counted.size} valid ballots, each with its own pass, add up to the committed total`;
 }

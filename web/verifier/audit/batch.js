@@ -23,7 +23,7 @@ export function checkCertificate(poll, job, { number, certificate }) {
 
 // Verifies the ballot of one entry, and gives its ciphertext.
 async function checkBallot(poll, job, folder, number, entry) {
-  const subject = `serial ${entry.serial}`;
+  const subject = `voter number ${entry.serial}`;
   const name = `${entry.serial}.ballot`;
   if (folder.names.has(`${name}.unavailable`) && !folder.names.has(name)) throw new Unavailable(`the ballot of ${subject} could not be had`);
   requiring("ballot dropped")(folder.names.has(name), `${subject} was acknowledged in batch ${number}, and is not in the archive`);

@@ -27,6 +27,6 @@ export function checkReceipt(poll, file) {
   const { serial, ballotDigest } = entryOf(poll, file);
   if (poll.record.keyed && !poll.count) throw new Unavailable("not all the batches are here");
   const counted = poll.count?.counted.get(serial) ?? [];
-  requiring("receipt not counted")(equal(counted, ballotDigest), `the ledger signed the receipt of serial ${serial}, and this history lacks its ballot`);
-  return `the ballot of serial ${serial} is among those that were counted`;
+  requiring("receipt not counted")(equal(counted, ballotDigest), `the ledger signed the receipt of voter number ${serial}, and this history lacks its ballot`);
+  return `the ballot of voter number ${serial} is among those that were counted`;
 }
