@@ -100,7 +100,7 @@ func (p *player) play(ctx context.Context) {
 }
 
 func questionOf(q workload.Question) *api.Question {
-	question := &api.Question{Text: "Which?", Max: uint32(q.Max)}
+	question := &api.Question{Text: "Which?", Max: uint32(q.Max), Optional: q.Optional, Ties: q.Ties}
 	for option := range q.Options {
 		question.Options = append(question.Options, fmt.Sprintf("Option %d", option+1))
 	}
@@ -117,6 +117,8 @@ func questionOf(q workload.Question) *api.Question {
 		question.Kind = api.Question_KIND_QUADRATIC
 	case workload.Ranking:
 		question.Kind = api.Question_KIND_RANKING
+	case workload.Borda:
+		question.Kind = api.Question_KIND_BORDA
 	}
 	return question
 }

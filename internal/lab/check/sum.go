@@ -29,39 +29,68 @@ func (p *Poll) sum() []uint64 {
 }
 
 func counterCount(q workload.Question) int {
-	switch q.Kind {
-	case workload.Score:
+	switch {
+	case q.Kind == workload.Score:
 		return q.Options * (q.Max + 1)
-	case workload.Number:
-		return 2 * max(q.Options, 1)
-	case workload.Ranking:
+	case q.Kind == workload.Number:
+		return perNumber(q) * max(q.Options, 1)
+	case q.Kind == workload.Ranking && q.Ties:
+		return q.Options * (q.Options - 1)
+	case q.Kind == workload.Ranking:
 		return q.Options * (q.Options - 1) / 2
 	}
 	return q.Options
 }
 
+// perNumber counts the value, its square, and if it is optional whether it was given.
+func perNumber(q workload.Question) int {
+	if q.Optional {
+		return 3
+	}
+	return 2
+}
+
 func eachCounter(q workload.Question, answer []int, add func(counter, value int)) {
-	pair := 0
+	if q.Ranks() {
+		eachVictory(q, answer, add)
+		return
+	}
 	for option, value := range answer {
+		if q.Optional && value == workload.NoAnswer {
+			continue
+		}
 		switch q.Kind {
 		case workload.Score:
 			add(option*(q.Max+1)+value, 1)
 		case workload.Number:
-			add(2*option, value)
-			add(2*option+1, value*value)
+			for i, part := range []int{value, value * value, 1}[:perNumber(q)] {
+				add(perNumber(q)*option+i, part)
+			}
 		case workload.Budget:
 			add(option, value)
 		case workload.Quadratic:
 			add(option, value+q.MostVotes())
-		case workload.Ranking:
-			for _, place := range answer[option+1:] {
-				if value < place {
-					add(pair, 1)
-				}
-				pair++
-			}
 		default:
 			add(value, 1)
+		}
+	}
+}
+
+func eachVictory(q workload.Question, places []int, add func(counter, value int)) {
+	pair := 0
+	for a, mine := range places {
+		for b, theirs := range places {
+			beats := 0
+			if mine != workload.NoAnswer && (theirs == workload.NoAnswer || mine < theirs) {
+				beats = 1
+			}
+			switch {
+			case q.Kind == workload.Borda:
+				add(a, beats)
+			case a < b, a > b && q.Ties:
+				add(pair, beats)
+				pair++
+			}
 		}
 	}
 }

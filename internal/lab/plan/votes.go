@@ -141,12 +141,15 @@ func (e electorate) answer() []int {
 		return e.picks(e.random.IntN(e.question.Max + 1))
 	case workload.Budget, workload.Quadratic:
 		return e.spend()
-	case workload.Ranking:
+	case workload.Ranking, workload.Borda:
 		places := make([]int, e.question.Options)
 		for i, option := range e.order(len(places)) {
 			places[option] = i + 1
+			if e.question.Ties {
+				places[option] -= e.lopsided(i + 1)
+			}
 		}
-		return places
+		return e.passOver(places)
 	case workload.Score, workload.Number:
 		scores := make([]int, len(e.ranking))
 		for rank, option := range e.ranking {
@@ -155,10 +158,20 @@ func (e electorate) answer() []int {
 				scores[option] = e.question.Max - scores[option]
 			}
 		}
-		return scores
+		return e.passOver(scores)
 	default:
 		return e.picks(1)
 	}
+}
+
+// passOver leaves a fifth of the options unanswered, if the question allows it.
+func (e electorate) passOver(values []int) []int {
+	for i := range values {
+		if (e.question.Optional || e.question.Ties) && e.random.IntN(5) == 0 {
+			values[i] = workload.NoAnswer
+		}
+	}
+	return values
 }
 
 // spend shares out a budget or credits, the favourites first. Quadratic votes may be against.

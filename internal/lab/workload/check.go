@@ -95,18 +95,20 @@ func (r Range) valid() bool { return len(r) == 2 && 0 <= r[0] && r[0] <= r[1] &&
 
 func (q Question) check() error {
 	switch {
-	case !slices.Contains([]QuestionKind{Single, Approval, Score, Number, Budget, Quadratic, Ranking}, q.Kind):
-		return fmt.Errorf("the question's kind is %q, not single, approval, score, number, budget, quadratic or ranking", q.Kind)
+	case !slices.Contains([]QuestionKind{Single, Approval, Score, Number, Budget, Quadratic, Ranking, Borda}, q.Kind):
+		return fmt.Errorf("the question's kind is %q, not single, approval, score, number, budget, quadratic, ranking or borda", q.Kind)
 	case q.Options < 0 || (q.Options == 0 && q.Kind != Number):
 		return errors.New("the question has no options")
 	case q.Kind == Single && q.Max > 1:
 		return errors.New("a single choice takes no max")
 	case q.Kind == Approval && (q.Max < 1 || q.Max > q.Options):
 		return errors.New("an approval needs a max from 1 to its number of options")
-	case q.Kind == Ranking && (q.Options < 2 || q.Max != 0):
+	case q.Ranks() && (q.Options < 2 || q.Max != 0):
 		return errors.New("a ranking takes at least two options, and no max")
-	case q.Kind != Single && q.Kind != Ranking && q.Max < 1:
+	case q.Kind != Single && !q.Ranks() && q.Max < 1:
 		return fmt.Errorf("a %s needs a max of at least 1", q.Kind)
+	case q.Ties && !q.Ranks(), q.Optional && q.Kind != Score && q.Kind != Number:
+		return errors.New("only a ranking or a borda has ties, and only a score or a number is optional")
 	}
 	return nil
 }

@@ -83,7 +83,17 @@ type Question struct {
 	Options int          `json:"options"`
 	// Max is the most picks of an approval, the top score or number, a budget, or a quadratic vote's credits.
 	Max int `json:"max,omitempty"`
+	// Optional lets a score or a number be [NoAnswer].
+	Optional bool `json:"optional,omitempty"`
+	// Ties lets ranked options share a place, or be [NoAnswer], which comes last.
+	Ties bool `json:"ties,omitempty"`
 }
+
+// NoAnswer is the value of an option that a voter passes over.
+const NoAnswer = -1
+
+// Ranks reports whether an answer gives each option a place.
+func (q Question) Ranks() bool { return q.Kind == Ranking || q.Kind == Borda }
 
 // MostVotes is how many quadratic votes the credits buy for one option.
 func (q Question) MostVotes() int { return int(math.Sqrt(float64(q.Max))) }
@@ -99,6 +109,7 @@ const (
 	Budget    QuestionKind = "budget"
 	Quadratic QuestionKind = "quadratic"
 	Ranking   QuestionKind = "ranking"
+	Borda     QuestionKind = "borda"
 )
 
 // Range is [from, to]. It is a slice because JSON would let an array be too long.
