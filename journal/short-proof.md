@@ -22,6 +22,20 @@ The prototype took 1.03 and 1.12. We differ from it in working out only the 4,25
 
 To repeat: `go test -run - -bench 'Ballot$|Kinds' -cpu 1 ./internal/crypto/ballot`, with `GODEBUG=cpu.avx512f=off` and then `cpu.avx2=off` too.
 
+At the end of the round, on a quiet machine, version 1 (f12dae1) and version 2 (8515654) in turn. All three runs are shown.
+
+| | Version 1 | Version 2 | Medians' ratio |
+|---|--:|--:|--:|
+| a ballot, bytes | 53,095, 53,607, 53,319 | 33,654, 33,654, 33,462 | 0.63 |
+| verify it, AVX-512, ms | 0.334, 0.327, 0.345 | 0.322, 0.330, 0.332 | 0.99 |
+| AVX2 | 0.334, 0.336, 0.340 | 0.344, 0.358, 0.332 | 1.02 |
+| portable | 0.89, 0.61, 0.72 | 0.85, 1.07, 0.89 | **1.24** |
+| link to form: 83.7 KB in 5 requests; on Slow 4G, s | | 2.82, 2.73, 2.60 | |
+| on 3G | | 8.34, 8.31, 8.38 | |
+| making the ballot with the whole browser at a quarter speed, s: median of five; worst | | 0.55, 0.61, 0.50; 0.76 | |
+
+The last three are `go test ./web/browsertest -run '^$' -bench 'LinkToForm|Ballot$'`.
+
 ## Whose bound?
 
 The folds must force every row to be a polynomial. SmallWood's published bound for that is binomial(S, K + 1)/q^η. The design had a lemma of its own, which divides that by
