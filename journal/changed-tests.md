@@ -399,3 +399,21 @@ The same reviewer found that as strict, and found that each of the three tests w
 
 `client.TestFromRequestToResult` asked three kinds of question, since the Go client could not give ties, labels, "no answer" or a variance. It now asks all seven in the same poll, and compares every figure.
 `Means` became `Values`, with the same means. The CLI's scripts `invite`, `mistakes` and `rolls` gained lines and lost none.
+
+## A stranger who was refused for the wrong reason
+
+`ledger.TestAStrangerAtAnOperatorsAddressTakesNothingFromIt` failed once on a crowded machine. It took any `Overloaded` to mean that the strangers' memory was full, but since watches
+are charged for their ids it was their rate that had run out, and that comes back. It now opens watches slowly enough to fill the memory, and wants a refusal that names it both before and
+after the operator's call. That call has one try, where it had a minute of them. With operators charged as strangers the new test fails. A first version that kept the minute did not.
+
+## A check of the last changes
+
+Somebody who wrote none of them read these, and broke no product to try them.
+
+| Change | Finding |
+|---|---|
+| the replica's `TestSimulation` | As strict. The same seeds are played and judged as before, and the second playing is judged too. Only the count of snapshots moved to it |
+| `TestOnlyABallotThatMayBeInLineIsCopied` | As strict. It still wants exact counts, of five cases where there were three. The one that changed follows the new rule |
+| the act `snapshot` | As strict. It still needs a forged snapshot to be sent and refused, and a true one installed. The reviewer had come to the same change by itself |
+| the trial `threshold` | Alone it is the old trial, second for second. Beside other trials it is looser, as [its row](#chance-failures-of-version-2) says |
+| `expectBallots` | As strict. A lost ballot, or one that is counted twice, still changes the sum |

@@ -3,7 +3,9 @@ package ledger
 import (
 	"context"
 	"crypto/ed25519"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
@@ -34,11 +36,25 @@ func TestAStrangerAtAnOperatorsAddressTakesNothingFromIt(t *testing.T) {
 		}
 		return err
 	}
-	eventually(t, "the stranger is refused", func() bool { return api.ReasonOf(refusal(stranger)) == api.Reason_REASON_OVERLOADED })
-	eventually(t, "the operator is served", func() bool { return refusal(operator) == nil })
-	if err := refusal(stranger); api.ReasonOf(err) != api.Reason_REASON_OVERLOADED {
-		t.Errorf("the strangers' allowance was not full: %v", err)
+	full := func() bool {
+		time.Sleep(200 * time.Millisecond) // any faster would overdraw their rate, which ends their watches
+		err := refusal(stranger)
+		return api.ReasonOf(err) == api.Reason_REASON_OVERLOADED && strings.Contains(err.Error(), "the memory for strangers")
 	}
+	// It takes about a hundred, and as many again if a stall ends them all.
+	for range 500 {
+		if !full() {
+			continue
+		}
+		err := refusal(operator)
+		if api.ReasonOf(err) == api.Reason_REASON_OVERLOADED {
+			t.Fatalf("the operator is told %v", err)
+		}
+		if err == nil && full() {
+			return
+		}
+	}
+	t.Error("the strangers' memory was never full both before and after the operator was served")
 }
 
 func TestARelayedCallHasNoAuthority(t *testing.T) {
