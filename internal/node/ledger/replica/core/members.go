@@ -82,7 +82,8 @@ func (n *Node) cutOff() bool {
 // So does one that is catching up, since the application's leader must know the present state.
 func (n *Node) tickHandOver() {
 	l := n.leading
-	if n.enoughCanSign() && !n.catchingUp() {
+	// Where all are heard, the lead has no bearing on how many can sign.
+	if (n.enoughCanSign() || n.hears(n.cfg.Members)) && !n.catchingUp() {
 		l.enoughAt = n.awake
 	}
 	if n.awake-l.enoughAt > handOverAfter {

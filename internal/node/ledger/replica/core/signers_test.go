@@ -119,6 +119,30 @@ func TestTimeWithHungDisksIsAnOutage(t *testing.T) {
 	}
 }
 
+// On a starved machine every disk seems slow, and an election would only add to the load.
+func TestALeaderThatHearsAllKeepsTheLead(t *testing.T) {
+	for seed := range uint64(10) {
+		w := size{2, 3}.world(seed)
+		w.cosign(0)
+		err := w.play(func(w *world) {
+			w.bootAll()
+			w.run(time.Second)
+			leader := w.leader()
+			leader.floorHangs, w.past(leader, 1).floorHangs = true, true
+			leader.commit(time.Second)
+			terms := len(w.judge.leaders)
+			w.run(10 * time.Second)
+			if len(w.judge.leaders) > terms {
+				violated("the lead was handed over")
+			}
+			leader.floorHangs, w.past(leader, 1).floorHangs = false, false
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // A replica that had copied a long log was once taken to sign, and could lead, while it applied it.
 func TestAReplicaThatIsCatchingUpNeitherCountsNorLeads(t *testing.T) {
 	const lasts = 20 * time.Second
