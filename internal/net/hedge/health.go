@@ -217,16 +217,21 @@ func (h *Health) dropProbe(peer int, before time.Time) {
 	}
 }
 
-// Expire calls expired after d, unless ctx ends first. It waits in short steps, so
-// that time in which this process was paused or starved counts for little: the
-// answer may well have come meanwhile, and the peer is not to blame.
+// Expire calls expired after d, unless ctx ends first. It waits in steps, so that a pause
+// of this process counts for little: the answer may well have come meanwhile, and the peer
+// is not to blame. The steps are few, since thousands of idle processes may be waiting.
 func Expire(ctx context.Context, d time.Duration, expired func()) {
-	const step = 50 * time.Millisecond
-	for ; d > 0; d -= step {
+	const steps, mostSteps = 4, 16
+	step := d / steps
+	for counted, taken := 0, 0; counted < steps && taken < mostSteps; taken++ {
+		began := time.Now()
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(min(d, step)):
+		case <-time.After(step):
+		}
+		if time.Since(began) < 2*step {
+			counted++
 		}
 	}
 	expired()
