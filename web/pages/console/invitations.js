@@ -30,7 +30,7 @@ export async function invitationsTab({ home, poll, path, latest }) {
         h("p.small", "Only this computer can make this poll's links. Keep a backup somewhere safe: whoever has it can vote for anybody."),
         h("div.actions", button("backup", "", "Save a backup", () => save("backup")))),
       card("Letters", null,
-        h("p.small", "A page for each voter, with a QR code."),
+        h("p.small", "A page for each voter, with a QR code. Thousands take a minute to open."),
         h("div.actions",
           poll.messages["no-address"] > 0 && button("letters", "", `Print for ${number(poll.messages["no-address"])} without an address`, () => openTab(`${poll.id}/voters/letters`, { selection: "no-address" })),
           button("all-letters", "", "Print for everyone", () => openTab(`${poll.id}/voters/letters`, { selection: "all" })))),

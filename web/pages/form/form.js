@@ -64,12 +64,14 @@ function questionField(question, entry, name, position, onChange) {
     onChange();
     if (problem.textContent || kind.complaint(question, entry)?.isUrgent) check();
   };
-  const element = h("fieldset.card.stack.tight", { id: name, "aria-describedby": `${name}-hint ${name}-problem` },
+  const element = h("fieldset.card", { id: name, "aria-describedby": `${name}-hint ${name}-problem` },
     h("legend", position, titleOf(question)),
-    question.description && h("p.description", { dir: "auto" }, question.description),
-    h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
-    problem,
-    kind.controls(question, entry, name, changed),
+    h("div.stack.tight",
+      question.description && h("p.description", { dir: "auto" }, question.description),
+      h("p.muted.small", { id: `${name}-hint` }, instruction(question)),
+      problem,
+      kind.controls(question, entry, name, changed),
+    ),
   );
   const focus = () => {
     element.scrollIntoView();
