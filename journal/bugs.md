@@ -166,3 +166,4 @@ One line each: what went wrong, what found it, and the test that now guards it.
 - replica: damage that applying met made it [give up the only copy](damaged-disks.md#what-we-chose) of confirmed entries. Test: `TestDamageThatApplyingMeetsLosesNothing`.
 - console: a replaced link's message waited behind the whole roll's, which at the default rate is hours with the old link already dead. Test: `organiser.TestDesk`, "one voter's message goes before the roll's".
 - cli: `poll voters --only not-voted` listed nobody without `--csv`. Test: the script `invite`.
+- web: in WebKit a question's heading sat across its card's border. No test: [only Chromium is driven](console.md#a-third-look).

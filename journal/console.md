@@ -73,6 +73,32 @@ We went through every screen again, at 390 pixels as well, and with the network 
 
 A letter's two QR codes were read back with zbar, and gave the voter's two links.
 
+## A third look
+
+Somebody who had written none of it ran a poll of every kind for 5,000 rows of XLSX, in Chromium and from the command line, and stopped the network, the mail server and the console in turn.
+
+- **A replaced link's message waited behind the whole roll's.** The tests had replaced a link only once all the mail had gone. One voter's message now goes first.
+- **In WebKit each question's heading sat across its card's border**, so every iPhone would have shown that. Only Chromium had been tried. Firefox 153 and WebKitGTK 2.50 have now each cast a ballot of
+  all seven kinds, verified a result and opened the console's preview. No test does so.
+- The Go client had all the kinds' names, but no ties, labels, "no answer", variance or matrix. The lab had no Borda, ties or "no answer"; `workloads/kinds.json` now has them.
+- The command line refused a title line that the console passed over, could not leave out bad rows, listed nobody without `--csv`, and quoted Go's types at a mistake in a poll's file.
+- The warnings of a vote that could be exposed stood below the button that launches.
+
+Then once, under load, by a script that is not kept: 5,000 voters, and a poll of 170 s. The console was killed 13 times, once while launching, and the mail server failed 4 times. Replicas, gateways and operators were
+paused or killed 18 times. 132 links were to be replaced, about half of them while they were voting. The script recorded every message and every answer.
+
+| Promise | Seen |
+|---|---|
+| a launch is paid for once | one poll |
+| nobody's invitation is lost | all 5,000 had one. Of 7,503 messages 2 were repeats, with the same link |
+| a link is replaced only if it has not voted, and then cannot | 79 were refused. The other 53 had one new link each, and every old one got `Revoked`. Nobody counted twice |
+| the list says who has voted | exactly the 1,763 with receipts. None was reminded more than 20 s after theirs |
+| the result is their sum, and the audit counts revocations | exact in all three groups; 53 |
+
+809 messages were not sent, since the close came first or their voter had voted. Letters for 4,988 voters took 28 s to open.
+
+Both verifiers passed real archives of a poll that failed as `CommitteeUnreachable`, by releases and by reports. That was by hand: neither has a test of a report.
+
 ## Windows
 
 The amd64 build ran under Debian's Wine 8: `--version`, `roll check`, `key`, `poll draft`, and in the console a whole poll, from joining to the audit of its archive, with letters, a backup and a restore. A second console was kept out of the file.
