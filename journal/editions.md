@@ -21,5 +21,5 @@ see whether they were ready, and an edition that asks something new of members c
 nothing is logged. Replicas wait the same hour for all of them, and beyond it only for half the present stake. That much stake can stop most polls already, so its veto is no new power.
 Two thirds would protect polls better, and give the veto to a third. A replica passes on heartbeats unsigned, so a liar can hasten or delay an edition; it is trusted not to stop the network.
 
-**The trial** (25 polls complete of 25, no ballot lost, the slowest receipt 0.5 s; one run on a crowded machine) builds the same source with an overlay that raises `LatestEdition`, so the product has no switch. That shows the mechanism, and not that any two real editions agree: there is only
+**The trial** (25 polls complete of 25, no ballot lost, the slowest receipt 0.6 s, with a gateway and an operator upgraded last; one run on a crowded machine) builds the same source with an overlay that raises `LatestEdition`, so the product has no switch. That shows the mechanism, and not that any two real editions agree: there is only
 one so far. The first real change must keep the old behaviour behind `s.edition`, and that includes refusing the fields that it adds.

@@ -49,11 +49,26 @@ All were taken on a machine that others were using, at the load averages given, 
 
 The third failed on its p99. Its slow receipts came in three short spells, and all were told "in line" within 0.6 s; whether the attack or the other users caused them cannot be told.
 The fourth passed, but the machine was also calmer, and calmer under attack than before it, so that is no proof that the change helped.
-The 28 s are the observers' check, and not the tally. All ten ask from one address, which under attack has 1/257 of a gateway's rate. That is the likely cause, and was not confirmed. The review's attacks were not run again on version 1.
+The 28 s are the observers' check, and not the tally. All ten ask from one address, which under attack had 1/257 of a gateway's rate. Downloads have since got a rate of their own,
+and what is left unread another, and the check now takes about 0.03 s. The review's attacks were not run again on version 1.
+
+[The manual](../docs/limits.md#measured) has the final runs. The first of those failed as the third above did, at a load average of 143. All its slow receipts fell in one spell of 3.8 s, at both gateways, in which ballots
+were told "in line" within 10 ms, the nodes used no more CPU than usual, and answers came in three lumps. That looks like a disk that others were using, but nothing was watching the disk. In the next run on that machine
+a separate process synced a file twenty times a second. It stalled for 0.15 to 0.3 s during each of the four slow spells after the attack's first seconds. On a quiet machine six sieges had no spell: the slowest receipt took 0.37 s.
+So we blame the machine, without proof for that one run.
 
 Charging a ballot costs 1 to 26 µs, about 6 at the median of four pairs, at both ends together (`BenchmarkCast`, one core). A ballot costs the network about 5 ms.
 
-300 polls at once on 250 operators, all from one address, reached no limit (load 200 to 350). Neither `rush` at its full size nor `day` was run.
+300 polls at once on 250 operators, all from one address, reached no limit (load 200 to 350). Nor, later, did `rush` at its full size.
 
-Lines of the product that write down a length of time, less tests, the lab and conversions of units: 248 in version 1 and 254 now, and in the gateway 44 and 13.
-This work took out six and added four. The aim of 120 is missed: most of the rest are the replica's, the clients' and the pacing of a rush.
+## Durations
+
+The aim was 120 in the product, and it is missed. This counts the lines that write down a length of time, less tests, the lab and conversions of units:
+
+```shell
+git grep -E 'time\.(Microsecond|Millisecond|Second|Minute|Hour)\b' -- '*.go' ':!*_test.go' ':!*/lab/*' ':!cmd/quorumglass-lab' ':!examples' ':!*/devnettest/*' |
+  grep -vE 'time\.Duration\(|Round\(|Truncate\(' | wc -l
+```
+
+It gives 248 for version 1 and 247 now; in the gateway, 44 and 13. A last pass through the list found only seven that were another's twin: the spacing of log lines, a watch's pauses and keepalive, and one timeout.
+Most of the rest are the replica's, the clients' and the pacing of a rush. Many have equal values and different reasons, and one name for those would lower the count and explain nothing. To reach 120, mechanisms must go.

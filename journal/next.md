@@ -13,10 +13,10 @@ Everything in the design is built, and runs on real processes. What is left is m
 2. **The tally is slower than version 1's**, and CPU and bytes miss most of their targets. See [speed-after-sealing](speed-after-sealing.md).
 3. **The runs that have never been made:** `day`; `rush-10000` on 40 machines; `rush-80` with 1,500-byte packets; a poll of a million voters on a network, with its audit; 5,000 idle operators;
    the round's final build against version 1 and the baseline, three times each; a soak, and the promise checks again, after the last change.
-4. **The limits that were broken and left:** [breaking-the-limits](breaking-the-limits.md). Refused writes are free, and polls that stand still squeeze a gateway's line.
-   Under siege, observers at one address cannot check results. Setting aside has been tested on the rules only. The siege does not fill members' disks.
+4. **The limits that were broken and left:** [the manual](../docs/limits.md#what-is-left) lists them. The worst is that polls which stand still squeeze the line of those with a high threshold.
+   The siege has no stalled polls, refused writes or false proofs, which only tests try, and times no audit.
 5. **A ballot in line at one gateway that dies** is lost, and its poll carries no warning. Decide whether one lapse should mark it.
-6. **Durations.** The gateway has 13, but the product about 254, against a target of 120.
+6. **Durations.** The gateway has 13, but the product [about 250](limits.md#durations), against a target of 120.
 7. **The console:** what [the newcomer](newcomer.md) tripped on and is not marked as mended.
 
 ## Smaller things
