@@ -406,6 +406,8 @@ The same reviewer found that as strict, and found that each of the three tests w
 are charged for their ids it was their rate that had run out, and that comes back. It now opens watches slowly enough to fill the memory, and wants a refusal that names it both before and
 after the operator's call. That call has one try, where it had a minute of them. With operators charged as strangers the new test fails. A first version that kept the minute did not.
 
+`TestPages/Explore` once clicked a link just as the page redrew it, because a warning that the test had caused was going away. It now waits for it to go, which it did not check before.
+
 ## A check of the last changes
 
 Somebody who wrote none of them read these, and broke no product to try them.

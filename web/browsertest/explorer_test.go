@@ -55,6 +55,7 @@ func (w *world) explore(t *testing.T) {
 	line.set("GetJob", tamperWithJob(func(r *api.GetJobResponse) { r.Job.Lost = []uint32{1} }))
 	page.await("main", "1 member can no longer decrypt")
 	line.set("GetJob", nil)
+	page.await("main", fmt.Sprintf("%d can still decrypt", spec.Committee)) // the warning's going redraws the links
 	page.click("a.operator")
 	page.await("tbody", spec.Title)
 	page.await(".card", "Key epoch")
