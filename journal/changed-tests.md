@@ -408,6 +408,9 @@ after the operator's call. That call has one try, where it had a minute of them.
 
 `TestPages/Explore` once clicked a link just as the page redrew it, because a warning that the test had caused was going away. It now waits for it to go, which it did not check before.
 
+The trial `upgrade` once blamed the old build for stopping, which is what it must do. The trial and the lab's watch for crashes both polled the process, and the watch came first.
+The trial now claims that one end before it starts the process. If it does not come, or says the wrong thing, the trial fails as before, and any later crash is reported.
+
 ## A check of the last changes
 
 Somebody who wrote none of them read these, and broke no product to try them.

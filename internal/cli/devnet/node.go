@@ -55,6 +55,7 @@ type Node struct {
 	pid      int
 	stopping bool
 	crash    error
+	expected bool // the next crash is for TakeCrash alone
 	pastCPU  time.Duration
 }
 
@@ -147,8 +148,17 @@ func (n *Node) Pid() int {
 func (n *Node) Crashed() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.reap(noHang)
+	if n.reap(noHang); n.expected {
+		return nil
+	}
 	return n.crash
+}
+
+// ExpectCrash keeps the next crash for TakeCrash, from others who watch the node.
+func (n *Node) ExpectCrash() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.expected = true
 }
 
 // TakeCrash is Crashed for a caller that expected the end, which is then forgotten.
@@ -157,7 +167,9 @@ func (n *Node) TakeCrash() error {
 	defer n.mu.Unlock()
 	n.reap(noHang)
 	crash := n.crash
-	n.crash = nil
+	if crash != nil {
+		n.crash, n.expected = nil, false
+	}
 	return crash
 }
 

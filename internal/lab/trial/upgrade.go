@@ -142,6 +142,7 @@ func (u *upgrade) goBack(ctx context.Context, old, next string) error {
 	replica := u.Network.Ledgers[0]
 	down := u.Begin(workload.Kill, u.Named(replica.Name))
 	replica.Install(old)
+	replica.ExpectCrash()
 	if err := replica.Start(); err != nil {
 		return err
 	}
