@@ -508,6 +508,8 @@ type GetStatusResponse struct {
 	// The replica has more callers than it has processors for. It is slow and not
 	// dead, so wait longer before asking again or elsewhere.
 	Swamped bool `protobuf:"varint,14,opt,name=swamped,proto3" json:"swamped,omitempty"`
+	// So many polls close about now that their shares should not all go to the leader.
+	Rush bool `protobuf:"varint,15,opt,name=rush,proto3" json:"rush,omitempty"`
 	// The number of the settings, the edition of the rules that is in force, and
 	// the latest that this replica can run.
 	Settings      uint64 `protobuf:"varint,50,opt,name=settings,proto3" json:"settings,omitempty"`
@@ -641,6 +643,13 @@ func (x *GetStatusResponse) GetOperatorsAway() uint32 {
 func (x *GetStatusResponse) GetSwamped() bool {
 	if x != nil {
 		return x.Swamped
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetRush() bool {
+	if x != nil {
+		return x.Rush
 	}
 	return false
 }
@@ -2679,7 +2688,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x1f\n" +
 	"\vleader_busy\x18\x02 \x01(\bR\n" +
 	"leaderBusy\"\x12\n" +
-	"\x10GetStatusRequest\"\xf4\x03\n" +
+	"\x10GetStatusRequest\"\x88\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
@@ -2695,7 +2704,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\topen_jobs\x18\v \x01(\rR\bopenJobs\x12\x1c\n" +
 	"\toperators\x18\f \x01(\rR\toperators\x12%\n" +
 	"\x0eoperators_away\x18\r \x01(\rR\roperatorsAway\x12\x18\n" +
-	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x1a\n" +
+	"\aswamped\x18\x0e \x01(\bR\aswamped\x12\x12\n" +
+	"\x04rush\x18\x0f \x01(\bR\x04rush\x12\x1a\n" +
 	"\bsettings\x182 \x01(\x04R\bsettings\x12\x18\n" +
 	"\aedition\x183 \x01(\rR\aedition\x12%\n" +
 	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\"\x14\n" +

@@ -25,13 +25,13 @@ var network = genesis.New("test", "toy")
 type fake struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 	replica, leader uint32
-	swamped         bool
+	swamped, rush   bool
 	watches         atomic.Int32
 }
 
 func (f *fake) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
 	id := network.ID()
-	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true, Swamped: f.swamped}, nil
+	return &api.GetStatusResponse{Network: id[:], Replica: f.replica, Leader: f.leader, Open: true, Swamped: f.swamped, Rush: f.rush}, nil
 }
 
 func (f *fake) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
@@ -73,6 +73,21 @@ func TestAWatchThatBreaksAsItBeginsLeavesNoJobOpen(t *testing.T) {
 	})
 	if err != errSynced || last != nil && !last.Stage.Final() {
 		t.Errorf("the watch ended with %v, and its last word on a final job was %v", err, last)
+	}
+}
+
+func TestInARushTheReplicasShareTheJobsOut(t *testing.T) {
+	for rush, want := range map[bool][]uint32{false: {2, 2, 2}, true: {1, 2, 3}} {
+		c := clientOf(t, &fake{replica: 1, leader: 2, rush: rush}, &fake{replica: 2, leader: 2, rush: rush}, &fake{replica: 3, leader: 2, rush: rush})
+		var got []uint32
+		for job := range uint64(3) {
+			c.MeetLeader(t.Context(), job)
+			status, _ := c.GetStatus(c.AtLeader(t.Context(), job), new(api.GetStatusRequest))
+			got = append(got, status.GetReplica())
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("with rush %v, the jobs went to replicas %v, want %v", rush, got, want)
+		}
 	}
 }
 

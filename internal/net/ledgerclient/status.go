@@ -65,6 +65,7 @@ func (c *Client) status(ctx context.Context) (*api.GetStatusResponse, *reading, 
 			"the server is on network %x, and the genesis file is of %x", status.Network, c.network)
 	}
 	c.noteLoad(status.Swamped)
+	c.rush.Store(status.Rush)
 	if !Serving(status) {
 		return status, nil, nil
 	}
@@ -194,9 +195,12 @@ func (c *Client) Elsewhere(ctx context.Context, try int) context.Context {
 	return hedge.Prefer(ctx, uint64(order[try%len(order)]))
 }
 
-// AtLeader makes a call begin at the replica that was last said to lead, which
-// saves a write one hop.
-func (c *Client) AtLeader(ctx context.Context) context.Context {
+// AtLeader makes a call for a job begin at the replica that was last said to lead, which
+// saves a write one hop. In a rush the replicas share the jobs out instead.
+func (c *Client) AtLeader(ctx context.Context, job uint64) context.Context {
+	if c.rush.Load() {
+		return hedge.Prefer(ctx, job)
+	}
 	if leader := c.leader.Load(); leader != nil {
 		return hedge.Prefer(ctx, uint64(*leader))
 	}
@@ -224,11 +228,11 @@ func (c *Client) findLeader(ctx context.Context) {
 	c.status(hedge.Pin(ctx, c.Pool.Order(ctx)[0]))
 }
 
-// MeetLeader finds out who leads and connects to it, ahead of calls that must be quick.
-func (c *Client) MeetLeader(ctx context.Context) {
+// MeetLeader connects to where AtLeader will send a job's calls, ahead of some that must be quick.
+func (c *Client) MeetLeader(ctx context.Context, job uint64) {
 	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
 	defer cancel()
 	if _, _, err := c.status(ctx); err == nil {
-		c.status(c.AtLeader(ctx))
+		c.status(c.AtLeader(ctx, job))
 	}
 }

@@ -167,8 +167,9 @@ func (n *node) prepareCloses(ctx context.Context) {
 	prepared := map[uint64]int{} // how many anchors each job had by then
 	every(ctx, prepareInterval, func() {
 		soon := n.replica.Now().Add(prepareAhead).UnixMilli()
-		still := map[uint64]int{}
-		for _, record := range n.openJobs() {
+		still, open := map[uint64]int{}, n.openJobs()
+		n.rush.Store(isRush(open, n.replica.Now()))
+		for _, record := range open {
 			if record.Stage != api.Stage_STAGE_VOTING || record.Spec().ClosesMs > soon {
 				continue
 			}
@@ -180,4 +181,17 @@ func (n *node) prepareCloses(ctx context.Context) {
 		}
 		prepared = still
 	})
+}
+
+// isRush reports whether the shares that are about due would keep one replica busy for
+// longer than the hop that it saves to send them all to the leader.
+func isRush(open []*api.Job, now time.Time) bool {
+	const shares, ahead = 200, 10 * prepareInterval
+	due := 0
+	for _, record := range open {
+		if spec := record.Spec(); record.Keyed != nil && spec.ClosesMs < now.Add(ahead).UnixMilli() {
+			due += int(spec.Threshold)
+		}
+	}
+	return due >= shares
 }

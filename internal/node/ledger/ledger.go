@@ -125,6 +125,8 @@ type node struct {
 
 	// inTouch is whether the last barrier of keepInTouch was passed.
 	inTouch atomic.Bool
+	// rush is kept up by prepareCloses.
+	rush atomic.Bool
 }
 
 // Run serves until ctx ends, and then returns nil. Any other return, such as

@@ -72,6 +72,7 @@ func (n *node) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatus
 		Operators:     uint32(summary.Operators),
 		OperatorsAway: uint32(summary.OperatorsAway),
 		Swamped:       n.lag.Swamped(),
+		Rush:          n.rush.Load(),
 		Settings:      summary.Settings,
 		Edition:       summary.Edition,
 		LatestEdition: rules.LatestEdition,

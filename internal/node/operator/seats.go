@@ -202,7 +202,7 @@ func (d *driver) start(action seat.Action) {
 	case seat.Check:
 		s.ledger.Check()
 		if action.ToLeader {
-			s.spawn(func() { s.ledger.MeetLeader(s.ctx) })
+			s.spawn(func() { s.ledger.MeetLeader(s.ctx, d.worker.id) })
 		}
 	default:
 		ctx, cancel := context.WithCancel(s.ctx)

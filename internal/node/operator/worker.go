@@ -40,7 +40,7 @@ func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
 	case task.Try > 0:
 		ctx = w.ledger.Pool.Insist(ctx, task.Try)
 	case task.ToLeader:
-		ctx = w.ledger.AtLeader(ctx)
+		ctx = w.ledger.AtLeader(ctx, w.id)
 	}
 	done := seat.Done{ID: task.ID}
 	switch task.Kind {
