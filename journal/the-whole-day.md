@@ -1,0 +1,50 @@
+# The whole day
+
+**The problem.** `day` is 300 polls of 50,000 in 35 minutes: 8,700 ballots a second, on five replicas that are 80 ms apart. It can be afforded once, so it was worked out first.
+
+## Too many batches
+
+The ledger pays by the batch. A gateway sends one every 200 ms for each poll that has a ballot waiting, and a poll of 50,000 began at 13 gateways, each of which saw two or three ballots a second.
+
+| Batches a second | |
+|---|--:|
+| that `day` would have offered (computed) | about 7,900 |
+| that five replicas of eight cores took at 80 ms, before they collapsed | about 2,300 |
+| the same, with a stream's window widened from 4 to 12 MiB | about 3,000 |
+| that `day` offers now (measured in the rehearsal below) | 1,520 |
+
+The first three figures are from an earlier sitting whose notes were lost, and have not been measured again. An entry has 13 KB, so 4 MiB in a round trip allows at most 4,000 a second.
+
+| Option | |
+|---|---|
+| Space batches further | 3,900 lanes would need 2.6 s, and every voter would wait for that |
+| Many batches in one entry | [saves 3%](batches-a-second.md#many-batches-in-one-entry) |
+| A wider window | taken; not enough |
+| **Begin a slow poll's ballots at fewer gateways** | chosen |
+
+A poll's serials are dealt out in [stripes](../docs/casting.md). Those were 4,096 long, and are now as many as bring 40 ballots a second if all vote evenly, up to 65,536. The voter works that out from the poll's record, so it needs no call and no
+memory. The price is that a surge falls on fewer gateways: a poll of 50,000 that is open for half an hour begins at one. Its voters move on if that one is slow, as they always did.
+
+The first three rows still stand as a limit: about 500 polls that each get ten ballots a second or more will fill this ledger, however many gateways and operators there are.
+
+## A log that lasts 13 seconds
+
+At that rate the consensus log takes 20 MB a second, and 256 MiB is kept. A replica that had installed a snapshot found the entries after it gone, and needed another. So replicas
+now keep up to 2 GiB more for a peer that is open and following.
+
+## Rehearsals
+
+Both at ddd4d22, with the four kinds of fault that `day` has, and 80 ms between any two machines.
+
+| | Five minutes at the full rate |
+|---|--:|
+| Machines; cores | 143; 408 |
+| The checker | passes |
+| Ballots counted | 2,138,393 of 2,139,000 |
+| Batches a second | 1,520 |
+| Receipt wait: median, p99 | 0.61 s, 1.69 s |
+| Worst tally wait | 2.25 s |
+| The wiped replica was open; level, after | 25 s; 33 s |
+| Auditing all of it | 131 s |
+
+The checker took 20 s and 2.8 GB for that history of 690 MB, so the whole day's would fit a machine with 32 GiB.
