@@ -78,6 +78,7 @@ before this repository and is not in it.
 | [soak-memory](soak-memory.md) | why the soak's heaps rose, and what a node keeps of polls that have ended |
 | [scaling-out](scaling-out.md) | what distance and overload broke |
 | [real-outages](real-outages.md) | sealing, under real power cuts on 19 machines |
+| [rush-at-a-distance](rush-at-a-distance.md) | 300 closes at once, 80 ms apart: the send buffer, and the leader |
 | [the-whole-day](the-whole-day.md) | 15 million ballots: too many batches, stripes, and the runs on many machines |
 | [version-1-performance](version-1-performance.md) | version 1's figures on one machine, its ledger's benchmarks and its soaks |
 | [version-1-many-machines](version-1-many-machines.md) | its figures on up to 69 machines |

@@ -36,15 +36,23 @@ now keep up to 2 GiB more for a peer that is open and following.
 
 Both at ddd4d22, with the four kinds of fault that `day` has, and 80 ms between any two machines.
 
-| | Five minutes at the full rate |
-|---|--:|
-| Machines; cores | 143; 408 |
-| The checker | passes |
-| Ballots counted | 2,138,393 of 2,139,000 |
-| Batches a second | 1,520 |
-| Receipt wait: median, p99 | 0.61 s, 1.69 s |
-| Worst tally wait | 2.25 s |
-| The wiped replica was open; level, after | 25 s; 33 s |
-| Auditing all of it | 131 s |
+| | Five minutes at the full rate | Twenty at a third of it, for a long log |
+|---|--:|--:|
+| Machines; cores | 143; 408 | 46; 156 |
+| The checker | passes | passes |
+| Ballots counted | 2,138,393 of 2,139,000 | 3,299,842 of 3,300,000 |
+| Batches a second | 1,520 | 1,400 |
+| Receipt wait: median, p99 | 0.61 s, 1.69 s | 0.54 s, 0.71 s |
+| Worst tally wait | 2.25 s | 1.81 s |
+| Leaves when a replica was wiped | 0.2 million | 1.2 million |
+| It was open; level, after | 25 s; 33 s | 55 s; 58 s |
 
-The checker took 20 s and 2.8 GB for that history of 690 MB, so the whole day's would fit a machine with 32 GiB.
+Both times the wiped replica took two snapshots. The log is held while one is sent, but not through the 8 s of copying blobs that follow. We had meant to prevent that, and it is
+the better outcome: the second snapshot brought 70,000 entries in 3 s, where following the log gains only about 1,000 a second.
+
+The checker took 20 s and 2.8 GB for the first history of 690 MB, so the whole day's would fit a machine with 32 GiB.
+
+## A poll of a million
+
+[The manual](../docs/many-machines.md#a-poll-of-a-million) has the run at ddd4d22. Its batches were full: 15,783 for the million. The earlier sitting had run it once, before stripes.
+All that is left of that run is that it passed, with 999,917 counted, an exact tally and a good audit.

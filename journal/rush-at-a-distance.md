@@ -1,0 +1,34 @@
+# A rush on many machines
+
+**The problem.** The targets for the worst tally wait at 80 ms are 1.5 s for `rush-80` and 1.8 s for `rush-10000`. Version 1 took 2.5 s for the second. One quiet poll takes 0.8 s.
+
+Every run is listed, and the checker passed them all. Three replicas have eight cores each, and four gateways four. The operators have 10 or 40 machines of two.
+
+| Workload | Commit | Machines | Replicas' send buffers | Tally wait: median, worst | Most stolen |
+|---|---|--:|--:|--:|--:|
+| `rush-10000` | ddd4d22 | 50 | 4 MiB | 3.55 s, 4.04 s | 8.4% |
+| `rush-80` | ddd4d22 | 20 | 4 MiB | 3.11 s, 3.51 s | 2.7% |
+| `rush-10000` | ddd4d22 | 50 | 32 MiB | 2.76 s, 3.17 s | 3.8% |
+
+## Where it went
+
+Our first guess was the host, which took a fifth to a third of the leader's machine around the first run's close. But the second run was nearly as slow on a quiet one.
+There we looked at the replicas' sockets five times a second.
+
+- All 1,800 shares went to the leader, which pushed about 65 MB to each follower, over one connection each.
+- From 0.5 s to 2.5 s after the close both connections' queues stood at 4 MB, and the leader's processors were mostly under 60% busy.
+  That is the most that Linux lets a send buffer grow to by default, and at 80 ms it allows 50 MB a second. The lab's relay on one machine cannot show this.
+- Those connections are idle before the close, so BBR began by measuring the round trip again, with four packets in flight for some 0.3 s.
+
+| Option | |
+|---|---|
+| Raise `net.ipv4.tcp_wmem` on replicas | measured above, once; now in [the runbook](../docs/runbook.md#prepare-any-machine) |
+| Set the buffer from the program | Linux caps that by another setting, which is lower still |
+| Several connections to each peer | would need no setting; not built |
+
+With the larger buffers the queues were empty by 1.9 s, and the leader's machine was 70 to 90% busy from the seal to the last result.
+The same 4 MiB bound the consensus stream, and may be what held the ledger to [3,000 batches a second](the-whole-day.md#too-many-batches). That is untested.
+
+## Also seen
+
+With 10,000 operators the largest replica reached 2.26 and 2.17 GB, a little over the [2 GiB that is documented](../docs/limits.md#memory) and well within its unit's limit.
