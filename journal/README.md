@@ -91,7 +91,7 @@ before this repository and is not in it.
 | [adversary](adversary.md) | attacking the system from the lab |
 | [lying-replica](lying-replica.md) | a replica that lies, from the lab, and what got through |
 | [unseen-workloads](unseen-workloads.md) | workloads that nobody had tuned for, and what still fails |
-| [speed-after-sealing](speed-after-sealing.md) | what sealing and cosigning cost, what was won back, and why six cores are still too few |
+| [speed-after-sealing](speed-after-sealing.md) | what sealing and cosigning cost, what was won back, and what stands in the way of the rest |
 | [small-machines](small-machines.md) | how many cores `disks` needs, and what fed its collapse on fewer |
 | [ci](ci.md) | running the tests side by side |
 | [changed-tests](changed-tests.md) | fault tests that were changed, and whether they are as strict |

@@ -37,3 +37,24 @@ The failure in the third row is what led us to the pings.
 - **More patience for a voter whose gateway is silent.** It saves uploads, but a hung gateway then costs its voters more than the rule on receipts allows.
 - **Leaving *late* places out of the verdict.** A test showed a voter giving up while a gateway could still have brought its receipt.
 - **Running operators at a lower priority than gateways.** We did not build it: it would help only where they share a machine, which is in the lab.
+
+## Four cores: waiting must be cheap
+
+The next day, on a faster machine, `rush-tight` passed with 79 lost and a tally of 7.6 s. So we held the nodes to four cores, which is less than the run's average need, to see how it fails.
+It should have cut polls short and then tallied them, since a whole tally is about 25 CPU-seconds. Instead the ledger had no steady leader for a minute, and nearly every poll failed.
+
+- **Operators used 1.7 cores while doing nothing.** So that its own pauses would not be blamed on a peer, an operator waited for an answer in steps of 50 ms. With the ledger slow,
+  2,000 processes each woke 20 to 40 times a second, which kept the ledger slow. A wait now has four steps, and one that ends very late is taken again.
+- **The leader gave up the lead for nothing.** Two disks had been slow for a second, so too few could sign, and it handed over in case its own links were at fault. The election is
+  what cost everybody their watches. A leader that hears all its peers now stays.
+
+| `rush`, the nodes held to | Polls complete | Owed and lost | Worst tally wait |
+|---|--:|--:|--:|
+| four cores, before (two runs) | 25; 0 | 7,178; 8,813 | |
+| four cores, with both changes | 262 | 3,344 | 30.9 s |
+| five cores, with both | 300 | 0, and 30 not owed | 9.7 s |
+| `rush-7` on eight, which had once collapsed | 300 | 0, and 73 not owed | 4.9 s |
+
+The two changes were not measured apart, and the machine was shared. **Four cores still fail**, and not gently: 36 polls missed their decryption window. By then most of the work is useful.
+Members had skipped their anchors because the ledger was busy, so their shares cost twenty times as much, and a fifth of the processors went on ballots that were uploaded again.
+Passing there takes a fifth less work in all, and we found [no such gain](speed-after-sealing.md#a-second-look).

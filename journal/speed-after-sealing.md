@@ -75,3 +75,43 @@ We also tried keeping copies on standby, and waiting two seconds more for a slow
 - **Spacing of 200 or 500 ms.** Version 1, at 500, made 12,500 batches where we make 14,900. Our one direct comparison was on a machine at load 200 to 300, and shows nothing.
 - **`procpace`, `timerslack`, `heappace`, the ballast and the governor** were each taken out for one run on that same machine. Its load swamped the CPU figures. Only one result stands out:
   without `heappace` a replica reached 1.8 GB, against 1.2 to 1.4. All of them stay, unjudged.
+
+## A second look
+
+[Overload](overload-at-the-close.md) has its own entry. These figures are from sampling every process, on 16 cores of a shared machine.
+
+**The tally is bound by CPU, and has no one cause.** In a cut `rush` it takes about 24 CPU-seconds, where version 1 takes about 14: replicas 11 against 5, operators 10 against 7. Each share is now
+verified by two replicas and its signatures by all, and each member checks a proof of the close. No function has a tenth.
+
+| Idea | Worth, of the 24 | |
+|---|--:|---|
+| A member's news leaves out what its proof has, and the proof is sent once | 1.55 to 1.38 s of tally, in one run each | kept |
+| No spare shares unless asked for, where the leader is near | a further 0.07 s, in one run | dropped. It is one condition in `firstToGo`, and would help only on one machine |
+| Tell members that have no anchor of the close later | about 0.9 | not built: they are the spares |
+| No probe of the replica just after the close | about 0.8 | not built: a paused replica would cost half a second more |
+| Send only the new leaf with the close | about 1 | not built |
+| Remember signatures that a replica has just checked | about 0.3 | not built |
+
+All of them together would leave the tally a third slower than version 1's.
+
+**Across a network the leader seemed to be the bottleneck.** Distant members sent every share to it, to save a hop. In `rush-10000` on 50 machines that took 4.0 s, of which 2.3 s were
+the wait for shares. Now a replica says when a rush is due, and each poll's shares go to the replica that its number picks. By poll and not by member, so that one
+replica still sees all of a poll's shares, and verifies no more than it needs. With 150 polls at 80 ms, and each replica on two cores of its own, alternately:
+
+| Tally wait, s | Median | Worst |
+|---|--:|--:|
+| all to the leader | 1.51, 1.33 | 1.97, 2.27 |
+| shared out | 1.25, 1.82 | 1.88, 2.26 |
+
+Other work began on the same cores during the last of those, so they settle nothing.
+
+**A ballot.** In `full-poll` a member spends 0.34 ms on one: 0.18 on its proof, 0.07 on its signatures and hash, and 0.05 on the pieces' root. Six members and a gateway make that nearly half of
+the whole 5 ms. The rest is the fixed cost of batches and of waking up. Reaching 0.7 of version 1 would take fewer checks, or a proof that can be verified in batches.
+
+**A batch of one** costs about 18 ms of all nodes in `rush`, where thousands of processes take turns and every cache is cold: a proof there takes twice as long as in a benchmark.
+Each member's anchor also has a replica read and hash the poll's dealings again, which is about 3% of the run. Members of a poll could anchor together and share that; it would not have shown above our noise.
+
+**5,000 idle operators** with pieces of 600 polls took 1.0 cores over a minute: 0.58 themselves, 0.45 the replicas, of which 0.04 was scrubbing, and 0.02 the gateways. About half is heartbeats and half keepalives.
+Fewer of either would reach the 0.7, but dead operators would be drawn for longer, or a paused replica could hide a poll for longer. We left them.
+
+**A wrong guess.** `full-poll` had shown 372 KB of network for a ballot, and we looked for the extra copies. There were none: the lab counts the whole machine's interfaces, and others were using them.

@@ -7,7 +7,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// This file follows package stream's Link, as it is near a close.
+// This file follows package stream's Link, as it is near a close and behind a proxy. Without
+// one the kernel does the pinging.
 const beat = 500 * time.Millisecond
 
 // A link is a member's stream to one gateway.
