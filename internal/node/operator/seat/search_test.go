@@ -3,6 +3,7 @@ package seat_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
@@ -30,6 +31,29 @@ func TestEveryReplicaGetsItsTurn(t *testing.T) {
 		}
 		if now.IsZero() {
 			t.Fatal("it has given up")
+		}
+	}
+}
+
+// A liar that answered for replicas that were down once drove the pause past the end of the window.
+func TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue(t *testing.T) {
+	s, job := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_VOTING)
+	closes := time.UnixMilli(job.Spec().ClosesMs)
+	end := closes.Add(time.Duration(job.Spec().DecryptWindowMs) * time.Millisecond)
+	var event seat.Event = seat.News{Proved: job, Missed: true}
+	for now, last := closes, closes; now.Before(end); {
+		actions := s.Step(event, now)
+		event = nil
+		for _, action := range actions {
+			if action.Kind == seat.Fetch {
+				last, event = now, seat.Done{ID: action.ID, Err: errors.New("no")}
+			}
+		}
+		if event == nil {
+			now, event = s.Wake(), seat.Tick{}
+		}
+		if now.IsZero() || now.Sub(last) > time.Second {
+			t.Fatalf("it asked %v after the close, and next wakes at %v", last.Sub(closes), now.Sub(closes))
 		}
 	}
 }

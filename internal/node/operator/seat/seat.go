@@ -13,6 +13,9 @@ const (
 	// Pauses begin at firstPause and double, up to longestPause.
 	firstPause   = 200 * time.Millisecond
 	longestPause = time.Minute
+	// While work is due, those between fetches stop doubling after hurriedTries. A replica
+	// that refuses falsely through an outage could else have a member sleep through its window.
+	hurriedTries = 2
 	// A leader that is nearer than this is not worth seeking out.
 	nearby = 10 * time.Millisecond
 )
@@ -220,6 +223,9 @@ func (s *Seat) finishFetch(done Done) {
 	unproved := s.heard.GetStage() > s.stage() && !overtaken
 	if done.Err != nil || done.News.Proved.GetDrawn() == nil || unproved {
 		s.putOff(&s.fetch)
+		if soon := s.now.Add(pause(hurriedTries)); s.pressed() && s.fetch.notBefore.After(soon) {
+			s.fetch.notBefore = soon
+		}
 		// No replica can prove that the poll exists, so one of them made it up.
 		s.over = s.over || (s.proved == nil && s.fetch.tries > genesis.MaxReplicas)
 		return
@@ -256,6 +262,18 @@ func (s *Seat) finishWork(kind Kind, done Done) {
 		s.round.done[kind] = true
 		s.planToConfirm(kind)
 	}
+}
+
+// pressed reports whether the poll may be waiting for dealings or shares, and still has time for them.
+func (s *Seat) pressed() bool {
+	if s.proved == nil {
+		return false
+	}
+	spec, now := s.proved.Spec(), s.now.UnixMilli()
+	if s.round.stage == api.Stage_STAGE_KEYGEN {
+		return s.now.Before(s.deadline())
+	}
+	return spec.ClosesMs <= now && now < spec.ClosesMs+spec.DecryptWindowMs
 }
 
 func (s *Seat) putOff(t *task) {
