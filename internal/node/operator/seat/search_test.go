@@ -40,7 +40,8 @@ func TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue(t *testing.T) {
 	s, job := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_VOTING)
 	closes := time.UnixMilli(job.Spec().ClosesMs)
 	end := closes.Add(time.Duration(job.Spec().DecryptWindowMs) * time.Millisecond)
-	var event seat.Event = seat.News{Proved: job, Missed: true}
+	s.Step(seat.News{Proved: job}, closes)
+	var event seat.Event = seat.News{Missed: true}
 	for now, last := closes, closes; now.Before(end); {
 		actions := s.Step(event, now)
 		event = nil
