@@ -20,6 +20,8 @@ const (
 	perWaiting = 32 << 10
 	// perWatchedID is several times what an id costs a replica, which serves many gateways.
 	perWatchedID = 1 << 10
+	// perResponse is what a watch's response holds besides its bytes, while it waits for its reader.
+	perResponse = 512
 
 	// lookupsPerSecond bounds the polls that are asked of the ledger because a ballot names them.
 	lookupsPerSecond = 200

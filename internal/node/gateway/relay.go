@@ -7,15 +7,18 @@ import (
 	"maps"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const relayTimeout = 15 * time.Second
@@ -57,6 +60,52 @@ func (g *gateway) watchJobs(serving context.Context) func(context.Context, *api.
 		if err := limit.Reserve(ctx, perWatchedID*len(request.Ids)); err != nil {
 			return err
 		}
-		return g.watched.Watch(ctx, request, stream.Send)
+		return ahead(ctx, stream.Send, func(ctx context.Context, handle func(*api.WatchJobsResponse) error) error {
+			return g.watched.Watch(ctx, request, handle)
+		})
 	}
+}
+
+// ahead passes a watch's responses to send, without ever keeping the watch waiting. All watches
+// share a connection to the replica, so a few that were not read would fill its window and
+// silence the rest. What waits here is charged to its reader, who is evicted if that is too much.
+func ahead(ctx context.Context, send func(*api.WatchJobsResponse) error, watch func(context.Context, func(*api.WatchJobsResponse) error) error) error {
+	var (
+		mu      sync.Mutex
+		waiting []*api.WatchJobsResponse
+		ended   error
+	)
+	cost := func(response *api.WatchJobsResponse) int { return proto.Size(response) + perResponse }
+	more := make(chan struct{}, 1)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watching.Go(func() {
+		defer close(more)
+		ended = watch(ctx, func(response *api.WatchJobsResponse) error {
+			if err := limit.Reserve(ctx, cost(response)); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			waiting = append(waiting, response)
+			sleep.Wake(more)
+			return nil
+		})
+	})
+	for range more {
+		mu.Lock()
+		responses := waiting
+		waiting = nil
+		mu.Unlock()
+		for i, response := range responses {
+			if err := send(response); err != nil {
+				return err
+			}
+			limit.Unreserve(ctx, cost(response))
+			responses[i] = nil
+		}
+	}
+	return ended
 }
