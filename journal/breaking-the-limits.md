@@ -69,3 +69,14 @@ Late ballots now have a quarter of the line, shared among polls like the rest. T
 ## Not tried
 
 Floods of connections or bytes, which are the siege's; many addresses; the framing and windows of members' streams; a member's quota on disk; the console; the peers' port.
+
+## Watches that nobody reads
+
+The last independent check opened 60 detailed watches at one gateway, with no key, and read none. An honest watch there was then silent for 53.7 s. A gateway relays all watches over one
+connection to a replica, and what it had not read for those filled that connection's window. Voters and tallies were untouched, but results were shown late.
+
+| Option | |
+|---|---|
+| A much wider window | it ended the silence, which proved the cause; but nobody is charged for that memory |
+| End a watch whose reader blocks it for a second | a phone on 3G would be ended too, and an attacker could have that second again and again |
+| **Always read from the replica, and charge what waits to its reader** | chosen. The budget evicts whoever holds most, and no timer is needed |
