@@ -422,3 +422,4 @@ Somebody who wrote none of them read these, and broke no product to try them.
 | the act `snapshot` | As strict. It still needs a forged snapshot to be sent and refused, and a true one installed. The reviewer had come to the same change by itself |
 | the trial `threshold` | Alone it is the old trial, second for second. Beside other trials it is looser, as [its row](#chance-failures-of-version-2) says |
 | `expectBallots` | As strict. A lost ballot, or one that is counted twice, still changes the sum |
+| `TestLateBallotsTakeAQuarterOfTheLine` | As strict. It wants an exact count, which is the new bound, and the same voters get places |

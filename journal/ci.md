@@ -114,3 +114,25 @@ All of these runs shared their cores with five packages' tests as well.
 In the run that we traced, where again nobody dealt, nothing stalled and no timer was waited for. The news of the draw took 0.46 s, fetching the keys 0.45 s, dealing 0.29 s, sending 0.23 s, attesting 0.51 s and committing 0.83 s.
 The four trials start together and request their polls at 1 s, so some sixty processes have their busiest moment at once.
 No order of work inside one network would have helped, for that poll was already first in every queue. So the cause is a want of processor time, and [the test was replaced](changed-tests.md#chance-failures-of-version-2).
+
+## Version 2, crowded
+
+Before version 2 landed we looped its packages for a hundred minutes, while the code still changed. The lab's package had two or three cores to itself.
+The others ran nine at once on five cores, and later three at once on two. Other work shared the disk.
+
+| Package | Plain: runs, failures | `-race -short`: runs, failures | Cause |
+|---|---|---|---|
+| `cmd/quorumglass-lab` | 25, 5 | | 1 act that could not be staged, and 1 race with the watch for crashes, both mended; 3 `upgrade` in one minute |
+| `internal/node/ledger` | 13, 0 | 13, 3 | 2 of a stranger's test, mended; 2 of `TestAReplicaFetchesOnlyTheHistoryThatItLacks`, starved. One run had both |
+| `deploy` | 14, 1 | 14, 0 | `TestRunbook`, starved |
+| `web/verifiertest` | 13, 1 | | `TestRealPolls`, starved |
+| `web/browsertest` | 13, 1 | | a click on a link that was being redrawn, mended |
+| thirteen more that take real time | 13 to 15 each, 0 | 12 to 14 each, 0 | |
+| all the rest | 3,616 of both kinds, and at least 3 of each, 0 | | |
+
+The rapid tests also passed 50,000 cases each, and those of the rules 3,000. `make test` passed on two cores at the first try, in 1,064 s.
+[changed-tests.md](changed-tests.md#a-stranger-who-was-refused-for-the-wrong-reason) has the mended ones.
+
+The *starved* tests were left as they are. Each ran out of a minute, or of a poll's 30 s, with nine packages on five cores, and none failed afterwards.
+The three failures of `upgrade` were on different cores. Replicas took up to 13 s to restart where they take one, so the edition began after the last close; no promise was broken.
+The lab itself was on time, and we had just written 2 GB, so we infer that the disk stalled. We did not measure it.

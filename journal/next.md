@@ -21,7 +21,6 @@ Everything in the design is built, and runs on real processes. What is left is m
 
 ## Smaller things
 
-- The `threshold` trial [failed once on two cores](changed-tests.md#on-two-cores), beside three others. Time the draw, the notice and the dealing under that load.
 - Damage that applying, raft or the blob index meets makes a replica rebuild at once, even when it is needed.
 - An audit of an archive names a fork's signers only if the two checkpoints have one size. The command line's output on a real fork has no test.
 - The two proof engines repeat a few lines of their provers. Nobody has read the whole of version 2's change in one sitting.
