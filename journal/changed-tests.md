@@ -423,3 +423,16 @@ Somebody who wrote none of them read these, and broke no product to try them.
 | the trial `threshold` | Alone it is the old trial, second for second. Beside other trials it is looser, as [its row](#chance-failures-of-version-2) says |
 | `expectBallots` | As strict. A lost ballot, or one that is counted twice, still changes the sum |
 | `TestLateBallotsTakeAQuarterOfTheLine` | As strict. It wants an exact count, which is the new bound, and the same voters get places |
+
+## The check of the final build
+
+Somebody who wrote none of them read these, and broke the product to try the first two.
+
+| Change | Finding |
+|---|---|
+| `TestLateBallotsTakeAQuarterOfTheLine` | As strict: an exact count, of a tighter bound. It fails with the bound put back to a half, and so does the new test beside it |
+| `TestAStrangerAtAnOperatorsAddressTakesNothingFromIt` | Stricter: one `Overloaded` for the operator fails it. It fails if operators are taken for strangers. It passes if they share the strangers' memory under their own keys, which is outside its claim |
+| `TestPages/Explore` | Stricter. It gained a wait that can fail, and lost nothing |
+| the trial `upgrade` | As strict. One crash of one replica is kept for the trial, which fails unless it comes and says why |
+| `client.TestFromRequestToResult`, and the CLI's scripts | Stricter. Every old figure is still compared, and no line of a script went |
+| the checker's sum, with Borda, ties and no answer | The same for the old kinds, by reading and by a second script's sums |
