@@ -173,3 +173,106 @@ None gave a wrong answer, lost an acknowledged ballot or moved a fee wrongly, an
 - **A siege keeps results from being checked.** In the first run every poll was published within 0.1 s of its close, but seven of the ten were verified from outside only at 124 to 125 s, just after the attack stopped.
   So the 28 s is how long the siege had left, and may be no bound. All ten observers share one address. The trial does not judge this. The second run was the same, seven of ten at 123 s. Receipts did not suffer in it: 0.246 s at p99, against 0.245.
 - With 2,000 operators the last key took 7 s in `rush-leader`, 12 s in `rush-7` and 19 s in `rush-20`.
+
+## The check of the final build
+
+Made by somebody else again, who wrote none of it. Build A is d461799. Two fixes followed while I ran: B (3724189) has the seat's shorter pause, and C (6278ee2) the cure for unread watches too.
+
+### The promises
+
+The list is that of part 2, and no document has added to it. The lab's checker judged every record. So did a new script of mine, which shares no code with it and takes only the closing times from the lab's plan.
+It caught all six faults that I planted: a changed vote, an owed ballot lost, a swapped digest, a changed balance, a second final record and an early share. It is coarser about faults and deadlines,
+and cannot add up Borda or ties, so `kinds` had only the checker. It disagreed only on `survey`, by 1 in one poll: the lab rounds one weight to 999,999,999, and I to a billion.
+
+| Promised | Found, in 7,114 polls and 417,948 receipts |
+|---|---|
+| One final state; the right sum; the fee moves once | held in every run |
+| No share before the seal or under the minimum; no small group is shown | held. `secrecy` and the three dishonest trials pass |
+| A poll completes with t members, or fails by name and on time | held |
+| An owed ballot gets a receipt; none is both counted and refused; each gets an answer | held. **`rush-tight` now passes**, three times of three, though its last tally takes 7 to 9 s |
+| "Whoever is in line at the close is counted" | still true only of the rule. In `gateway-at-close`, 42 of 1,080 were in line and lost on crowded cores, and 17 on quiet ones. Each was told |
+| Ballots survive three lost disks | held. Every "unavailable" audit came after more than three were wiped, dead or dishonest |
+| Nothing leaks | the soak passes. A gateway's heap came nearest, at 3,477 of 4,096 bytes a poll |
+| Strangers cannot use up what others need | **broken on A by unread watches**, and mended in C |
+
+Not checked: the cryptography, the page, the console, many machines, README.md's figures, and two or more liars beyond the trial. The soak ran only on A. `rush`, `rush-80` and `full-poll` were left to others.
+`rush-7` passed on 16 cores, so its collapse on a starved machine was not tried again.
+
+### The runs
+
+All are here, but for the one with a wider window that is told below. Two or three ran at once, on different cores. Others also used the cores of the small runs for the first six minutes.
+Some workloads are meant to fail polls. A p99 of "none" means that over 1% of the ballots got no receipt.
+
+| Run | Build | Verdict | Polls complete | Ballots lost | Owed | Worst tally, s | Receipt p99, s | Cores | Steal, % |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `gateway-at-close` | A | passes | 32 of 32 | 62 of 1,080 | 0 | 2.0 | 1.01 | 4 | 0.0 |
+| `line` | A | passes | 57 of 57 | 1 of 33,841 | 0 | 7.7 | 8.77 | 16 | 0.0 |
+| `soak` | A | passes | 2,837 of 3,000 | 383 of 23,967 | 0 | 9.1 | none | 4 | 0.0 |
+| `replica-at-close` | A | passes | 48 of 48 | 0 of 1,002 | 0 | 2.2 | 0.89 | 4 | 0.0 |
+| `split-at-close` | A | passes | 24 of 24 | 0 of 810 | 0 | 1.0 | 0.94 | 4 | 0.0 |
+| `gateways-hung` | A | passes | 8 of 8 | 16 of 814 | 0 | 0.3 | 1.44 | 4 | 0.0 |
+| `rush-follower` | A | passes | 240 of 240 | 47 of 4,970 | 0 | 2.0 | 0.71 | 16 | 0.0 |
+| `deadlines-80` | A | passes | 3 of 12 | 25 of 308 | 0 | 1.9 | none | 4 | 0.0 |
+| `power-cuts` | A | passes | 25 of 25 | 9 of 5,400 | 0 | 7.8 | 13.37 | 4 | 0.0 |
+| `survey` | A | **does not count** | 15 of 15 | 1 of 14,665 | 0 | 0.3 | 7.28 | 4 | 0.0 |
+| `rush-tight` | A | passes | 300 of 300 | 18 of 23,836 | 0 | 7.3 | 7.10 | 6, of 16 | 0.0 |
+| `upgrade` | A | passes | 25 of 25 | 0 of 1,560 | 0 | 0.1 | 0.30 | 4 | 0.0 |
+| `dishonest-replica` | A | passes | | | | | | 4 | 0.0 |
+| `rush-7` | A | passes | 300 of 300 | 1 of 23,836 | 0 | 2.4 | 0.80 | 16 | 0.0 |
+| `mixed-5-of-7` | A | **does not count** | 19 of 19 | 38 of 6,215 | 0 | 3.5 | 6.15 | 4 | 0.0 |
+| `kinds` | A | passes | 12 of 12 | 0 of 9,000 | 0 | 0.1 | 0.28 | 4 | 0.0 |
+| `storm` | A | passes | 34 of 34 | 5 of 1,315 | 0 | 0.9 | 1.44 | 16 | 0.0 |
+| `disks` | A | passes | 60 of 60 | 0 of 6,996 | 0 | 0.3 | 3.05 | 16 | 0.0 |
+| `combiners` | A | passes | 20 of 21 | 5 of 744 | 0 | 0.2 | 0.28 | 4 | 0.0 |
+| `anchors` | A | passes | 48 of 48 | 0 of 3,033 | 0 | 0.5 | 1.03 | 4 | 0.0 |
+| `gateway-dies` | A | passes | 1 of 1 | 2 of 32,768 | 0 | 0.1 | 0.30 | 16 | 0.0 |
+| `backlog` | A | passes | 24 of 24 | 7 of 4,040 | 0 | 1.4 | 6.42 | 4 | 0.0 |
+| `siege` | A | passes | 10 of 10 | 0 of 3,420 | 0 | 0.1 | 0.24 | 16 | 0.0 |
+| `survey`, again | A | passes | 15 of 15 | 1 of 14,665 | 0 | 0.5 | 1.30 | 4 | 0.0 |
+| `mixed-5-of-7`, again | A | passes | 19 of 19 | 31 of 6,215 | 0 | 3.6 | 6.36 | 4 | 0.0 |
+| `deadlines-200` | A | passes | 3 of 12 | 26 of 308 | 0 | 3.4 | none | 4 | 0.0 |
+| `rush-leader` | A | passes | 300 of 300 | 2 of 23,836 | 0 | 1.8 | 0.37 | 16 | 0.0 |
+| `mixed-4-of-5` | A | passes | 19 of 19 | 106 of 6,215 | 0 | 3.7 | 3.91 | 4 | 0.0 |
+| `quiet` | A | passes | 2 of 2 | 0 of 5,010 | 0 | 0.1 | 0.41 | 4 | 0.0 |
+| `whale` | A | passes | 150 of 150 | 0 of 2,390 | 0 | 0.1 | 0.24 | 16 | 0.0 |
+| `rush-20` | A | passes | 300 of 300 | 1 of 23,836 | 0 | 4.9 | 2.29 | 16 | 0.0 |
+| unread watches | A | passes, but see below | 240 of 240 | 1 of 4,970 | 0 | 5.0 | 3.23 | 4 | 0.0 |
+| `rush-tight`, again | A | passes | 300 of 300 | 9 of 23,836 | 0 | 8.6 | 7.26 | 6, of 16 | 0.0 |
+| `secrecy` | A | passes | 2 of 2 | 0 of 24 | 0 | 0.2 | 0.21 | 4 | 0.0 |
+| `rush-80` on 4 of 5, a follower paused | A | passes | 300 of 300 | 44 of 23,836 | 0 | 4.0 | 1.53 | 16 | 0.0 |
+| `dishonest-members` | A | passes | 8 of 9 | 0 of 81 | 0 | 1.0 | 0.40 | 4 | 0.0 |
+| `dishonest-gateway` | A | passes | 2 of 2 | 0 of 60 | 0 | 0.1 | 1.08 | 4 | 0.0 |
+| `dishonest-replica` | B | passes | | | | | | 4 | 0.0 |
+| `replica-at-close` | B | passes | 48 of 48 | 0 of 1,002 | 0 | 2.2 | 0.91 | 4 | 0.0 |
+| `split-at-close` | B | passes | 24 of 24 | 0 of 810 | 0 | 1.0 | 0.94 | 4 | 0.0 |
+| `disks` | B | passes | 60 of 60 | 0 of 6,996 | 0 | 0.4 | 5.83 | 4 | 0.0 |
+| `gateway-at-close` | B | passes | 32 of 32 | 30 of 1,080 | 0 | 1.5 | 0.84 | 4 | 0.0 |
+| `deadlines-80` | B | passes | 3 of 12 | 14 of 308 | 0 | 1.9 | none | 4 | 0.0 |
+| `rush-tight` | B | passes | 300 of 300 | 6 of 23,836 | 0 | 7.9 | 7.94 | 6, of 16 | 0.0 |
+| `mixed-5-of-7` | B | passes | 19 of 19 | 43 of 6,215 | 0 | 3.7 | 6.31 | 4 | 0.0 |
+| `upgrade` | B | passes | 25 of 25 | 0 of 1,560 | 0 | 0.2 | 0.31 | 4 | 0.0 |
+| `power-cuts` | B | passes | 25 of 25 | 10 of 5,400 | 0 | 1.2 | 6.35 | 4 | 0.0 |
+| `rush-leader` | B | passes | 300 of 300 | 4 of 23,836 | 0 | 2.0 | 0.35 | 16 | 0.0 |
+| `storm` | B | passes | 34 of 34 | 4 of 1,315 | 0 | 1.3 | 1.51 | 16 | 0.0 |
+| unread watches | C | passes | 240 of 240 | 8 of 4,970 | 0 | 1.6 | 0.60 | 4 | 0.0 |
+| `siege` | C | passes | 10 of 10 | 0 of 3,420 | 0 | 0.1 | 0.24 | 16 | 0.0 |
+
+Two runs did not count, since the lab itself was late on four full cores: in `survey` it sent 1,985 ballots over 5 s late, and in `mixed-5-of-7` a rollback came 1.66 s late. Neither broke a promise, and
+each was repeated once. The second `rush-tight` was planned before the first.
+
+[`rush-follower`](../workloads/rush-follower.json) is my own, and nobody tuned for it. It closes 48 polls at a time at 80 ms, so that the replicas share out the shares. The worst tally took 1.3 s with no fault, with a follower
+killed at the close, and with one paused 7 s before. It took 2.0 s with one paused or split at the close.
+
+In `rush-20`, at 11 of 20, operators kept **48 KB for each ballot**, counting all that is in their data folders. At 6 of 10 they kept 67 to 71 KB.
+
+### What reading found
+
+I read `line/room.go` and nine late changes to the nodes, and saw no way to a wrong answer or to growth without bound.
+
+- **Unread watches silenced honest ones.** Beside `rush-follower`'s polls, on 60 operators with no delay or fault, I opened 60 detailed watches at a gateway and read none. An honest watch there heard nothing for 53.7 s; with two, or none,
+  2.2 s at most. A scratch build with a window of 1 GiB had no silence, which showed [the cause](breaking-the-limits.md#watches-that-nobody-reads). On C the longest was 2.2 s. `siege` times no honest watch, so it saw none of this.
+- **A member can still sleep through its window, if a replica lies.** B shortens only a pause that begins after the close. In the seat's own harness, refusals from 30 s before the close put the next fetch 21 s after it, in a window of 20 s.
+  The member's watch must be kept silent too. Promise 4 does not cover a liar. It was not mended in C.
+- **A slow or lying peer can hold the log at 16 times its size**, which is 4 GiB of disk by default. docs/ledger.md did not say so, and now does.
+- A liar's word that there is a rush, or none, only changes which replica is asked first. `hedge.Expire` waits for 16 steps at most. A leader that hears all keeps the lead only where no other could do better.
+- A member no longer drops news of a poll that does not name it. A liar could forge the name before, and the seats are bounded and end without a proof.
