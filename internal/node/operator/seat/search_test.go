@@ -40,14 +40,18 @@ func TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue(t *testing.T) {
 	s, job := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_VOTING)
 	closes := time.UnixMilli(job.Spec().ClosesMs)
 	end := closes.Add(time.Duration(job.Spec().DecryptWindowMs) * time.Millisecond)
-	s.Step(seat.News{Proved: job}, closes)
+	began := closes.Add(-30 * time.Second)
+	s.Step(seat.News{Proved: job}, began)
 	var event seat.Event = seat.News{Missed: true}
-	for now, last := closes, closes; now.Before(end); {
+	for now, last := began, closes; now.Before(end); {
 		actions := s.Step(event, now)
 		event = nil
 		for _, action := range actions {
 			if action.Kind == seat.Fetch {
-				last, event = now, seat.Done{ID: action.ID, Err: errors.New("no")}
+				event = seat.Done{ID: action.ID, Err: errors.New("no")}
+				if now.After(closes) {
+					last = now
+				}
 			}
 		}
 		if event == nil {

@@ -2,6 +2,7 @@ package seat
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -223,9 +224,7 @@ func (s *Seat) finishFetch(done Done) {
 	unproved := s.heard.GetStage() > s.stage() && !overtaken
 	if done.Err != nil || done.News.Proved.GetDrawn() == nil || unproved {
 		s.putOff(&s.fetch)
-		if soon := s.now.Add(pause(hurriedTries)); s.pressed() && s.fetch.notBefore.After(soon) {
-			s.fetch.notBefore = soon
-		}
+		s.hurryFetch()
 		// No replica can prove that the poll exists, so one of them made it up.
 		s.over = s.over || (s.proved == nil && s.fetch.tries > genesis.MaxReplicas)
 		return
@@ -256,6 +255,7 @@ func (s *Seat) finishWork(kind Kind, done Done) {
 	case done.Err != nil:
 		s.putOff(&s.work)
 		s.doubt, s.fetch.notBefore = kind != Forget, s.work.notBefore
+		s.hurryFetch()
 	case kind == Forget:
 		s.over = true
 	default:
@@ -264,16 +264,20 @@ func (s *Seat) finishWork(kind Kind, done Done) {
 	}
 }
 
-// pressed reports whether the poll may be waiting for dealings or shares, and still has time for them.
-func (s *Seat) pressed() bool {
+// hurryFetch keeps a pause from reaching far into a window for dealings or shares.
+func (s *Seat) hurryFetch() {
 	if s.proved == nil {
-		return false
+		return
 	}
-	spec, now := s.proved.Spec(), s.now.UnixMilli()
+	spec := s.proved.Spec()
+	from, until := time.UnixMilli(spec.ClosesMs), time.UnixMilli(spec.ClosesMs+spec.DecryptWindowMs)
 	if s.round.stage == api.Stage_STAGE_KEYGEN {
-		return s.now.Before(s.deadline())
+		from, until = s.window()
 	}
-	return spec.ClosesMs <= now && now < spec.ClosesMs+spec.DecryptWindowMs
+	latest := slices.MaxFunc([]time.Time{from, s.now}, time.Time.Compare).Add(pause(hurriedTries))
+	if s.now.Before(until) && s.fetch.notBefore.After(latest) {
+		s.fetch.notBefore = latest
+	}
 }
 
 func (s *Seat) putOff(t *task) {
