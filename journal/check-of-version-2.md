@@ -272,7 +272,7 @@ I read `line/room.go` and nine late changes to the nodes, and saw no way to a wr
 - **Unread watches silenced honest ones.** Beside `rush-follower`'s polls, on 60 operators with no delay or fault, I opened 60 detailed watches at a gateway and read none. An honest watch there heard nothing for 53.7 s; with two, or none,
   2.2 s at most. A scratch build with a window of 1 GiB had no silence, which showed [the cause](breaking-the-limits.md#watches-that-nobody-reads). On C the longest was 2.2 s. `siege` times no honest watch, so it saw none of this.
 - **A member can still sleep through its window, if a replica lies.** B shortens only a pause that begins after the close. In the seat's own harness, refusals from 30 s before the close put the next fetch 21 s after it, in a window of 20 s.
-  The member's watch must be kept silent too. Promise 4 does not cover a liar. It was not mended in C.
+  The member's watch must be kept silent too. Promise 4 does not cover a liar. It was not mended in C. (Added by its author: mended afterwards as the reviewer suggested, with that case as the test. Nobody else has read that change.)
 - **A slow or lying peer can hold the log at 16 times its size**, which is 4 GiB of disk by default. docs/ledger.md did not say so, and now does.
 - A liar's word that there is a rush, or none, only changes which replica is asked first. `hedge.Expire` waits for 16 steps at most. A leader that hears all keeps the lead only where no other could do better.
 - A member no longer drops news of a poll that does not name it. A liar could forge the name before, and the seats are bounded and end without a proof.
