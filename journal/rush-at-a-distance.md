@@ -9,6 +9,12 @@ Every run is listed, and the checker passed them all. Three replicas have eight 
 | `rush-10000` | ddd4d22 | 50 | 4 MiB | 3.55 s, 4.04 s | 8.4% |
 | `rush-80` | ddd4d22 | 20 | 4 MiB | 3.11 s, 3.51 s | 2.7% |
 | `rush-10000` | ddd4d22 | 50 | 32 MiB | 2.76 s, 3.17 s | 3.8% |
+| `rush-10000`, in turn on the same machines | c40231f | 49 | 32 MiB | 2.56 s, 3.38 s | 16.1% |
+| | d461799 | 49 | 32 MiB | 1.91 s, 2.26 s | 9.7% |
+| | c40231f | 49 | 32 MiB | 2.93 s, 3.36 s | 7.0% |
+| | d461799 | 49 | 32 MiB | 1.97 s, 2.40 s | 7.5% |
+
+The last four audited three polls each. Two more attempts, one of each workload, never began: we had left the network too little time to come up.
 
 ## Where it went
 
@@ -27,8 +33,11 @@ There we looked at the replicas' sockets five times a second.
 | Several connections to each peer | would need no setting; not built |
 
 With the larger buffers the queues were empty by 1.9 s, and the leader's machine was 70 to 90% busy from the seal to the last result.
+So in d461799 the replicas share out the polls' shares, which took a second off the worst wait. The target is still missed by half a second. What is left, by the medians: 0.13 s to the seal, 0.8 s to the first share,
+0.1 s to the last, 0.3 s to publishing and 0.5 s to the observer.
+
 The same 4 MiB bound the consensus stream, and may be what held the ledger to [3,000 batches a second](the-whole-day.md#too-many-batches). That is untested.
 
 ## Also seen
 
-With 10,000 operators the largest replica reached 2.26 and 2.17 GB, a little over the [2 GiB that is documented](../docs/limits.md#memory) and well within its unit's limit.
+With 10,000 operators the largest replica reached 2.26 and 2.17 GB, a little over the [2 GiB that is documented](../docs/limits.md#memory) and well within its unit's limit. With the shares shared out it was 1.86 and 1.94 GB.

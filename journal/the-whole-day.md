@@ -52,6 +52,29 @@ the better outcome: the second snapshot brought 70,000 entries in 3 s, where fol
 
 The checker took 20 s and 2.8 GB for the first history of 690 MB, so the whole day's would fit a machine with 32 GiB.
 
+## The run
+
+It was made once, at d461799, with the replicas' send buffers at 32 MiB. [The manual](../docs/many-machines.md#the-whole-day) has its figures. All 300 polls completed by 2,103 s, and nine voters' machines had ended their audits by 2,938 s.
+
+**Then we lost part of the record.** Four virtual machines were taken away or died, we do not know which: one of the ten with voters, and three of the 128 with operators. None was reported lost until after
+the other audits had ended. Each history was only on the machine that wrote it. That was our mistake: they should have been copied off as they grew. There was no budget left for another run.
+
+The checker, on the other 155 histories, **fails the run** with 1,258 violations. These are all of them:
+
+| Violation | Times | What is missing |
+|---|--:|---|
+| too few submissions were sent; a turnout above the receipts; a tally above the acknowledged votes | 300 each | a tenth of each poll's voters |
+| ballots in the sum that nobody has a receipt for | 270 | the same |
+| no list of counted ballots; not audited | 30 each | that machine's share of the polls |
+| a kill struck too few operators | 28 | the three machines' logs of faults |
+
+It found no owed ballot lost, no acknowledged ballot missing from a list, no wrong refusal, no late seal or result, and no fee astray. To see whether the missing tenth explains the rest, we wrote a small program for the occasion.
+Nobody else has reviewed it. The plan says how each of those voters voted, except that some sent two different ballots.
+
+- In the 270 lists, every ballot of the other nine tenths matches a receipt.
+- In all 300 polls, the result less the acknowledged votes lies within what the missing voters' planned votes allow. That leaves a count at most 41 votes of room. In 255 polls it equals their first ballots exactly.
+- 46 of the missing 1.5 million were not counted, against 413 of the other 13.5 million. We cannot tell whether any of the 46 was owed a receipt.
+
 ## A poll of a million
 
 [The manual](../docs/many-machines.md#a-poll-of-a-million) has the run at ddd4d22. Its batches were full: 15,783 for the million. The earlier sitting had run it once, before stripes.
