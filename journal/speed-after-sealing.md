@@ -94,7 +94,7 @@ verified by two replicas and its signatures by all, and each member checks a pro
 
 All of them together would leave the tally a third slower than version 1's.
 
-**Across a network the leader seemed to be the bottleneck.** Distant members sent every share to it, to save a hop. In `rush-10000` on 50 machines that took 4.0 s, of which 2.3 s were
+**Across a network the leader was the bottleneck.** Distant members sent every share to it, to save a hop. In `rush-10000` on 50 machines that took 4.0 s, of which 2.3 s were
 the wait for shares. Now a replica says when a rush is due, and each poll's shares go to the replica that its number picks. By poll and not by member, so that one
 replica still sees all of a poll's shares, and verifies no more than it needs. With 150 polls at 80 ms, and each replica on two cores of its own, alternately:
 
@@ -103,7 +103,7 @@ replica still sees all of a poll's shares, and verifies no more than it needs. W
 | all to the leader | 1.51, 1.33 | 1.97, 2.27 |
 | shared out | 1.25, 1.82 | 1.88, 2.26 |
 
-Other work began on the same cores during the last of those, so they settle nothing.
+Other work began on the same cores during the last of those, so they settle nothing. [On real machines](rush-at-a-distance.md), alternately, the worst tally of `rush-10000` fell from 3.38 and 3.36 s to 2.26 and 2.40.
 
 **A ballot.** In `full-poll` a member spends 0.34 ms on one: 0.18 on its proof, 0.07 on its signatures and hash, and 0.05 on the pieces' root. Six members and a gateway make that nearly half of
 the whole 5 ms. The rest is the fixed cost of batches and of waking up. Reaching 0.7 of version 1 would take fewer checks, or a proof that can be verified in batches.
