@@ -276,3 +276,12 @@ I read `line/room.go` and nine late changes to the nodes, and saw no way to a wr
 - **A slow or lying peer can hold the log at 16 times its size**, which is 4 GiB of disk by default. docs/ledger.md did not say so, and now does.
 - A liar's word that there is a rush, or none, only changes which replica is asked first. `hedge.Expire` waits for 16 steps at most. A leader that hears all keeps the lead only where no other could do better.
 - A member no longer drops news of a poll that does not name it. A liar could forge the name before, and the seats are bounded and end without a proof.
+
+### After the last fix
+
+A third reviewer ran fifteen on the build with the seat's second cure, once each, and judged the histories with the script above too. This is their report, written down by the author.
+No promise was broken and no owed ballot lost. `line`, `rush-tight`, `storm`, `rush-follower`, `rush-7`, `disks`, `power-cuts`, `dishonest-replica`, `upgrade`, `replica-at-close`, `split-at-close`,
+`deadlines-80`, `gateway-at-close` and `combiners` pass. `rush-tight` lost 95 that were not owed, with a tally of 6.3 s. **`mixed-5-of-7` did not count**, since the lab's first rollback came 3.8 s late; it was not repeated.
+
+The changed test is as strict. Of 401 times at which refusals might begin, none now has a voting seat sleep through its window, where 258 did. **A seat that has never had proof of its poll's key still can**, in 259.
+That takes a replica that lies for the whole of the voting, and a silent watch.
