@@ -38,6 +38,12 @@ So in d461799 the replicas share out the polls' shares, which took a second off 
 
 The same 4 MiB bound the consensus stream, and may be what held the ledger to [3,000 batches a second](the-whole-day.md#too-many-batches). That is untested.
 
+## Small packets
+
+One run of `rush-80` at d461799 had packets of 1,500 bytes, on 20 machines, with the larger buffers and 30 audits. The checker passed it, with 47 ballots lost and none of them owed. But the worst tally wait was 12.4 s,
+of which 11.6 s went before the seal, and 4,471 ballots were counted after the close. The two operators' machines that we looked at were 94 and 97% busy in the surge. We take that to be the tunnels,
+which pay by the packet. It should be run again with more machines for the operators.
+
 ## Also seen
 
 With 10,000 operators the largest replica reached 2.26 and 2.17 GB, a little over the [2 GiB that is documented](../docs/limits.md#memory) and well within its unit's limit. With the shares shared out it was 1.86 and 1.94 GB.
