@@ -1,0 +1,69 @@
+// Package bugtest marks two kinds of test that an ordinary run treats apart: those of
+// bugs that are still open, and those that are too heavy for it.
+package bugtest
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Open marks a test that shows a bug which is not mended, and so is expected to fail.
+// The README's known issues must name the test. Begin it with:
+//
+//	if bugtest.Open(t) {
+//		return
+//	}
+//
+// Open runs the test in a process of its own, logs what it said, and returns true.
+// Some bugs do not show in every run, so a test that passes there is only logged.
+// With STRICT=1 in the environment Open returns false, and the test fails like any other.
+func Open(t *testing.T) bool {
+	t.Helper()
+	if os.Getenv("STRICT") == "1" {
+		return false
+	}
+	output, err := alone(t).CombinedOutput()
+	switch {
+	case !strings.Contains(string(output), "=== RUN   "+t.Name()+"\n"):
+		t.Errorf("the test did not run: %v\n%s", err, output)
+	case err != nil:
+		t.Logf("failed as expected:\n%s", quoted(output))
+	case strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
+		t.Skip(quoted(output))
+	default:
+		t.Log("the bug did not show in this run; if it is mended, take bugtest.Open out of the test")
+	}
+	return true
+}
+
+// alone returns the command that runs only t, strictly.
+func alone(t *testing.T) *exec.Cmd {
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	cmd := exec.Command(os.Args[0], "-test.v", "-test.run="+pattern, fmt.Sprintf("-test.short=%t", testing.Short()))
+	if deadline, ok := t.Deadline(); ok {
+		cmd.Args = append(cmd.Args, "-test.timeout="+(time.Until(deadline)/2).String())
+	}
+	cmd.Env = append(os.Environ(), "STRICT=1")
+	// Nodes that a test leaves behind when it panics may keep its output open.
+	cmd.WaitDelay = 5 * time.Second
+	return cmd
+}
+
+// quoted keeps the lines of another run from being read as this run's own.
+func quoted(output []byte) string {
+	return "| " + strings.NewReplacer("\n", "\n| ", "--- ", "", "=== ", "").Replace(strings.TrimSpace(string(output)))
+}
+
+// Heavy skips a test that takes minutes or gigabytes, unless HEAVY=1 is in the
+// environment. The same bug must have a small test too, which always runs.
+func Heavy(t *testing.T) {
+	t.Helper()
+	if os.Getenv("HEAVY") != "1" {
+		t.Skip("takes minutes or gigabytes; set HEAVY=1 to run it")
+	}
+}

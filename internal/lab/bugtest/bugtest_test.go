@@ -1,0 +1,25 @@
+package bugtest
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestAnOpenBugFailsOnlyWhenStrict(t *testing.T) {
+	const inner = "BUGTEST_INNER"
+	if os.Getenv(inner) != "" {
+		if Open(t) {
+			return
+		}
+		t.Fatal("the bug showed")
+	}
+	for strict, fails := range map[string]bool{"0": false, "1": true} {
+		cmd := alone(t)
+		cmd.Env = append(cmd.Env, inner+"=1", "STRICT="+strict)
+		output, err := cmd.CombinedOutput()
+		if (err != nil) != fails || !strings.Contains(string(output), "the bug showed") {
+			t.Errorf("with STRICT=%s the test ended with %v:\n%s", strict, err, output)
+		}
+	}
+}
