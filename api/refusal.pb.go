@@ -159,7 +159,10 @@ type Refusal struct {
 	Reason  Reason                 `protobuf:"varint,1,opt,name=reason,proto3,enum=quorumglass.v1.Reason" json:"reason,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// When a batch is refused for some of its ballots, their serials.
-	Serials       []uint32 `protobuf:"varint,3,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	Serials []uint32 `protobuf:"varint,3,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	// The refusal of a write is final only with the signatures of Q replicas. A replica
+	// gives its own, or none if the refusal may not last. A gateway gathers Q.
+	Signatures    []*Refusal_Signature `protobuf:"bytes,4,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,15 +218,83 @@ func (x *Refusal) GetSerials() []uint32 {
 	return nil
 }
 
+func (x *Refusal) GetSignatures() []*Refusal_Signature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// Signature is a replica's word that no copy of the refused write was made, and
+// that none ever will be. docs/formats.md says what is signed.
+type Refusal_Signature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered from 1.
+	Replica       uint32 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal_Signature) Reset() {
+	*x = Refusal_Signature{}
+	mi := &file_quorumglass_v1_refusal_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal_Signature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal_Signature) ProtoMessage() {}
+
+func (x *Refusal_Signature) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_refusal_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal_Signature.ProtoReflect.Descriptor instead.
+func (*Refusal_Signature) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_refusal_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Refusal_Signature) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Refusal_Signature) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_quorumglass_v1_refusal_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_refusal_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\"m\n" +
+	"\x1cquorumglass/v1/refusal.proto\x12\x0equorumglass.v1\"\xf5\x01\n" +
 	"\aRefusal\x12.\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x16.quorumglass.v1.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x18\n" +
-	"\aserials\x18\x03 \x03(\rR\aserials*\xe9\x04\n" +
+	"\aserials\x18\x03 \x03(\rR\aserials\x12A\n" +
+	"\n" +
+	"signatures\x18\x04 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
+	"signatures\x1aC\n" +
+	"\tSignature\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature*\xe9\x04\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x15\n" +
@@ -266,18 +337,20 @@ func file_quorumglass_v1_refusal_proto_rawDescGZIP() []byte {
 }
 
 var file_quorumglass_v1_refusal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorumglass_v1_refusal_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_quorumglass_v1_refusal_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_quorumglass_v1_refusal_proto_goTypes = []any{
-	(Reason)(0),     // 0: quorumglass.v1.Reason
-	(*Refusal)(nil), // 1: quorumglass.v1.Refusal
+	(Reason)(0),               // 0: quorumglass.v1.Reason
+	(*Refusal)(nil),           // 1: quorumglass.v1.Refusal
+	(*Refusal_Signature)(nil), // 2: quorumglass.v1.Refusal.Signature
 }
 var file_quorumglass_v1_refusal_proto_depIdxs = []int32{
 	0, // 0: quorumglass.v1.Refusal.reason:type_name -> quorumglass.v1.Reason
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: quorumglass.v1.Refusal.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_refusal_proto_init() }
@@ -291,7 +364,7 @@ func file_quorumglass_v1_refusal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_refusal_proto_rawDesc), len(file_quorumglass_v1_refusal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
