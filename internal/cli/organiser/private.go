@@ -1,0 +1,92 @@
+package organiser
+
+import (
+	"database/sql"
+	"errors"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/driver"
+	"github.com/ncruces/go-sqlite3/vfs"
+)
+
+const privateVFS = "quorumglass-private"
+
+func init() { vfs.Register(privateVFS, privateFiles{vfs.Find("os").(vfs.VFSFilename)}) }
+
+// privateFiles makes each of SQLite's files before SQLite does, which would let others read it.
+// Changing the mode afterwards is too late: whoever has opened a file can go on reading it.
+type privateFiles struct{ vfs.VFSFilename }
+
+func (p privateFiles) OpenFilename(name *vfs.Filename, flags vfs.OpenFlag) (vfs.File, vfs.OpenFlag, error) {
+	if name == nil || flags&vfs.OPEN_CREATE == 0 { // one with no name is temporary, and private already
+		return p.VFSFilename.OpenFilename(name, flags)
+	}
+	mode := os.O_CREATE | os.O_WRONLY
+	if flags&vfs.OPEN_EXCLUSIVE != 0 {
+		mode |= os.O_EXCL
+	}
+	file, err := os.OpenFile(name.String(), mode, 0o600)
+	if err != nil {
+		return nil, flags, err
+	}
+	file.Close()
+	return p.VFSFilename.OpenFilename(name, flags&^vfs.OPEN_EXCLUSIVE)
+}
+
+// openPrivate opens a database whose files no other user can open.
+func openPrivate(path string) (*sql.DB, error) {
+	if err := keepOthersOut(path); err != nil {
+		return nil, err
+	}
+	if err := retireOpenLog(path); err != nil {
+		return nil, err
+	}
+	return openDatabase(path)
+}
+
+func openDatabase(path string) (*sql.DB, error) {
+	name := "file:" + url.PathEscape(filepath.ToSlash(path)) + "?vfs=" + privateVFS
+	db, err := driver.Open(name, func(conn *sqlite3.Conn) error { return conn.Exec(pragmas) })
+	if err != nil {
+		return nil, err
+	}
+	db.SetMaxOpenConns(1)
+	return db, nil
+}
+
+// isOpenToOthers is false on Windows, where a file takes its permissions from its folder.
+func isOpenToOthers(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows"
+}
+
+// retireOpenLog gets rid of a readable log that version 2.0 left. Somebody may have it open,
+// so nothing more may go into it. SQLite moves a log into the database, and deletes it, when it closes.
+func retireOpenLog(path string) error {
+	if !isOpenToOthers(path+"-wal") && !isOpenToOthers(path+"-journal") {
+		return nil
+	}
+	db, err := openDatabase(path)
+	if err != nil {
+		return err
+	}
+	_, err = db.Exec("PRAGMA wal_checkpoint(TRUNCATE)")
+	return errors.Join(err, db.Close())
+}
+
+// keepOthersOut mends a database that was copied here with another mode.
+func keepOthersOut(path string) error {
+	if !isOpenToOthers(path) {
+		return nil
+	}
+	err := os.Chmod(path, 0o600)
+	if errors.Is(err, fs.ErrPermission) { // as on a disk that has no modes
+		return nil
+	}
+	return err
+}
