@@ -212,6 +212,7 @@ export interface ShutOut {
   left_in_line: number;
   unknown?: string[];
   turned_away: number;
+  restarted?: string[];
   unserved: boolean;
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // This file and lane.go follow package gateway, and have its times.
@@ -125,8 +126,12 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 			unreached = append(unreached, number)
 		}
 	}
-	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, p.since, unreached...)
+	p.release = g.w.seals.Release(g.w.gatewayKeys[g.index], p.record, turnedAway, g.servingSince(p), unreached...)
 	g.tell(p)
+}
+
+func (g *gateway) servingSince(p *heldPoll) time.Time {
+	return seal.ServingSince(p.record, bigBang.Add(g.started), p.since)
 }
 
 func (g *gateway) report(p *heldPoll, members []int) {

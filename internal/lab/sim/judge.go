@@ -108,16 +108,24 @@ func (w *world) checkSeal(p *poll, job *api.Job) {
 			w.violate("sealing: %s is named for holding poll %d, with no fault anywhere", g.name, p.Index)
 		}
 	}
+	if faultless && (signs.Restarted != nil || signs.Lapsed != nil) {
+		w.violate("sealing: with no fault, poll %d warns of gateways that failed: %+v", p.Index, signs)
+	}
 	if faultless && job.Closed != nil && job.Stage != api.Stage_STAGE_COMPLETE {
 		w.violate("sealing: with no fault, poll %d ended as %s", p.Index, job.Final.GetFailure().Name())
 	}
 }
 
-// checkMark demands a public sign if a ballot was left in line at two honest gateways that kept their lines.
+// checkMark demands a warning if a ballot was left in line at an honest gateway, and the
+// seal's own mark if that was at two that kept their lines.
 func (w *world) checkMark(p *poll, job *api.Job) {
+	warns := seal.Examine(job, nil).Possible()
 	for _, cast := range w.history.Casts {
 		if cast.Poll != p.Index || cast.Kind != plan.Valid || cast.Refusal != "NotCounted" || job.Sealed.CutShort {
 			continue
+		}
+		if !warns && !slices.ContainsFunc(w.gateways, func(g *gateway) bool { return !g.honest() }) {
+			w.violate("sealing: voter %d of poll %d was left in line, and the result has no warning", cast.Serial, p.Index)
 		}
 		lines := 0
 		for _, g := range w.gateways {
