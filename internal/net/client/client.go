@@ -3,9 +3,13 @@
 //
 // A [Client] trusts its genesis file and nothing else. It speaks to gateways,
 // checks what they say against the network's signed log, and passes over one
-// that fails, stalls or lies. A refusal cannot be proved, so it is believed when
-// two gateways agree on it, or when no second one can be reached. The few answers that
-// rest on one gateway's word say so in their documentation.
+// that fails, stalls or lies. What cannot be proved is believed when two distinct
+// gateways agree on it, or when the client has only one. If it has several and reaches
+// one, that one's word is marked as such, and no call takes it from which something
+// follows that cannot be undone. The few answers that always rest on one gateway's
+// word say so in their documentation.
+//
+// A write is made, refused for good, or not known yet: see [Client.Settle].
 //
 // Every call retries until it has an answer or its context ends, and is safe to
 // repeat within that call: no retry casts, pays or requests twice. Give calls a
@@ -54,13 +58,17 @@ func FetchGenesis(ctx context.Context, gatewayURL string) (*Genesis, error) {
 type Config struct {
 	Genesis *Genesis
 	// Gateways are base URLs, such as "https://vote.example.org". Ballots do not
-	// go to these, but to the gateways that their poll's record names.
+	// go to these, but to the gateways that their poll's record names. Where the
+	// network's settings list any of them, only those count as witnesses.
 	Gateways []string
 	// CastViaGateways sends ballots to Gateways instead. It is for a client that
 	// cannot reach the poll's gateways at their public URLs.
 	CastViaGateways bool
 	// HTTPClient is optional. It must have no Timeout, which would cut streams.
 	HTTPClient *http.Client
+	// OnLoneWord is optional. It is called when an answer without proof is about to be
+	// returned on the word of this gateway, since no second could be reached.
+	OnLoneWord func(gatewayURL string)
 }
 
 // A Client is safe for concurrent use.
@@ -70,6 +78,10 @@ type Client struct {
 	http     *http.Client
 	gateways []*gateway
 	health   *hedge.Health
+
+	witnesses  witnesses
+	onLoneWord func(string)
+	clock      clockCheck
 	// streams carries watches. What they say is only ever a reason to look.
 	streams *ledgerclient.Client
 
@@ -92,6 +104,8 @@ func New(config Config) (*Client, error) {
 	if c.http == nil {
 		c.http = newHTTPClient()
 	}
+	c.onLoneWord = config.OnLoneWord
+	c.witnesses.note(0, config.Genesis.Gateways)
 	c.link = &linkMeter{client: c.http}
 	var urls []string
 	listed := map[string]bool{}
@@ -100,7 +114,6 @@ func New(config Config) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		// A gateway that is listed twice must not be its own witness.
 		if !listed[g.url] {
 			listed[g.url] = true
 			c.gateways, urls = append(c.gateways, g), append(urls, g.url)

@@ -37,14 +37,19 @@ func newGateway(address string, httpClient connect.HTTPClient) (*gateway, error)
 // for the ledger. The probe is a browser's preflight request, which needs no ledger.
 func newHealth(gateways []*gateway, httpClient *http.Client) *hedge.Health {
 	return hedge.NewHealth(len(gateways), func(ctx context.Context, i int) error {
-		request, err := http.NewRequestWithContext(ctx, http.MethodOptions, gateways[i].url+rpc.CastPath, nil)
-		if err != nil {
-			return err
-		}
-		response, err := httpClient.Do(request)
-		if err != nil {
-			return err
-		}
-		return response.Body.Close()
+		_, err := gateways[i].preflight(ctx, httpClient)
+		return err
 	})
+}
+
+func (g *gateway) preflight(ctx context.Context, httpClient *http.Client) (http.Header, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodOptions, g.url+rpc.CastPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Header, response.Body.Close()
 }

@@ -14,19 +14,7 @@ import (
 // returns once the log shows that. A pass that has voted is refused as AlreadyVoted,
 // and any after the close as TooLate.
 func (c *Client) Revoke(ctx context.Context, registrar ed25519.PrivateKey, id uint64, serial uint32) error {
-	revoke := &api.Revoke{Job: id, Serials: []uint32{serial}}
-	_, err := c.submit(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}}, func(ctx context.Context, g *gateway, _ [32]byte, _ *api.Outcome) error {
-		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: revoke.Serials})
-		if err != nil {
-			return err
-		}
-		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
-		if err != nil || !slices.Contains(fates.Revoked, serial) {
-			return errNotLogged
-		}
-		return nil
-	})
-	return err
+	return c.submit(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: id, Serials: []uint32{serial}}}})
 }
 
 // Revocations fetches, for an audit, the log's proof of the revocations among the
@@ -82,6 +70,7 @@ func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (serials []u
 func (c *Client) IsRevoked(ctx context.Context, id uint64, serial uint32) (bool, error) {
 	return ask(ctx, c, question[bool]{
 		first: id,
+		grave: true,
 		put: func(ctx context.Context, g *gateway) (bool, error) {
 			response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
 			if err != nil {

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+const (
+	// maxClockError leaves a write a minute to be made in, at the least.
+	maxClockError = writeLifetime - time.Minute
+	// clockTrustedFor spares a run of writes a look at the time for each.
+	clockTrustedFor = 10 * time.Second
+)
+
+// A ClockError says that this computer's clock is too far off to date a write by.
+type ClockError struct {
+	// Fast is how far it is ahead of the network's, and is negative if it is behind.
+	Fast time.Duration
+}
+
+func (e *ClockError) Error() string {
+	way := "fast"
+	if e.Fast < 0 {
+		way = "slow"
+	}
+	return fmt.Sprintf("this computer's clock is %v %s, so nothing was sent; set its time and time zone, and try again", e.Fast.Abs().Round(time.Second), way)
+}
+
+// A clockCheck holds when the clock was last found right, in Unix milliseconds,
+// so that it lapses if the clock is set.
+type clockCheck struct{ atomic.Int64 }
+
+// checkClock keeps a wrong clock from dating a write. One that expires too far
+// ahead is not taken now, and yet anybody who has seen it could have it made later.
+// One gateway that agrees with the clock is witness enough.
+func (c *Client) checkClock(ctx context.Context) error {
+	if time.Since(time.UnixMilli(c.clock.Load())).Abs() < clockTrustedFor {
+		return nil
+	}
+	isOff := func(fast time.Duration) bool { return fast.Abs() > maxClockError }
+	fast, err := ask(ctx, c, question[time.Duration]{first: rand.Uint64(), put: c.clockErrorFrom, doubt: isOff})
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w; nothing was sent", err)
+	case isOff(fast):
+		return &ClockError{fast}
+	}
+	c.clock.Store(time.Now().UnixMilli())
+	return nil
+}
+
+// clockErrorFrom returns how fast this computer's clock is. All gateways may have
+// ledger time from the same replica, so that alone does not condemn a clock: the
+// gateway's own must agree.
+func (c *Client) clockErrorFrom(ctx context.Context, g *gateway) (time.Duration, error) {
+	status, err := g.ledger.GetStatus(ctx, new(api.GetStatusRequest))
+	fast := time.Since(time.UnixMilli(status.GetTimeMs()))
+	if err == nil && fast.Abs() <= maxClockError {
+		return fast, nil
+	}
+	header, _ := g.preflight(ctx, c.http)
+	date, noDate := http.ParseTime(header.Get("Date"))
+	if noDate == nil && time.Since(date).Abs() <= maxClockError {
+		return time.Since(date), nil
+	}
+	return fast, err
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+// relistAfter is how long the network's list of gateways is relied on, by a
+// client that needs it, before it is fetched again.
+const relistAfter = time.Minute
+
+// witnesses tells which of a client's addresses are distinct gateways. What a
+// gateway says of itself is never asked.
+//
+// An address that the network's settings list counts as the key that they give
+// it. Any other may be a second name of one of those, and so is no witness. Only
+// if none is listed does the user's word count, who named each as a gateway.
+type witnesses struct {
+	mu sync.Mutex
+	// keys has, by site, the gateways of the latest settings that have been proved.
+	keys     map[string]string
+	number   uint64
+	listedAt time.Time
+	// dropped has the sites that only earlier settings listed.
+	dropped map[string]bool
+}
+
+// siteOf reduces an address to what its usual variants have in common.
+func siteOf(address string) string {
+	u, err := url.Parse(address)
+	if err != nil {
+		return address
+	}
+	host := strings.TrimPrefix(strings.TrimSuffix(strings.ToLower(u.Hostname()), "."), "www.")
+	port := u.Port()
+	if port == "80" || port == "443" {
+		port = ""
+	}
+	return host + ":" + port + strings.TrimRight(u.Path, "/")
+}
+
+// note takes the gateways of the genesis, or of settings that are proved.
+func (w *witnesses) note(number uint64, gateways []genesis.Gateway) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.keys != nil && number <= w.number {
+		return
+	}
+	if w.dropped == nil {
+		w.dropped = map[string]bool{}
+	}
+	for site := range w.keys {
+		w.dropped[site] = true
+	}
+	w.number, w.keys = number, map[string]string{}
+	for _, g := range gateways {
+		w.keys[siteOf(g.URL)] = string(g.Key)
+		delete(w.dropped, siteOf(g.URL))
+	}
+}
+
+// suffice reports whether some of a client's gateways, which say the same, are to
+// be believed: they are two distinct ones, or all that there are to ask.
+func (w *witnesses) suffice(some, all []*gateway) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	current := slices.DeleteFunc(slices.Clone(all), func(g *gateway) bool { return w.dropped[siteOf(g.url)] })
+	if len(current) == 0 {
+		current = all
+	}
+	anyListed := slices.ContainsFunc(current, func(g *gateway) bool { return w.keys[siteOf(g.url)] != "" })
+	heard, distinct := map[string]bool{}, map[string]bool{}
+	for _, g := range some {
+		site := siteOf(g.url)
+		heard[site] = true
+		if key := w.keys[site]; key != "" || (!anyListed && slices.Contains(current, g)) {
+			distinct[cmp.Or(key, site)] = true
+		}
+	}
+	return len(distinct) >= 2 || !slices.ContainsFunc(current, func(g *gateway) bool { return !heard[siteOf(g.url)] })
+}
+
+// due reports, at most once in relistAfter, that the list should be fetched.
+func (w *witnesses) due() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.listedAt) < relistAfter {
+		return false
+	}
+	w.listedAt = time.Now()
+	return true
+}
+
+// relist looks, in the background, for gateways that the keepers have added or
+// dropped. It asks all, since any one may show old settings.
+func (c *Client) relist(ctx context.Context) {
+	if c.network == nil || !c.witnesses.due() {
+		return
+	}
+	for _, g := range c.gateways {
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
+			defer cancel()
+			c.settingsFrom(ctx, g) // it notes what is proved
+		}()
+	}
+}

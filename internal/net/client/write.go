@@ -1,0 +1,235 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/wire"
+)
+
+const (
+	// writeLifetime lies halfway to the most that the ledger allows, which
+	// forgives this machine's clock some minutes in either direction.
+	writeLifetime = records.MaxLifetime / 2
+	// writeTimeout bounds one call of Settle.
+	writeTimeout = 2 * time.Minute
+)
+
+// An UnsettledError says that a write may have been made, or may yet be. Its reason
+// is Unavailable. Do not sign another in its place: give this one to [Client.Settle].
+type UnsettledError struct {
+	// Write is the signed write.
+	Write []byte
+	// Expires is when it can no longer be made. From then on, a ledger that works settles it.
+	Expires time.Time
+
+	cause error
+}
+
+func (e *UnsettledError) Error() string { return e.refusal().Error() }
+
+func (e *UnsettledError) Unwrap() []error { return []error{e.refusal(), e.cause} }
+
+func (e *UnsettledError) refusal() error {
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is not known yet whether this was done, and it may be until %s (%v)",
+		e.Expires.UTC().Format("2006-01-02 15:04:05 UTC"), e.cause)
+}
+
+// Sign signs a write, of which only the action need be set, and does not send it.
+// A program that must not pay twice saves the result, and then calls [Client.Settle].
+// It asks the network for the time first, and may give a [*ClockError].
+func (c *Client) Sign(ctx context.Context, key ed25519.PrivateKey, w *api.Write) ([]byte, error) {
+	if err := c.checkClock(ctx); err != nil {
+		return nil, err
+	}
+	signed, err := records.SignWrite(key, c.network.ID, time.Now().Add(writeLifetime), w)
+	if err != nil {
+		return nil, err
+	}
+	return proto.Marshal(signed)
+}
+
+// ReadWrite checks and decodes what [Client.Sign] returned.
+func (c *Client) ReadWrite(data []byte) (w *api.Write, signer ed25519.PublicKey, err error) {
+	opened, err := c.openWrite(data)
+	return opened.Write, opened.signed.GetSigner(), err
+}
+
+// An openWrite is a signed write, and what it says.
+type openWrite struct {
+	*api.Write
+	signed *api.SignedWrite
+}
+
+func (c *Client) openWrite(data []byte) (openWrite, error) {
+	signed := new(api.SignedWrite)
+	if wire.Unmarshal(data, signed) != nil {
+		return openWrite{}, api.Refuse(api.Reason_REASON_MALFORMED, "this is not a signed write")
+	}
+	w, err := records.OpenWrite(signed, c.network.ID)
+	return openWrite{w, signed}, err
+}
+
+// A settlement is what one gateway has shown of a write.
+type settlement struct {
+	// job is the one that the write made or changed, if any.
+	job uint64
+	// refusal is set if the write was not made, and never will be.
+	refusal error
+	// unproved is set if that it was made is only the gateway's word.
+	unproved bool
+}
+
+// Settle sends a signed write, and returns the number of the poll that it made or
+// changed, if any. It may be called again at any time: a write is made at most once.
+//
+// With no error the write was made. A refusal means that it was not and never
+// will be, which Q replicas have signed. Otherwise the error is an [*UnsettledError].
+func (c *Client) Settle(ctx context.Context, data []byte) (uint64, error) {
+	w, err := c.openWrite(data)
+	if err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	settled, err := ask(ctx, c, question[settlement]{
+		first:  rand.Uint64(),
+		grave:  true,
+		askAll: true,
+		put:    func(ctx context.Context, g *gateway) (settlement, error) { return c.settleAt(ctx, g, w) },
+		doubt:  func(s settlement) bool { return s.unproved },
+	})
+	if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED && !reason.Retryable() {
+		return 0, err // until the ledger signs its refusals
+	}
+	if err != nil {
+		return 0, &UnsettledError{Write: data, Expires: time.UnixMilli(w.GetExpiresMs()), cause: err}
+	}
+	return settled.job, settled.refusal
+}
+
+func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write) error {
+	signed, err := c.Sign(ctx, key, w)
+	if err == nil {
+		_, err = c.Settle(ctx, signed)
+	}
+	return err
+}
+
+func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlement, error) {
+	response, err := g.ledger.Submit(ctx, &api.SubmitRequest{Write: w.signed})
+	if records.IsFinalRefusal(c.network.ID, c.genesis.Roster(), w.signed, err) {
+		return settlement{refusal: err}, nil
+	}
+	if err != nil {
+		return settlement{}, err
+	}
+	proved, err := c.prove(ctx, g, w, response.GetOutcome())
+	if reason := api.ReasonOf(err); err != nil && !reason.Retryable() && reason != api.Reason_REASON_UNSPECIFIED {
+		// It was a read that was refused, perhaps by one replica, and not the write.
+		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it says that this was done, but gives no proof: %v", err)
+	}
+	return settlement{job: response.GetOutcome().GetJob(), unproved: !proved}, err
+}
+
+var errNotLogged = falseAnswer(errors.New("the log does not show the write that it claims to have made"))
+
+// prove has a gateway prove that a write had the outcome which it claims. It
+// returns false, with no error, where the log has no proof to give.
+func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *api.Outcome) (bool, error) {
+	switch action := w.GetAction().(type) {
+	case *api.Write_Transfer:
+		return true, c.proveTransfer(ctx, g, w, outcome.GetLeaf())
+	case *api.Write_Request:
+		return true, c.proveRequest(ctx, g, w, outcome.GetJob())
+	case *api.Write_Cancel:
+		return true, c.proveCancel(ctx, g, action.Cancel.GetJob())
+	case *api.Write_Revoke:
+		return true, c.proveRevoke(ctx, g, action.Revoke)
+	case *api.Write_Amend:
+		return c.proveAmend(ctx, g, action.Amend)
+	}
+	return false, nil
+}
+
+func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
+	response, err := g.ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: leaf, Limit: 1})
+	if err != nil {
+		return err
+	}
+	events, err := c.network.Events(response.GetProof())
+	if err != nil {
+		return falseAnswer(err)
+	}
+	id := records.WriteID(w.signed)
+	if len(events) != 1 || !bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:]) {
+		return errNotLogged
+	}
+	return nil
+}
+
+// proveRequest wants this very write in the poll's first leaf. An earlier poll may
+// have the same requester and the same spec.
+func (c *Client) proveRequest(ctx context.Context, g *gateway, w openWrite, id uint64) error {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+	if err != nil {
+		return err
+	}
+	events, err := c.network.Events(job.answer.GetProof())
+	if err != nil {
+		return falseAnswer(err)
+	}
+	if !isRequest(events[0], w) {
+		return fmt.Errorf("%w: poll %d was made by another request", errNotLogged, id)
+	}
+	return nil
+}
+
+func isRequest(event evidence.Event, w openWrite) bool {
+	requested, signed := event.GetRequested(), event.GetSigned()
+	return bytes.Equal(requested.GetRequester(), w.signed.GetSigner()) && proto.Equal(requested.GetSpec(), w.GetRequest()) &&
+		len(signed) > 0 && bytes.Equal(signed[0].GetNonce(), w.GetNonce()) && signed[0].GetExpiresMs() == w.GetExpiresMs()
+}
+
+func (c *Client) proveCancel(ctx context.Context, g *gateway, id uint64) error {
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+	if err == nil && job.Record.GetFinal().GetFailure() != api.Failure_FAILURE_CANCELLED {
+		return errNotLogged
+	}
+	return err
+}
+
+func (c *Client) proveRevoke(ctx context.Context, g *gateway, revoke *api.Revoke) error {
+	response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: revoke.GetJob(), Serials: revoke.GetSerials()})
+	if err != nil {
+		return err
+	}
+	fates, err := c.network.Fates(revoke.GetJob(), response.GetProof(), response.GetSerials())
+	if err != nil || slices.ContainsFunc(revoke.GetSerials(), func(serial uint32) bool { return !slices.Contains(fates.Revoked, serial) }) {
+		return errNotLogged
+	}
+	return nil
+}
+
+// proveAmend can prove only the last amendment. An earlier number may have gone to a rival.
+func (c *Client) proveAmend(ctx context.Context, g *gateway, amendment *api.Amendment) (bool, error) {
+	settings, err := c.settingsFrom(ctx, g)
+	switch {
+	case err != nil, settings.Number > amendment.GetNumber():
+		return false, err
+	case settings.Number < amendment.GetNumber(), settings.Text() != amendment.GetSettings():
+		return false, errNotLogged
+	}
+	return true, nil
+}
