@@ -494,8 +494,11 @@ type GetStatusResponse struct {
 	// Zero if this replica knows of no leader.
 	Leader uint32 `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term   uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	// False until the replica has passed the recovery gate.
+	// False while the replica answers no client: at the recovery gate, or with a
+	// log that it has reason to doubt.
 	Open bool `protobuf:"varint,5,opt,name=open,proto3" json:"open,omitempty"`
+	// If it is not open, why not, in words for its keeper.
+	WhyNotServing string `protobuf:"bytes,30,opt,name=why_not_serving,json=whyNotServing,proto3" json:"why_not_serving,omitempty"`
 	// Every replica's present address.
 	Addresses     []string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	TimeMs        int64    `protobuf:"varint,7,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
@@ -582,6 +585,13 @@ func (x *GetStatusResponse) GetOpen() bool {
 		return x.Open
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetWhyNotServing() string {
+	if x != nil {
+		return x.WhyNotServing
+	}
+	return ""
 }
 
 func (x *GetStatusResponse) GetAddresses() []string {
@@ -2688,13 +2698,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x1f\n" +
 	"\vleader_busy\x18\x02 \x01(\bR\n" +
 	"leaderBusy\"\x12\n" +
-	"\x10GetStatusRequest\"\x88\x04\n" +
+	"\x10GetStatusRequest\"\xb0\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\fR\anetwork\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04open\x18\x05 \x01(\bR\x04open\x12\x1c\n" +
+	"\x04open\x18\x05 \x01(\bR\x04open\x12&\n" +
+	"\x0fwhy_not_serving\x18\x1e \x01(\tR\rwhyNotServing\x12\x1c\n" +
 	"\taddresses\x18\x06 \x03(\tR\taddresses\x12\x17\n" +
 	"\atime_ms\x18\a \x01(\x03R\x06timeMs\x12\x1a\n" +
 	"\brevision\x18\b \x01(\x04R\brevision\x12+\n" +

@@ -39,8 +39,9 @@ func (r *replica) cosign() {
 	}
 	out := r.cosigner.Output()
 	if out.Floor != nil {
+		entry := r.status.Committed
 		r.sync(func() {
-			r.disk.floor = *out.Floor
+			r.disk.floor, r.disk.floorEntry = *out.Floor, entry
 			r.cosigner.Synced()
 			r.cosign()
 		})

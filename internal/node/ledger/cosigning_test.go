@@ -53,8 +53,7 @@ func TestAWatcherGetsEachJobsProof(t *testing.T) {
 	}
 }
 
-// The replica's data folder is blank, and the other two will commit anything. Only
-// its floor remembers that it has signed another history.
+// The replica's data folder is blank. Only its floor remembers that it has signed another history.
 func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, func(g *genesis.Genesis) { g.Signers = 3 })
@@ -75,12 +74,13 @@ func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	must(0, file.Close())
 	must(0, os.RemoveAll(filepath.Join(r.dir, "data")))
 	c.start(2)
-	c.register(2)
 
 	eventually(t, "the replica says why it does not sign", func() bool { return c.metric(2, "replica_faults_total") > 0 })
-	_, err = c.client.GetCheckpoint(hedge.Pin(c.ctx, 0), new(api.GetCheckpointRequest))
-	wantRefusal(t, "a checkpoint with a signer short", err, api.Reason_REASON_UNAVAILABLE)
+	c.wantNoAnswers(2)
 	eventually(t, "the others say that they are not ready", func() bool { return c.metric(0, "ready")+c.metric(1, "ready") == 0 })
+	payment := c.signed(c.treasury, transfer(newKey(), 1), nil)
+	_, err = c.client.Submit(hedge.Pin(c.ctx, 0), payment)
+	wantRefusal(t, "a write with a signer short", err, api.Reason_REASON_UNAVAILABLE)
 	if got := c.floorOf(2); got != other {
 		t.Errorf("the floor has moved to %v", got)
 	}
@@ -89,6 +89,7 @@ func TestAReplicaSignsNothingOffItsFloor(t *testing.T) {
 	r.stop()
 	must(0, os.Remove(filepath.Join(keys, floor.Name)))
 	c.start(2)
+	c.accept(payment)
 	if got := c.tree(c.checkpoint()); got.N <= signed.N {
 		t.Errorf("the checkpoint is still of %d leaves", got.N)
 	}

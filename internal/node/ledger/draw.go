@@ -110,6 +110,9 @@ func (d *drawer) step(ctx context.Context) (again <-chan struct{}) {
 }
 
 func (d *drawer) tell(parts []drawing.Part) {
+	if d.astray() != nil {
+		return
+	}
 	for some := range slices.Chunk(parts, drawing.MaxParts) {
 		d.replica.Tell(partsTopic, drawing.Encode(some))
 	}

@@ -87,7 +87,7 @@ func (u *upgrader) report(number uint32) *rulespb.Edition {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.reports.Hear(now, status.Self, number, nil)
-	if u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }, others) {
+	if u.whyNotServing() == nil && u.reports.MaySign(now, number, func(replica int) bool { return status.Members[replica].Barred }, others) {
 		report.Attestations = []*rulespb.Attestation{u.attest(u.checker.EditionStatement(number))}
 		u.reports.Hear(now, status.Self, number, report.Attestations[0])
 	} else {

@@ -81,7 +81,7 @@ func (n *node) attestSilence() *rulespb.Silence {
 	now, until := time.Now(), n.replica.Now()
 	cutoff := now.Add(-n.awayAfter())
 	silent := n.presence.SilentSince(cutoff, n.state.Operators(), now)
-	if len(silent) == 0 || !n.state.Summary().SteadySince(cutoff) {
+	if len(silent) == 0 || !n.state.Summary().SteadySince(cutoff) || n.whyNotServing() != nil {
 		return nil
 	}
 	silence := &rulespb.Silence{UntilMs: until.UnixMilli(), Operators: silent[:min(len(silent), presence.MaxSilent)]}

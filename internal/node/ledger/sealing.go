@@ -210,7 +210,7 @@ func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
 
 func (s *sealer) tick() {
 	status := s.replica.Status()
-	view := holds.View{InTouch: status.Open && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
+	view := holds.View{InTouch: s.whyNotServing() == nil && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
 	for _, gateway := range s.state.Settings().Gateways {
 		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
 	}

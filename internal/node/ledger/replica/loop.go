@@ -135,6 +135,7 @@ func (l *loop) advance() core.Instant {
 	now := l.r.instant()
 	l.node.Advance(now)
 	l.node.SyncingFloor(l.r.floorSync.Load())
+	l.node.SetAstray(l.r.astray.Load())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()
 	}

@@ -38,6 +38,7 @@ type Replica struct {
 	scrubs  atomic.Uint64
 	// floorSync is the number of the one under way, or zero.
 	floorSync, floorSyncs atomic.Uint64
+	astray                atomic.Bool
 	// listeners are those of notes, by topic.
 	listeners map[string]func(from int, data []byte)
 
@@ -68,6 +69,8 @@ type Status struct {
 	// Damaged is set while part of the database is unreadable. The replica serves with
 	// the rest, and stops with ErrDamaged once the others can do without it.
 	Damaged bool
+	// TooFewSigners is set while so many replicas say that they cannot sign that no write is taken.
+	TooFewSigners bool
 	// Scrubs counts the readings of the whole data folder by this process.
 	Scrubs uint64
 	// Snapshot is the index of the signed snapshot that it keeps, or zero.
@@ -126,6 +129,10 @@ func (r *Replica) SyncFloor(sync func() error) error {
 	return sync()
 }
 
+// SetAstray says whether the application has found its state to be wrong. Such a replica
+// signs no snapshot, does not count among Config.Signers, and hands the lead over.
+func (r *Replica) SetAstray(astray bool) { r.astray.Store(astray) }
+
 // Barrier returns once this replica has applied all that was committed anywhere
 // before the call, so that a read which follows it is linearizable.
 func (r *Replica) Barrier(ctx context.Context) error {
@@ -175,6 +182,7 @@ func (r *Replica) Status() Status {
 		ClockError:    r.cfg.WallClock().Sub(r.Now()),
 		RoundTrip:     view.RoundTrip,
 		Damaged:       view.Damaged,
+		TooFewSigners: view.TooFewSigners,
 		Scrubs:        r.scrubs.Load(),
 		Snapshot:      r.shelf.Kept().Index,
 		Disputes:      r.shelf.Disputes(),

@@ -77,6 +77,9 @@ func (r *Replica) openShelf(state core.State) {
 
 // save fixes the state at the savepoint that has just been applied. The shelf writes it out later.
 func (r *Replica) save(index uint64) {
+	if r.astray.Load() {
+		return
+	}
 	head, err := r.cfg.History.Head(r.store.DB())
 	if err != nil {
 		r.cfg.Logger.Warn("could not begin a snapshot", "index", index, "error", err)

@@ -198,6 +198,8 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 		case n.openAnswers() < n.majority():
 		case n.condemned:
 			n.rebuildUnlessNeeded(false)
+		case status.GetLast().GetIndex() < n.cfg.SignedThrough:
+			n.awaitLongerLog(status.GetLast().GetIndex())
 		default:
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
 			n.copyFrom(n.log.last.Index)
@@ -272,10 +274,20 @@ func (n *Node) concludePoll() {
 		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, so confirmed entries may be lost; see the runbook on a reset", fromOne(blank)))
 		return
 	}
+	if g.target.Index < n.cfg.SignedThrough {
+		n.awaitLongerLog(g.target.Index)
+		return
+	}
 	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
 		n.endorse(g.source, g.term+1)
 	}
 	n.copyFrom(n.log.last.Index)
+}
+
+// awaitLongerLog keeps a replica from voting for a log that lacks what it has signed. Whatever
+// was cosigned thus keeps Q replicas at the gate, and the rest are too few to go on without them.
+func (n *Node) awaitLongerLog(best uint64) {
+	n.restartGate(fmt.Sprintf("it has signed for entry %d and the best log ends at %d, so confirmed entries may be lost; see the runbook on a reset", n.cfg.SignedThrough, best))
 }
 
 // blankMembers lists those who may have acknowledged entries that the best log lacks.

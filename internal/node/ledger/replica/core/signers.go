@@ -36,7 +36,7 @@ func (n *Node) SyncingFloor(id uint64) {
 func (n *Node) cannotSign() bool {
 	floorHangs := n.floorSync.id != 0 && n.awake-n.floorSync.since > minOutage
 	logHangs := len(n.writes) > 0 && n.awake-n.writes[0].awake > minOutage
-	return floorHangs || logHangs || n.catchingUp()
+	return floorHangs || logHangs || n.catchingUp() || n.astray
 }
 
 func (n *Node) enoughCanSign() bool {
@@ -50,4 +50,17 @@ func (n *Node) enoughCanSign() bool {
 		}
 	}
 	return able >= n.cfg.Signers
+}
+
+// SetAstray says whether the application has found its state to be wrong, and so signs nothing.
+func (n *Node) SetAstray(astray bool) { n.astray = astray }
+
+func (n *Node) tooFewSigners() bool {
+	could := n.cfg.Members
+	for peer := range n.peers {
+		if m := n.members[peer]; n.awake < m.openUntil && m.cannotSign {
+			could--
+		}
+	}
+	return could < n.cfg.Signers
 }

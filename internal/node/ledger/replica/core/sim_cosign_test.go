@@ -110,6 +110,7 @@ func (m *machine) stepCosigner() {
 func (m *machine) syncFloor(head cosign.Head) {
 	w := m.w
 	m.node.SyncingFloor(uint64(head.N))
+	m.floorEntries[head] = m.node.Status().Committed
 	synced := func(n *Node) {
 		n.SyncingFloor(0)
 		m.cosigner.Synced()

@@ -19,7 +19,9 @@ type machine struct {
 	skew      time.Duration
 	floor     cosign.Head // what its keys folder holds
 	oldFloors []cosign.Head
-	barred    []int
+	// floorEntries has the entry that was noted with each floor.
+	floorEntries map[cosign.Head]uint64
+	barred       []int
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs bool
 	*process
@@ -75,6 +77,8 @@ func (m *machine) boot() {
 		LogAge:       w.logAge,
 		CacheBytes:   4 * entryOverhead,
 		MessageBytes: 200,
+
+		SignedThrough: m.floorEntries[m.floor],
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
 	if w.notary != nil {
 		m.startCosigner()

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+)
+
+// A replica that agrees with its peers on entries may still hold a wrong state: all their
+// disks may be old, or its own may have lost a part unnoticed. So it answers no client until
+// its log has been seen to extend its floor and Q replicas have signed that log, and it stops
+// as soon as they sign another. Its peers' recovery, and a reset, are served regardless.
+
+const astrayAdvice = `see "A replica that has gone astray" in the runbook`
+
+var errUnproven = errors.New("it is waiting for enough replicas to sign its log")
+
+// standing is what a replica knows of its own log.
+type standing struct {
+	// proven is set for good once the log has passed both of those checks.
+	proven atomic.Bool
+	// offFloor has the outcome of the last check of the floor, if that failed.
+	offFloor atomic.Pointer[error]
+	rival    atomic.Pointer[cosign.Rival]
+}
+
+// whyNotServing is the one place that says why this replica answers no client, and signs
+// for no write. It returns nil if there is no such reason.
+func (n *node) whyNotServing() error {
+	if status := n.replica.Status(); !status.Open {
+		return fmt.Errorf("it is not open: %s", status.Waiting)
+	}
+	if err := n.astray(); err != nil {
+		return err
+	}
+	if !n.standing.proven.Load() {
+		return errUnproven
+	}
+	return nil
+}
+
+// unfit is whyNotServing as a refusal.
+func (n *node) unfit() error { return notServing(n.whyNotServing()) }
+
+func notServing(why error) error {
+	if why == nil {
+		return nil
+	}
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica does not serve: %v", why)
+}
+
+// astray returns the reasons for which it is no use to wait.
+func (n *node) astray() error {
+	if err := n.standing.offFloor.Load(); err != nil {
+		return fmt.Errorf("%w; %s", *err, astrayAdvice)
+	}
+	if rival := n.standing.rival.Load(); rival != nil {
+		return fmt.Errorf("%w; %s", rival, astrayAdvice)
+	}
+	return nil
+}
+
+// catchUp returns nil once the replica has applied all that was committed before the
+// call, and may answer from that.
+func (n *node) catchUp(ctx context.Context) error {
+	if err := n.replica.Barrier(ctx); err != nil {
+		return named(err)
+	}
+	return n.vouch(ctx)
+}
+
+// vouch must follow a barrier, before which a log that is short of its floor proves nothing.
+func (n *node) vouch(ctx context.Context) error {
+	if n.standing.proven.Load() {
+		return n.unfit()
+	}
+	head, c := n.head(), n.cosigning
+	if err := c.core.CheckFloor(c.firstFloor, head); err != nil {
+		n.standing.offFloor.Store(&err)
+		n.refuseFrom(n.replica.Status().Self, "signatures", err)
+		return n.unfit()
+	}
+	n.standing.offFloor.Store(nil)
+	if _, err := n.awaitCosigned(ctx, uint64(head.N)); err != nil {
+		return cmp.Or(n.unfit(), err)
+	}
+	n.standing.proven.Store(true)
+	return n.unfit()
+}
+
+// head is that of the log as far as it has been applied.
+func (n *node) head() cosign.Head {
+	applied := n.state.Summary().Head
+	head := cosign.Head{N: int64(applied.GetSize())}
+	copy(head.Hash[:], applied.GetRoot())
+	return head
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+func (c *cluster) path(i int, names ...string) string {
+	return filepath.Join(c.replicas[i].dir, filepath.Join(names...))
+}
+
+func (c *cluster) stopAll() {
+	for _, r := range c.replicas {
+		r.stop()
+	}
+}
+
+func (c *cluster) startAll() {
+	for i := range c.replicas {
+		c.start(i)
+	}
+}
+
+func (c *cluster) pay(amount uint64) { c.accept(c.signed(c.treasury, transfer(newKey(), amount), nil)) }
+
+func (c *cluster) awaitReason(i int, reason string) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprintf("replica %d says %q", i+1, reason), func() bool {
+		return strings.Contains(c.status(i).GetWhyNotServing(), reason)
+	})
+}
+
+// wantNoAnswers requires a replica to refuse a read and a write, and to say that it does not serve.
+func (c *cluster) wantNoAnswers(i int) {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, i), 20*time.Second)
+	defer cancel()
+	_, err := c.client.GetAccount(ctx, &api.GetAccountRequest{Account: keyfile.Public(c.treasury)})
+	wantRefusal(c.t, fmt.Sprint("a balance at replica ", i+1), err, api.Reason_REASON_UNAVAILABLE)
+	_, err = c.client.Submit(ctx, c.signed(c.treasury, transfer(newKey(), 1), nil))
+	wantRefusal(c.t, fmt.Sprint("a transfer at replica ", i+1), err, api.Reason_REASON_UNAVAILABLE)
+	if c.metric(i, "ready") != 0 {
+		c.t.Errorf("replica %d says that it is ready", i+1)
+	}
+}
+
+// rollBack has a payment cosigned while some replicas are down, and then stops the rest and
+// puts back the data folders that they had before it.
+func (c *cluster) rollBack(down ...int) {
+	c.pay(1)
+	c.checkpoint()
+	c.stopAll()
+	for i := range c.replicas {
+		must(0, os.CopyFS(c.path(i, "backup"), os.DirFS(c.path(i, "data"))))
+	}
+	c.startAll()
+	c.settle()
+	for _, i := range down {
+		c.replicas[i].stop()
+	}
+	c.pay(1000)
+	c.checkpoint()
+	c.stopAll()
+	for i := range c.replicas {
+		must(0, os.RemoveAll(c.path(i, "data")))
+		must(0, os.Rename(c.path(i, "backup"), c.path(i, "data")))
+	}
+}
+
+// The third of three never signed the lost payment, so nothing of its own shows the loss.
+func TestARolledBackLedgerServesNobody(t *testing.T) {
+	t.Parallel()
+	for size, down := range map[int][]int{1: nil, 3: {2}} {
+		for _, noted := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%d replicas, floors with entries %v", size, noted), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(t, size, nil)
+				c.rollBack(down...)
+				reason := "confirmed entries may be lost"
+				if !noted { // as an earlier version left them
+					reason = "does not extend the last that it signed"
+					for i := range size {
+						must(0, os.Truncate(c.path(i, "keys", floor.Name), 2*4096))
+					}
+				}
+				c.startAll()
+				for i := range size {
+					c.wantNoAnswers(i)
+				}
+				c.awaitReason(0, reason)
+			})
+		}
+	}
+}
+
+// falsifyTreasury changes a stopped replica's state as no entry did.
+func (c *cluster) falsifyTreasury(i int, balance uint64) {
+	db := must(pebble.Open(c.path(i, "data", "db"), new(pebble.Options)))
+	defer db.Close()
+	iter := must(db.NewIter(&pebble.IterOptions{LowerBound: []byte{replica.FirstKeyByte}}))
+	defer iter.Close()
+	for iter.First(); iter.Valid(); iter.Next() {
+		if bytes.Equal(iter.Key()[1:], keyfile.Public(c.treasury)) && len(iter.Value()) == 8 {
+			must(0, db.Set(iter.Key(), binary.BigEndian.AppendUint64(nil, balance), pebble.Sync))
+			return
+		}
+	}
+	c.t.Fatal("the treasury's account was not found")
+}
+
+// One replica refuses a payment that the others make. Its log is then shorter than
+// theirs, or after one more payment, in conflict with it.
+func TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	for name, amounts := range map[string][]uint64{"a shorter log": {1000}, "another log": {1000, 1, 1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const stray, reason = 2, "the network has cosigned another log"
+			c := newCluster(t, 3, nil)
+			c.settle()
+			c.pay(1)
+			c.barrierAt(stray)
+			must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+			c.replicas[stray].stop()
+			c.falsifyTreasury(stray, 500)
+			c.start(stray)
+			c.settle()
+			for _, amount := range amounts {
+				must(only(c.world, 0, c.client.Submit, c.signed(c.treasury, transfer(newKey(), amount), nil)))
+			}
+			c.awaitReason(stray, reason)
+			c.wantNoAnswers(stray)
+
+			// A restart makes it forget what it has seen, and must not make it answer.
+			c.replicas[stray].stop()
+			c.start(stray)
+			for !strings.Contains(c.status(stray).GetWhyNotServing(), reason) && !t.Failed() {
+				c.wantNoAnswers(stray)
+			}
+			eventually(t, "a sound replica leads", func() bool { return c.status(0).GetLeader() == 1 || c.status(0).GetLeader() == 2 })
+			signed := c.floorOf(stray)
+			c.pay(1)
+			c.checkpoint()
+			if got := c.floorOf(stray); got != signed {
+				t.Errorf("it has signed on, from size %d to %d", signed.N, got.N)
+			}
+
+			// The runbook's cure, after which the ledger can rely on its signature.
+			c.replicas[stray].stop()
+			must(0, os.RemoveAll(c.path(stray, "data")))
+			must(0, os.Remove(c.path(stray, "keys", floor.Name)))
+			c.start(stray)
+			c.settle()
+			c.replicas[0].stop()
+			c.pay(1)
+			must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+		})
+	}
+}
