@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
@@ -38,16 +36,15 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	root, service := apiconnect.NewGatewayServiceHandler(g, rpc.HandlerOptions())
 	call(root, limit.Route{Serve: limit.Decoded(service)})
 	download(apiconnect.GatewayServiceGetBallotsProcedure, limit.Route{Deposit: limit.Bulky, Serve: limit.Decoded(service)})
-	call("/"+apiconnect.LedgerServiceName+"/", limit.Route{Serve: g.relay})
+	root, service = apiconnect.NewLedgerServiceHandler(relay{g, serving}, rpc.HandlerOptions())
+	ledger := limit.Decoded(service)
+	call(root, limit.Route{Serve: ledger})
 	for _, procedure := range rpc.BulkyProcedures {
-		download(procedure, limit.Route{Deposit: limit.Bulky, Serve: g.relay})
+		download(procedure, limit.Route{Deposit: limit.Bulky, Serve: ledger})
 	}
-	getJob, submit, watch := apiconnect.LedgerServiceGetJobProcedure, apiconnect.LedgerServiceSubmitProcedure, apiconnect.LedgerServiceWatchJobsProcedure
-	byGet := connect.WithIdempotency(connect.IdempotencyNoSideEffects)
-	from(l.polls)(getJob, limit.Route{Serve: limit.Decoded(connect.NewUnaryHandlerSimple(getJob, g.getJob, rpc.HandlerOptions(), byGet))})
-	call(submit, limit.Route{MaxBody: maxWrite, Serve: limit.Decoded(connect.NewUnaryHandlerSimple(submit, g.relayWrite, rpc.HandlerOptions()))})
-	watcher := connect.NewServerStreamHandlerSimple(watch, g.watchJobs(serving), rpc.HandlerOptions())
-	mux.Handle(watch, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: limit.Decoded(watcher)}))
+	from(l.polls)(apiconnect.LedgerServiceGetJobProcedure, limit.Route{Serve: ledger})
+	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
+	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
 
 	ballots := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, g.metrics)}
 	mux.Handle("POST "+rpc.CastPath, l.crossOrigin(l.uploads, ballots))
@@ -70,6 +67,9 @@ func (l *limits) crossOrigin(allowance *limit.Allowance, route limit.Route) http
 	call, preflight := l.charge(allowance, route), l.charge(l.pages, limit.Route{Serve: answerPreflight})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		// An answer has text of a replica's choosing, which no browser may take for a page or a script.
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'")
 		if r.Method == http.MethodGet {
 			w.Header().Set("Cache-Control", "no-store") // a read is as fresh by GET as by POST
 		}

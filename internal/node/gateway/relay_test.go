@@ -1,46 +1,138 @@
 package gateway
 
 import (
-	"context"
-	"errors"
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
 	"slices"
+	"sync"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-// Sixty watches that nobody read once silenced all the others at a gateway for a minute.
-func TestAWatchDoesNotWaitForItsReader(t *testing.T) {
-	var want, got []uint64
-	over, errOver := make(chan struct{}), errors.New("over")
-	send := func(response *api.WatchJobsResponse) error {
-		<-over
-		got = append(got, response.Revision)
-		return nil
-	}
-	err := ahead(t.Context(), send, func(_ context.Context, handle func(*api.WatchJobsResponse) error) error {
-		defer close(over)
-		for revision := range uint64(1000) {
-			want = append(want, revision)
-			if err := handle(&api.WatchJobsResponse{Revision: revision}); err != nil {
-				return err
-			}
+// standIns returns a gateway, which has not been started, whose replicas answer with these handlers.
+func standIns(t *testing.T, signers int, replicas ...http.Handler) *gateway {
+	config := Config{Genesis: genesis.New("test", "toy"), Line: 64, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	config.Genesis.Signers = signers
+	for _, replica := range replicas {
+		key, identity, _ := ed25519.GenerateKey(nil)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
 		}
-		return errOver
-	})
-	if err != errOver || !slices.Equal(got, want) {
-		t.Errorf("it ended with %v, having sent %d of %d", err, len(got), len(want))
+		go transport.Serve(t.Context(), transport.NewServer(replica, identity), listener)
+		config.Genesis.Replicas = append(config.Genesis.Replicas, genesis.Replica{Key: genesis.Hex(key), Address: listener.Addr().String()})
+	}
+	_, config.Identity, _ = ed25519.GenerateKey(nil)
+	g, err := newGateway(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func publicURL(t *testing.T, g *gateway) string {
+	server := httptest.NewServer(g.handler(t.Context()))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func serveEmpty(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/proto")
+}
+
+func refusing(reason api.Reason) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) { rpc.Refuse(w, r, api.Refuse(reason, "no")) }
+}
+
+// All callers share one connection to the replica, so whatever ends it stalls them all.
+func TestBugOneHeaderFromAStrangerStallsWhatAGatewayRelays(t *testing.T) {
+	var connections sync.Map
+	url := publicURL(t, standIns(t, 1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connections.Store(r.RemoteAddr, true)
+		if r.Header.Get("Grpc-A") != "" || r.Header.Get("Connect-A") != "" {
+			t.Error("the stranger's headers reached the replica")
+		}
+		serveEmpty(w, r)
+	})))
+	for _, copies := range []int{0, 1, 950, 0} { // 950 are too many for HTTP/2
+		r, _ := http.NewRequest(http.MethodPost, url+apiconnect.LedgerServiceGetStatusProcedure, nil)
+		r.Header = http.Header{"Content-Type": {"application/proto"}, "Connect-A": {"a"}, "Grpc-A": slices.Repeat([]string{"a"}, copies)}
+		r.Close = true
+		response, err := http.DefaultClient.Do(r)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if response.StatusCode != http.StatusOK {
+			t.Errorf("with %d more headers: %s", copies, response.Status)
+		}
+	}
+	made := 0
+	for range connections.Range {
+		made++
+	}
+	if made != 1 {
+		t.Errorf("four calls took %d connections to the replica", made)
 	}
 }
 
-func TestAWatchEndsWithItsReader(t *testing.T) {
-	errGone := errors.New("gone")
-	err := ahead(t.Context(), func(*api.WatchJobsResponse) error { return errGone }, func(ctx context.Context, handle func(*api.WatchJobsResponse) error) error {
-		handle(new(api.WatchJobsResponse))
-		<-ctx.Done()
-		return ctx.Err()
-	})
-	if err != errGone {
-		t.Errorf("it ended with %v", err)
+func TestAReplicaChoosesNoHeaderAndServesNoPage(t *testing.T) {
+	for _, kind := range []string{"text/html", "application/proto"} {
+		url := publicURL(t, standIns(t, 1, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			for _, name := range []string{"Service-Worker-Allowed", "Set-Cookie", "Refresh", "Grpc-A", "Trailer-A"} {
+				w.Header().Set(name, "liar")
+			}
+			w.Header().Set("Content-Type", kind)
+			if kind == "text/html" {
+				io.WriteString(w, "<script>liar</script>")
+			}
+		})))
+		for _, path := range []string{"worker.js", "GetStatus?encoding=json&message={}", "GetLeaves?encoding=proto&message="} {
+			response, err := http.Get(url + "/" + apiconnect.LedgerServiceName + "/" + path)
+			if err != nil {
+				t.Fatal(err)
+			}
+			whole, _ := httputil.DumpResponse(response, true)
+			if bytes.Contains(whole, []byte("liar")) || response.Header.Get("X-Content-Type-Options") != "nosniff" {
+				t.Errorf("%s, from a replica that serves %s:\n%s", path, kind, whole)
+			}
+		}
+	}
+}
+
+func TestARefusalIsRelayedOnlyFromQReplicas(t *testing.T) {
+	denies, answers := refusing(api.Reason_REASON_NOT_FOUND), http.HandlerFunc(serveEmpty)
+	for name, test := range map[string]struct {
+		replicas []http.Handler
+		denied   bool
+	}{
+		"a liar":                      {[]http.Handler{denies, answers, answers, answers}, false},
+		"a liar and one that it lags": {[]http.Handler{denies, denies, answers, answers}, false},
+		"Q":                           {[]http.Handler{denies, denies, denies, denies}, true},
+	} {
+		public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 3, test.replicas...)), rpc.ClientOptions())
+		for range 5 { // three calls each, which begin at the replicas in turn
+			_, ofReceipt := public.GetReceipt(t.Context(), new(api.GetReceiptRequest))
+			public.GetLeaves(t.Context(), new(api.GetLeavesRequest))
+			_, ofJob := public.GetJob(t.Context(), new(api.GetJobRequest))
+			for _, err := range []error{ofReceipt, ofJob} {
+				if denied := api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND; denied != test.denied {
+					t.Errorf("refused by %s: got %v", name, err)
+				}
+			}
+		}
 	}
 }
