@@ -95,6 +95,19 @@ func Pinned(ctx context.Context) bool {
 	return r.pinned
 }
 
+type noteKey struct{}
+
+// NoteServer makes one call with the returned context set *server to the server whose answer it returns.
+func NoteServer(ctx context.Context, server *int) context.Context {
+	return context.WithValue(ctx, noteKey{}, server)
+}
+
+func note(ctx context.Context, server int) {
+	if noted, ok := ctx.Value(noteKey{}).(*int); ok {
+		*noted = server
+	}
+}
+
 // SetHome changes the server that is tried first.
 func (p *Pool) SetHome(i int) {
 	p.routing.Lock()
@@ -151,6 +164,7 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	ctx := request.Context()
 	r, _ := ctx.Value(routeKey{}).(route)
 	if r.pinned {
+		note(ctx, int(r.server))
 		return p.send(int(r.server), request.Clone(ctx))
 	}
 	body, err := readAll(ctx, request.Body, request.ContentLength)
@@ -169,12 +183,13 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
 			return p.attempt(i, original.Clone(ctx), body)
 		},
-		Weigh: func(_ int, answer *http.Response, err error) Verdict {
+		Weigh: func(server int, answer *http.Response, err error) Verdict {
 			if err != nil {
 				lastErr = err
 				return Retry
 			}
 			response = answer
+			note(ctx, server)
 			return Done
 		},
 	})

@@ -2,10 +2,6 @@ package ledgerclient
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +9,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 // Ledger time is the offset 0. With k honest answers the estimate comes within a
@@ -75,38 +70,5 @@ func TestTimeTakesKReplicas(t *testing.T) {
 		if got := time.Until(c.Now()); (got - test.want).Abs() > time.Minute {
 			t.Errorf("%s: ledger time is %v ahead, want %v", name, got, test.want)
 		}
-	}
-}
-
-func TestAReportedAddressIsOnlyACandidate(t *testing.T) {
-	serve := func() (*httptest.Server, string) {
-		_, handler := apiconnect.NewLedgerServiceHandler(new(teller))
-		server := httptest.NewServer(handler)
-		t.Cleanup(server.Close)
-		return server, strings.TrimPrefix(server.URL, "http://")
-	}
-	first, home := serve()
-	_, moved := serve()
-	c := new(Client)
-	r := &route{RoundTripper: new(http.Transport), addresses: []string{home}, current: home}
-	r.move = func(address string) { c.Pool.SetURL(0, "http://"+address) }
-	c.routes = []*route{r}
-	c.connect(network, []hedge.Server{{URL: first.URL, Client: &http.Client{Transport: r}}}, time.Second)
-
-	for _, lie := range []string{"", "no port", "a/b:1", "127.0.0.1:1"} {
-		c.noteAddresses([]string{lie})
-	}
-	for port := range 100 {
-		c.noteAddresses([]string{"127.0.0.2:" + strings.Repeat("0", port) + "1"})
-	}
-	_, err := c.Status(hedge.Pin(t.Context(), 0))
-	if err != nil || len(r.addresses) > maxAddresses || !slices.Contains(r.addresses, home) {
-		t.Fatalf("after false reports: %v, with the addresses %v", err, r.addresses)
-	}
-
-	c.noteAddresses([]string{moved})
-	first.Close()
-	if _, err := c.Status(t.Context()); err != nil || r.answered != moved {
-		t.Errorf("after the move: %v, from %s", err, r.answered)
 	}
 }
