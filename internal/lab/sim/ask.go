@@ -146,3 +146,35 @@ func (a *asking[T]) weigh(peer int, refusal error) {
 	a.over = true
 	a.done(none, refusal)
 }
+
+// agreed follows ledgerclient.Agreed.
+func agreed[T any, K comparable](pl *pool, serve request[T], key func(T) K, done func(T, error)) {
+	type opinion struct {
+		key     K
+		refusal api.Reason
+	}
+	var none T
+	sharing, left, over := map[opinion]int{}, len(pl.peers), false
+	end := func(value T, err error) {
+		if !over {
+			over = true
+			done(value, err)
+		}
+	}
+	for peer := range pl.peers {
+		pinned(pl, peer, serve, func(value T, err error) {
+			o := opinion{refusal: api.ReasonOf(err)}
+			if err == nil {
+				o.key = key(value)
+			}
+			sharing[o]++
+			left--
+			if sharing[o] == max(pl.w.genesis.Signers, 1) && !o.refusal.Retryable() {
+				end(value, err)
+			} else if left == 0 {
+				end(none, errUnavailable)
+			}
+		})
+	}
+	pl.after(30*time.Second, func() { end(none, errUnavailable) })
+}

@@ -79,6 +79,10 @@ func (g *gateway) start(action line.Action) {
 		ask(g.pool, int(a.Poll)+a.Try, getFates(a.Poll, a.Serials), func(fates *evidence.Fates, err error) {
 			g.step(func(now time.Time) { g.lines.LookedUp(now, a.Poll, fates, err) })
 		})
+	case line.Confirm:
+		agreed(g.pool, getFates(a.Poll, a.Serials), a.Decides, func(fates *evidence.Fates, err error) {
+			g.step(func(now time.Time) { g.lines.Confirmed(now, a.Poll, fates, err) })
+		})
 	case line.Answer:
 		for _, reply := range placeOf(a.Ballot).replies {
 			reply(g.answer(a))

@@ -1,0 +1,41 @@
+package line
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Ledger time is an estimate, and is corrected backwards too.
+func TestBugAStepBackOfTheClockHangsTheGateway(t *testing.T) {
+	b := &bench{T: t, Lines: New(roomy), now: epoch.Add(10 * time.Second)}
+	b.Open(b.now, Poll{ID: 1, Members: 5, Threshold: 3, Closes: epoch.Add(time.Minute), SealsBy: epoch.Add(70 * time.Second), MaxWeight: 1000}, nil)
+	for member := 1; member <= 5; member++ {
+		b.Member(b.now, 1, member, true)
+	}
+	b.cast(1)
+	b.drain()
+	batch := b.last()
+	b.prepared(batch)
+	b.expect("ask 2", "ask 3", "ask 4")
+	b.Member(b.now, 1, 1, false) // one member is down from now on, and another dies
+	b.Member(b.now, 1, 2, false)
+	b.Signed(b.now, batch, 2, refusal(api.Reason_REASON_UNAVAILABLE))
+	b.expect("ask 5")
+
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		b.now = b.now.Add(-time.Second)
+		b.Signed(b.now, batch, 3, nil)
+		b.Signed(b.now, batch, 4, nil)
+		b.Tick(b.now.Add(slow / 5)) // 5 is slow
+	}()
+	select {
+	case <-returned:
+	case <-time.After(5 * time.Second):
+		t.Fatal("the lines have not returned after 5 s; their driver calls them with the gateway's one lock held")
+	}
+}
+
