@@ -38,4 +38,3 @@ func TestBugAStepBackOfTheClockHangsTheGateway(t *testing.T) {
 		t.Fatal("the lines have not returned after 5 s; their driver calls them with the gateway's one lock held")
 	}
 }
-
