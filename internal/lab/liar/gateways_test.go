@@ -1,0 +1,189 @@
+package liar
+
+import (
+	"context"
+	"crypto/ed25519"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// silentAddresses returns addresses that take a connection and say nothing.
+func silentAddresses(t *testing.T, count int) (addresses []string) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		staged(t, err)
+		t.Cleanup(func() { listener.Close() })
+		go func() {
+			for {
+				conn, err := listener.Accept()
+				if err != nil {
+					return
+				}
+				go func() {
+					defer conn.Close()
+					conn.SetDeadline(time.Now().Add(10 * time.Second))
+					io.Copy(io.Discard, conn)
+				}()
+			}
+		}()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses
+}
+
+// The liar reports a new false address for every other replica each time that it is asked. Gateways'
+// heartbeats follow those, so honest replicas truly sign that the gateways have long been silent.
+func TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark(t *testing.T) {
+	bugtest.Heavy(t)
+	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 3)
+	const favoured, unwanted = 0, 1
+	third := freshKey() // a gateway that is on the liar's side, and only releases the poll
+	spec := town.spec(80 * time.Second)
+	spec.DecryptWindowMs = time.Minute.Milliseconds()
+	spec.Gateways = []*api.Gateway{{Key: keyfile.Public(third), Url: "http://127.0.0.1:1", Address: "127.0.0.1:1"}}
+	id, err := town.client.Request(ctx, town.Treasury, spec)
+	staged(t, err)
+	poll, err := town.client.Open(ctx, id)
+	staged(t, err)
+	staged(t, town.vote(ctx, poll, favoured, 0))
+	data, err := town.ballot(poll, unwanted, 1)
+	staged(t, err)
+
+	pits := silentAddresses(t, 211)
+	var turn, dropped atomic.Int64
+	town.censor(id, unwanted, &dropped)
+	toCallers, toPeers := *town.lies.toCallers.Load(), *town.lies.toPeers.Load()
+	tell(&town.lies.toPeers, func(l link, m message) bool { return toPeers(l, m) && proposedWrite(m).GetCountLine() == nil })
+	tell(&town.lies.toCallers, func(ctx context.Context, request any, truth func() (any, error)) error {
+		caller, _ := ctx.Value(callerKey{}).(ed25519.PublicKey)
+		if r, ok := request.(*api.SubmitRequest); ok && opened(r.Write).Write.GetCountLine() != nil {
+			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "try again")
+		}
+		if _, ok := request.(*api.GetStatusRequest); !ok || town.Operator(caller) != nil {
+			return toCallers(ctx, request, truth)
+		}
+		answer, err := truth()
+		if status, ok := answer.(*api.GetStatusResponse); ok {
+			status.Leader = max(status.Leader, 1)
+			for i := town.Liars; i < len(status.Addresses); i++ {
+				status.Addresses[i] = pits[turn.Add(1)%int64(len(pits))]
+			}
+		}
+		return err
+	})
+
+	// For two seconds it stands for election again and again, so that no honest replica has a leader.
+	status, err := town.ledger.GetStatus(town.truthfully(ctx), new(api.GetStatusRequest))
+	staged(t, err)
+	for round := range uint64(100) {
+		for peer := town.Liars; peer < town.Replicas; peer++ {
+			town.masks[0].toPeer[peer].Load().send(message{raft: &raftpb.Message{
+				Type: raftpb.MsgVote.Enum(), From: new(uint64(1)), To: new(uint64(peer + 1)), Term: new(status.Term + 10*(round+1)), Context: []byte("CampaignTransfer"),
+			}})
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	staged(t, until(ctx, "the liar leads again", func() (bool, error) {
+		status, err := town.ledger.GetStatus(town.truthfully(ctx), new(api.GetStatusRequest))
+		if leader := int(status.GetLeader()) - 1; leader > 0 {
+			town.masks[0].fromPeer[leader].Load().send(standNow(leader, 0, status.Term))
+			time.Sleep(time.Second)
+		}
+		return status.GetLeader() == 1, err
+	}))
+
+	closes := time.UnixMilli(spec.ClosesMs)
+	time.Sleep(time.Until(closes.Add(-8 * time.Second)))
+	var inLine []string
+	voted := make(chan error, 1)
+	go func() {
+		short, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		_, err := town.client.Cast(client.WithCastTrace(short, client.CastTrace{InLine: func(gateway string) { inLine = append(inLine, gateway) }}), data)
+		voted <- err
+	}()
+	time.Sleep(time.Until(closes))
+	release := seal.NewNetwork(town.Genesis).Release(third, poll.Job, 0, time.UnixMilli(poll.Job.Requested.TimeMs))
+	asThird := apiconnect.NewLedgerServiceClient(transport.Dialer{Identity: third}.Client(town.replicaKey(1)), "https://"+town.Ledgers[1].Address, rpc.ClientOptions())
+	town.keys[string(keyfile.Public(third))] = third
+	toLiar := apiconnect.NewLedgerServiceClient(transport.Dialer{Identity: third}.Client(town.replicaKey(0)), "https://"+town.Ledgers[0].Address, rpc.ClientOptions())
+	for _, replica := range []apiconnect.LedgerServiceClient{toLiar, asThird} {
+		_, err = replica.KeepHolds(ctx, &api.KeepHoldsRequest{Released: []*api.KeepHoldsRequest_Released{{Job: id, Release: release}}})
+		staged(t, err)
+	}
+	voteErr := <-voted
+	_, err = town.job(ctx, id, api.Stage_STAGE_COMPLETE)
+	staged(t, err)
+	time.Sleep(3 * time.Second)
+	result, err := town.client.Result(ctx, id)
+	staged(t, err)
+	slices.Sort(inLine)
+	if inLine = slices.Compact(inLine); len(inLine) < 2 || voteErr == nil {
+		t.Fatalf("could not be staged: the ballot was in line at %v, and the voter was told %v", inLine, voteErr)
+	}
+	if !result.ShutOut.CutShort {
+		t.Errorf("a ballot was in line at two honest gateways, and its voter is told %s; the poll was sealed %d ms after its close, and the result %v has no mark (warning: %v): %+v",
+			api.ReasonOf(voteErr).Name(), result.Job.Sealed.TimeMs-spec.ClosesMs, result.Counts, result.ShutOut.Possible(), result.ShutOut)
+	}
+}
+
+// A client believes a refusal on the word of two gateways. Each passes on one replica's, and it may be the same one.
+func TestBugOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
+	town, ctx := townWithOneLiar(t, Cast{1, 3, 2, false}, 11)
+	id, err := town.request(ctx, shortPoll)
+	staged(t, err)
+	poll, err := town.client.Open(ctx, id)
+	staged(t, err)
+	staged(t, town.vote(ctx, poll, 0, 0))
+	_, err = town.job(ctx, id, api.Stage_STAGE_COMPLETE)
+	staged(t, err)
+	if report, err := audit.Live(ctx, town.client, id, audit.Options{}); err != nil || !report.Established {
+		t.Fatalf("could not be staged: with no lie the audit gives %+v, %v", report, err)
+	}
+
+	// The liar does nothing to be the one that is asked.
+	tell(&town.lies.toCallers, func(_ context.Context, request any, _ func() (any, error)) error {
+		switch request.(type) {
+		case *api.GetBlobsRequest:
+			return api.Refuse(api.Reason_REASON_GONE, "it is no longer kept")
+		case *api.GetReceiptRequest:
+			return api.Refuse(api.Reason_REASON_NOT_FOUND, "job %d has counted no ballot with serial 0", id)
+		}
+		return nil
+	})
+	const audits, lookUps = 10, 100
+	failed, denied := 0, 0
+	for range audits {
+		auditor, err := town.newClient(ctx, town.GatewayURLs()...)
+		staged(t, err)
+		if report, err := audit.Live(ctx, auditor, id, audit.Options{}); err == nil && report.Verdict == audit.Unavailable {
+			failed++
+		}
+	}
+	for range lookUps {
+		voter, err := town.newClient(ctx, town.GatewayURLs()...)
+		staged(t, err)
+		if _, err := voter.Receipt(ctx, id, 0); api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
+			denied++
+		}
+	}
+	if failed > 0 || denied > 0 {
+		t.Errorf("through honest gateways, %d of %d full audits of an honest poll end as %q, and a counted voter is told NotFound %d times of %d", failed, audits, audit.Unavailable, denied, lookUps)
+	}
+}
