@@ -2,6 +2,8 @@ package gateway
 
 import (
 	"context"
+	"strings"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -9,8 +11,10 @@ import (
 )
 
 // relayWrite passes a write on to the ledger. It takes one replica's word only for
-// an answer that the caller will have proved from the log.
+// an answer that the caller will have proved from the log, and passes on a replica's
+// refusal only with the signatures of Q.
 func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	// This refusal is of the bytes that came, which their sender can check for itself.
 	w, err := records.OpenWrite(request.Write, g.network.ID)
 	if err != nil {
 		return nil, err
@@ -19,8 +23,18 @@ func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*
 	defer cancel()
 	response, err := g.relayed.Submit(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)
 	provable := w.GetTransfer() != nil || w.GetRequest() != nil || w.GetCancel() != nil || w.GetRevoke() != nil
-	if (err == nil && provable) || api.ReasonOf(err).Retryable() || g.genesis.Attesters() == 1 {
+	if (err == nil && (provable || g.genesis.Signers == 1)) || api.ReasonOf(err).Retryable() {
 		return response, err
 	}
-	return g.relayed.SubmitToAll(ctx, request)
+	response, err = g.relayed.SubmitToAll(ctx, request)
+	if api.ReasonOf(err).Retryable() {
+		return nil, notKnownYet(w, err)
+	}
+	return response, err
+}
+
+func notKnownYet(w *api.Write, why error) error {
+	return api.Refuse(api.Reason_REASON_UNAVAILABLE,
+		"the write may have been made, or may be until %s; send the same bytes again to find out. The ledger said: %s",
+		time.UnixMilli(w.ExpiresMs).UTC().Format(time.RFC3339), strings.TrimPrefix(why.Error(), "Unavailable: "))
 }

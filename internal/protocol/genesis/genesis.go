@@ -21,6 +21,9 @@ import (
 // Version is the genesis format that this build reads and writes.
 const Version = 2
 
+// NewEdition is the edition of the rules in which this build begins a network.
+const NewEdition = 2
+
 // Limits on a network's nodes.
 const (
 	MaxReplicas = 7
@@ -38,6 +41,8 @@ const (
 type Genesis struct {
 	Version int    `json:"version"`
 	Name    string `json:"name"`
+	// Edition is that of the rules in which the network began, if not the first.
+	Edition uint32 `json:"edition,omitempty"`
 	// Profile is "standard", or "toy" for insecure tests.
 	Profile  string    `json:"profile"`
 	Replicas []Replica `json:"replicas"`
@@ -102,6 +107,7 @@ func New(name, profile string) *Genesis {
 	return &Genesis{
 		Version:      Version,
 		Name:         name,
+		Edition:      NewEdition,
 		Profile:      profile,
 		Settings:     Nominal(),
 		DrawWindowMs: DefaultDrawWindow.Milliseconds(),

@@ -13,6 +13,7 @@ func example() *Genesis {
 	key := func(b byte) Hex { return bytes.Repeat([]byte{b}, 32) }
 	g := New("example", "standard")
 	g.DrawWindowMs = 30_000 // a default may change
+	g.Edition = 0           // as in a genesis of version 2.0
 	g.BeaconKey = key(9)
 	g.Replicas = []Replica{
 		{Key: key(1), Keeper: key(11), BeaconKey: key(21), Address: "a:1"},

@@ -30,11 +30,17 @@ func ActionOf(signed *api.Signed) (*api.Write, error) {
 
 // CheckSigned reports, with nil, that the signer did sign w's action for this network.
 func CheckSigned(network [32]byte, signer []byte, w *api.Write, signed *api.Signed) error {
-	whole := &api.Write{Network: network[:], Nonce: signed.GetNonce(), ExpiresMs: signed.GetExpiresMs(), Action: w.GetAction()}
-	encoded, err := encodeWrite(nil, whole)
+	whole, err := Unabridge(network, signer, w, signed)
 	if err != nil {
 		return err
 	}
-	_, err = OpenWrite(&api.SignedWrite{Signer: signer, Write: encoded, Signature: signed.GetSignature()}, network)
+	_, err = OpenWrite(whole, network)
 	return err
+}
+
+// Unabridge returns the signed write of w's action, from what a leaf keeps of it.
+func Unabridge(network [32]byte, signer []byte, w *api.Write, signed *api.Signed) (*api.SignedWrite, error) {
+	whole := &api.Write{Network: network[:], Nonce: signed.GetNonce(), ExpiresMs: signed.GetExpiresMs(), Action: w.GetAction()}
+	encoded, err := encodeWrite(nil, whole)
+	return &api.SignedWrite{Signer: signer, Write: encoded, Signature: signed.GetSignature()}, err
 }

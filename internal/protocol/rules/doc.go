@@ -18,12 +18,19 @@
 //
 // # Final jobs
 //
-// A job leaves memory in the entry that makes it final. A later Cancel, Deal,
-// SetAnchor, ReportLoss, GiveShare or Publish for it is refused with an [*ArchivedError], upon
+// A job leaves memory in the entry that makes it final. A later write
+// for it is refused with an [*ArchivedError], upon
 // which the ledger reads the job's record from disk and gets the true answer from
 // [AnswerFinal]. The rules keep no batches either: a retried batch is refused,
 // as AlreadyVoted or TooLate, and before passing on any refusal of a batch the
 // ledger looks up the stored batch of its first serial and asks [SameBatch].
+//
+// # Refusals that last
+//
+// Most refusals say only what holds at one entry. [Lasts] picks out those that no copy
+// of the write can outlive, which a replica may sign. The rules forget a write when it
+// expires, so of some they can only say [*UnlessLoggedError]: the ledger then looks in
+// an index of its leaves, which it makes with [Made].
 //
 // # Operators that have left
 //

@@ -12,7 +12,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
-const firstEdition = 1
+const (
+	firstEdition = 1
+	// SecondEdition is that of version 2.1. CHANGELOG.md lists what it changes.
+	SecondEdition = 2
+)
 
 // An EditionError says that the log has gone on to rules that this build lacks.
 type EditionError struct{ Edition uint32 }

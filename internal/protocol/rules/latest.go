@@ -1,4 +1,4 @@
 package rules
 
 // LatestEdition is the latest edition of the rules that this build can run.
-const LatestEdition = 1
+const LatestEdition = 2

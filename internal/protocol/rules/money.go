@@ -55,7 +55,7 @@ func (s *State) charging(p plan, signer []byte, spends uint64, purpose string) (
 func (s *State) planTransfer(w *rulespb.Write, transfer *api.Transfer) (plan, error) {
 	from := w.Signer
 	if !isKey(transfer.GetTo()) || transfer.Amount == 0 {
-		return refuse(api.Reason_REASON_MALFORMED, "a transfer needs a recipient's public key and an amount")
+		return refuseForGood(api.Reason_REASON_MALFORMED, "a transfer needs a recipient's public key and an amount")
 	}
 	p := done(0)
 	p.commit = func() error {

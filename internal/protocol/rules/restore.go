@@ -35,7 +35,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 	s := &State{
 		genesis:   g,
 		network:   network,
-		edition:   firstEdition,
+		edition:   max(firstEdition, g.Edition),
 		settings:  g.Settings,
 		accounts:  make(map[key]uint64),
 		operators: make(map[key]*api.Operator),
@@ -49,7 +49,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 			s.credit(account.Key, account.Balance)
 		}
 		s.changed.counters = true
-		return s, nil
+		return s, s.Halted()
 	}
 
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt

@@ -25,7 +25,8 @@ func (s *State) planAmend(amendment *api.Amendment) (plan, error) {
 	case number == last && amendment.Settings == s.amended.GetSettings():
 		return plan{outcome: &api.Outcome{Leaf: s.amended.Leaf}}, nil
 	case number <= last:
-		return refuse(api.Reason_REASON_TOO_LATE, "these are settings number %d, and number %d is in force; propose them again", number, last)
+		late := api.Refuse(api.Reason_REASON_TOO_LATE, "these are settings number %d, and number %d is in force; propose them again", number, last)
+		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, amendment), Refusal: late}
 	case number > last+1:
 		return refuse(api.Reason_REASON_TOO_EARLY, "these are settings number %d, and the next is %d", number, last+1)
 	}

@@ -77,12 +77,14 @@ type Result struct {
 	// Those of deadlines come first; an accepted batch's is the last.
 	Events    []*api.Event
 	FirstLeaf uint64
+	// Edition is the one that was in force when the entry began.
+	Edition uint32
 }
 
 // Apply fires the deadlines that are due, and then runs the entry's command.
 func (s *State) Apply(entry Entry) Result {
 	s.step = step{revision: entry.Revision, now: entry.Time.UnixMilli()}
-	result := Result{FirstLeaf: s.leafCount, Err: s.Halted()}
+	result := Result{FirstLeaf: s.leafCount, Edition: s.edition, Err: s.Halted()}
 	if result.Err != nil {
 		return result
 	}

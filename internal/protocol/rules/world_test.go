@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -358,9 +359,19 @@ func (w *world) submit(command *rulespb.Command, outage time.Duration) rules.Res
 			}
 		}
 	} else if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
-		result.Outcome, result.Err = rules.AnswerFinal(w.disk.job(archived.Job), command.GetWrite())
+		result.Outcome, result.Err = rules.AnswerFinal(w.disk.job(archived.Job), command.GetWrite(), w.allRevoked(command.GetWrite().Write.GetRevoke()))
 	}
 	return result
+}
+
+func (w *world) allRevoked(revoke *api.Revoke) bool {
+	left := slices.Clone(revoke.GetSerials())
+	for _, event := range w.log {
+		if event.Job == revoke.GetJob() {
+			left = slices.DeleteFunc(left, func(serial uint32) bool { return slices.Contains(event.GetRevoked().GetSerials(), serial) })
+		}
+	}
+	return len(left) == 0 && len(revoke.GetSerials()) > 0
 }
 
 func (w *world) must(command *rulespb.Command) *api.Outcome {

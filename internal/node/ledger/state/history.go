@@ -27,12 +27,12 @@ var errHistory = errors.New("the leaves are not those of the snapshot's log")
 // leaves alone. Only leaves travel. The receiver checks their root and makes the rest again.
 type History struct{}
 
-// Tables implements [replica.History]. Each must be written by nothing but appendEvents,
-// and from nothing but the event. A table that is not listed is hashed whole at every savepoint.
+// Tables implements [replica.History]. Each must be written by nothing but appendEvents
+// or indexMade, and from nothing but the leaves. A table that is not listed is hashed whole at every savepoint.
 func (History) Tables() []byte {
 	return []byte{
 		merklelog.LeafPrefix, merklelog.HashPrefix,
-		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(freedLeaves), byte(noteLeaves), byte(noteLeaves),
+		byte(byOperator), byte(byRequester), byte(batchLeaves), byte(serialLeaves), byte(freedLeaves), byte(noteLeaves),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 // Cosigned is a checkpoint of this replica's log, with Q signatures, and its size.
@@ -116,6 +117,20 @@ func (s *State) IsRevoked(job uint64, serial uint32) (bool, error) {
 		batch, err := batchAt(db, leaf)
 		return batch == nil && err == nil, err
 	})
+}
+
+// AllRevoked reports whether a job has revoked every one of some serials, and false for none.
+func (s *State) AllRevoked(record *api.Job, serials []uint32) (bool, error) {
+	if len(serials) == 0 || len(serials) > rules.MaxRevoked {
+		return false, nil
+	}
+	for _, serial := range serials {
+		revoked, err := s.IsRevoked(record.Id, serial)
+		if !revoked {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 func batchAt(db pebble.Reader, leaf uint64) (*api.Batch, error) {

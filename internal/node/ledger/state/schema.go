@@ -45,7 +45,7 @@ const (
 	operatorLeaf table = 'p' // identity → the index of its latest leaf
 	freedLeaves  table = 'g' // identity, epoch, leaf index →
 	serialLeaves table = 'n' // job, serial → the leaf that counted or revoked it
-	noteLeaves   table = 'l' // job, leaf index →
+	noteLeaves   table = 'l' // job, leaf index →; and see made.go
 )
 
 // key returns the table's key for a name, which may be nil, and some numbers.

@@ -1,0 +1,84 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+type lasting struct{ error }
+
+func (e lasting) Unwrap() error { return e.error }
+
+// Lasting marks a refusal as one that [Lasts].
+func Lasting(refusal error) error { return lasting{refusal} }
+
+// Lasts reports whether err refuses a write of which no copy has had any effect, or
+// will have at any later entry. So it is true however far behind the state is, and
+// whatever stamps are still to come, provided that it was judged at the time of an entry.
+func Lasts(err error) bool {
+	_, ok := errors.AsType[lasting](err)
+	return ok
+}
+
+func refuseForGood(reason api.Reason, format string, args ...any) (plan, error) {
+	return plan{}, Lasting(api.Refuse(reason, format, args...))
+}
+
+// An UnlessLoggedError refuses a write that can no longer be made, but may have been. If
+// [Made] gives its Name for a leaf so far, that has the outcome. If for none, the refusal lasts.
+type UnlessLoggedError struct {
+	Name    [32]byte
+	Refusal error
+}
+
+func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
+func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
+
+// Made returns the name and the outcome of the transfer, request or amendment that
+// logged a leaf. For any other leaf the outcome is nil.
+func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
+	switch kind := event.Kind.(type) {
+	case *api.Event_Transferred:
+		copy(name[:], kind.Transferred.WriteId)
+		return name, &api.Outcome{Leaf: leaf}, nil
+	case *api.Event_Amended:
+		return amendmentName(network, kind.Amended), &api.Outcome{Leaf: leaf}, nil
+	case *api.Event_Requested:
+		if len(event.Signed) != 1 {
+			return name, nil, errors.New("a request's leaf lacks its signature")
+		}
+		action := &api.Write{Action: &api.Write_Request{Request: kind.Requested.Spec}}
+		signed, err := records.Unabridge(network, kind.Requested.Requester, action, event.Signed[0])
+		return records.WriteID(signed), &api.Outcome{Job: event.Job}, err
+	}
+	return name, nil, nil
+}
+
+// amendmentName is the same for all the writes that carry an amendment.
+func amendmentName(network [32]byte, amendment *api.Amendment) [32]byte {
+	return sha256.Sum256(records.AmendmentMessage(network, amendment))
+}
+
+// planExpired answers a write that is no longer remembered. The refusal of a kind that
+// is not named here does not last: nothing shows whether it was made in its time.
+func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
+	expired := api.Refuse(api.Reason_REASON_EXPIRED, "the write expired at %s, and ledger time is %s", clock(w.Write.GetExpiresMs()), clock(now))
+	switch action := w.Write.GetAction().(type) {
+	case *api.Write_Transfer, *api.Write_Request:
+		return plan{}, &UnlessLoggedError{Name: hash(w.Id), Refusal: expired}
+	case *api.Write_Amend:
+		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, action.Amend), Refusal: expired}
+	case *api.Write_Cancel, *api.Write_Revoke, *api.Write_Enlarge:
+		// What these do is never undone, so if it is not done they were not made.
+		p, err := s.planJobAction(w, now)
+		if _, archived := errors.AsType[*ArchivedError](err); archived || (err == nil && p.commit == nil) {
+			return p, err
+		}
+		return plan{}, Lasting(expired)
+	}
+	return plan{}, expired
+}
