@@ -85,7 +85,8 @@ func (x *SignedWrite) GetSignature() []byte {
 }
 
 // Write asks for one change to the ledger. Sending the same bytes again has no
-// further effect, and gets the first answer until the write expires.
+// further effect, and gets the first answer until the write expires. A transfer or a
+// request that was made gets its outcome after that too.
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Network []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`

@@ -52,8 +52,12 @@ type pass struct {
 
 // newLedger returns a network's state once its operators have registered.
 func newLedger(w *world) *ledger {
+	founded := rules.Saved{Counters: &rulespb.Counters{Edition: rules.LatestEdition}}
+	for _, account := range w.genesis.Accounts {
+		founded.Accounts = append(founded.Accounts, rules.Account{Key: [32]byte(account.Key), Balance: account.Balance})
+	}
 	l := &ledger{
-		w: w, rules: must(rules.Restore(w.genesis, rules.Saved{})), roots: []tlog.Hash{{}},
+		w: w, rules: must(rules.Restore(w.genesis, founded)), roots: []tlog.Hash{{}},
 		serials: map[uint64][]byte{}, marks: map[pass]uint64{}, lastBatch: map[uint64]uint64{},
 	}
 	for i, command := range w.registrations {

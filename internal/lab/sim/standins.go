@@ -88,6 +88,8 @@ func public(key ed25519.PrivateKey) []byte   { return key.Public().(ed25519.Publ
 
 func found(size workload.Network) *network {
 	g := genesis.New("simulation", profile.String())
+	// The network's id decides every draw, and so what each seed stands for. This keeps it from changing with the edition.
+	g.Edition = 0
 	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, 1
 	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}}
 	n := &network{genesis: g}
