@@ -9,7 +9,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: LedgerHasNoQuorum
-        expr: max(quorumglass_ledger_ready) == 0
+        # A replica that is down has no series, so this counts those that were seen this week.
+        expr: count(last_over_time(quorumglass_ledger_ready[7d])) unless count(quorumglass_ledger_ready == 1)
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No replica can serve. Open polls are losing their windows."}

@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -32,5 +33,15 @@ func TestRunbookExplainsEveryAlert(t *testing.T) {
 		if !strings.Contains(runbook, "`"+alert[1]+"`") {
 			t.Errorf("the runbook lacks %s", alert[1])
 		}
+	}
+}
+
+func TestAlertsFire(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs Prometheus's promtool")
+	}
+	out, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
+	if err != nil {
+		t.Errorf("%v: %s", err, out)
 	}
 }

@@ -44,7 +44,8 @@ type answer struct {
 // A view is what other goroutines know of the Node.
 type view struct {
 	core.Status
-	epoch time.Time // ledger time when the replica's monotonic clock read zero
+	at    time.Duration // when the loop published it, on the replica's monotonic clock
+	epoch time.Time     // ledger time when the replica's monotonic clock read zero
 }
 
 // A batcher keeps one task going at a time, and gathers what comes up meanwhile
@@ -188,7 +189,7 @@ func (l *loop) publish(now core.Instant) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.published = view{Status: status, epoch: l.node.Time().Add(-now.Mono)}
+	l.published = view{Status: status, at: now.Mono, epoch: l.node.Time().Add(-now.Mono)}
 }
 
 func (l *loop) view() view {

@@ -54,6 +54,7 @@ type Status struct {
 	Leader    int    // the leader's place in Members; -1 if there is none, or this replica is cut off
 	Open      bool   // past the recovery gate, and serving
 	Waiting   string // if not Open, what for, in words
+	Stuck     string // what has been waiting for the disk for seconds, in words, or empty
 	Term      uint64
 	Committed uint64
 	Applied   uint64
@@ -174,6 +175,7 @@ func (r *Replica) Status() Status {
 		Self:          r.self,
 		Leader:        view.Leader,
 		Waiting:       view.Waiting,
+		Stuck:         view.Stuck,
 		Recovering:    view.Recovering,
 		Term:          view.Term,
 		Committed:     view.Committed,
@@ -189,6 +191,10 @@ func (r *Replica) Status() Status {
 		Refused:       view.Refused,
 		MissingBlobs:  r.blobs.Missing(),
 		LogCacheBytes: view.CacheBytes,
+	}
+	// The loop reads old entries itself, and that is all that it can wait for.
+	if time.Since(r.started)-view.at > core.StuckAfter {
+		status.Leader, status.Stuck = -1, "a read of the data folder"
 	}
 	if r.ctx.Err() != nil {
 		status.Leader, status.Waiting, status.Recovering = -1, "stopped", false

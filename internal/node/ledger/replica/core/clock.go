@@ -91,6 +91,7 @@ func (n *Node) latestStamp() int64 {
 
 func (n *Node) tickClock() {
 	if n.now.Mono >= n.clock.nextPing {
+		n.noteCommit()
 		n.ping()
 	}
 }
@@ -125,6 +126,7 @@ func (n *Node) answerPing(from int, ping *peerpb.Ping) {
 		Applied:       n.applied.Index,
 		LacksSnapshot: n.lacksSnapshot(),
 		CannotSign:    n.cannotSign(),
+		LacksSigners:  !n.enoughCanSign(),
 	}
 	n.send(from, &peerpb.Control{Kind: &peerpb.Control_Pong{Pong: pong}})
 }

@@ -6,25 +6,25 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// stuckAfter is how long a write may take before the replica stops leading.
-const stuckAfter = 5 * time.Second
+// StuckAfter is how long work on the disk may take before the replica stops leading and serving.
+const StuckAfter = 5 * time.Second
 
 type pendingWrite struct {
-	issued time.Duration
-	awake  time.Duration // Node.awake at that moment
-	first  uint64        // the index of its first entry, or zero
-	then   []Message     // promises that may be made only once it is durable
+	awake time.Duration // Node.awake when it was issued
+	first uint64        // the index of its first entry, or zero
+	then  []Message     // promises that may be made only once it is durable
 }
 
 type pendingApply struct {
 	Apply
+	awake time.Duration // Node.awake when it was issued, or the one before it was done
 	bytes uint64
 	then  []*raftpb.Message
 }
 
 // write changes the Node's view at once, and asks for the disk to follow.
 func (n *Node) write(w Write) {
-	pending := pendingWrite{issued: n.now.Mono, awake: n.awake}
+	pending := pendingWrite{awake: n.awake}
 	if w.Vote != nil {
 		n.vote, n.blank, n.owed = *w.Vote, false, Position{}
 	}
@@ -55,8 +55,23 @@ func (n *Node) deliver(m Message) {
 	}
 }
 
-func (n *Node) diskStuck() bool {
-	return len(n.writes) > 0 && n.now.Mono-n.writes[0].issued > stuckAfter
+func (n *Node) logStuck() bool { return len(n.writes) > 0 && n.awake-n.writes[0].awake > StuckAfter }
+
+func (n *Node) applyStuck() bool {
+	return len(n.applies) > 0 && n.awake-n.applies[0].awake > StuckAfter
+}
+
+// stuck says what has hung, if anything has.
+func (n *Node) stuck() string {
+	switch {
+	case n.logStuck():
+		return "a write to the data folder"
+	case n.applyStuck():
+		return "applying entries to the database"
+	case n.floorSync.id != 0 && n.awake-n.floorSync.since > StuckAfter:
+		return "a write to the keys folder"
+	}
+	return ""
 }
 
 // Written reports that the oldest count outstanding Writes are durable.
@@ -108,7 +123,7 @@ func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
 }
 
 func (n *Node) issue(pending pendingApply) {
-	pending.Through = n.handed
+	pending.Through, pending.awake = n.handed, n.awake
 	n.applies = append(n.applies, pending)
 	n.out.Applies = append(n.out.Applies, pending.Apply)
 }
@@ -149,6 +164,9 @@ func (n *Node) entryOf(index uint64, r record) Entry {
 func (n *Node) Applied(count int, deadline time.Time) {
 	done := n.applies[:count]
 	n.applies = n.applies[count:]
+	if len(n.applies) > 0 {
+		n.applies[0].awake = n.awake
+	}
 	n.deadline = deadline
 	var bytes uint64
 	for _, a := range done {

@@ -176,8 +176,7 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	if n.leading != nil {
 		n.heardLeader(n.cfg.Self)
 		n.tickHandOver()
-		// A leader whose disk hangs falls silent, so that it is replaced.
-		if n.now.Mono >= e.nextHeartbeat && !n.diskStuck() {
+		if n.now.Mono >= e.nextHeartbeat && !n.logStuck() {
 			e.nextHeartbeat = n.now.Mono + heartbeatInterval
 			n.raft.Tick()
 		}
@@ -187,7 +186,7 @@ func (n *Node) tickElection(elapsed time.Duration) {
 	if e.silence >= loyalty && n.leader >= 0 {
 		_ = n.raft.ForgetLeader() // fails for no follower
 	}
-	if e.silence >= e.campaignAt && !n.diskStuck() {
+	if e.silence >= e.campaignAt && !n.logStuck() {
 		n.postponeCampaign()
 		if e.favourite {
 			// Its request waits at the others' gates. To begin again would void their answers.

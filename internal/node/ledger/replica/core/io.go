@@ -61,7 +61,7 @@ type State struct {
 // A LogReader reads back entries from Writes that have been reported durable.
 type LogReader interface {
 	// Entries returns those in [lo, hi), stopping early, though not before the
-	// first, when their data passes maxBytes. Raft cannot do without them, so if the
+	// first, when their EntrySize passes maxBytes. Raft cannot do without them, so if the
 	// disk is damaged it stops the replica and does not return.
 	Entries(lo, hi, maxBytes uint64) []*raftpb.Entry
 	// Offer is Entries for a peer, which can ask another. It fails if the disk is damaged.
@@ -140,6 +140,7 @@ type Output struct {
 type Status struct {
 	Refusal error  // what a proposal would get for now, or nil
 	Waiting string // why it is at the gate, or empty
+	Stuck   string // what has been waiting for the disk for StuckAfter, or empty
 	// Recovering is set for a moment after an outage, while a leader is expected.
 	Recovering bool
 	Leader     int // -1 if none is known, or this replica is cut off

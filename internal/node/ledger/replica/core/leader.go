@@ -99,7 +99,7 @@ func (n *Node) acceptProposal(member int, p *peerpb.Proposal) {
 	if from == nil {
 		if len(l.proposers[member]) >= maxProposers {
 			// To forget one might apply a command twice. A new term starts afresh.
-			n.handOver()
+			n.handOver(n.signers())
 			return
 		}
 		from = &proposer{oldest: p.GetOldest(), taken: map[uint64]bool{}}
@@ -177,7 +177,7 @@ func (n *Node) tickIsDue() bool {
 // appendQueued stamps the queue, with a tick at its end if one is due, and gives it to raft.
 func (n *Node) appendQueued() {
 	l := n.leading
-	if l == nil || !n.clock.agreed || n.diskStuck() {
+	if l == nil || !n.clock.agreed || n.logStuck() {
 		return
 	}
 	status := n.raft.BasicStatus()

@@ -251,7 +251,7 @@ func TestLeaderWithAHungDiskIsReplaced(t *testing.T) {
 	scenario(t, 3, func(w *world) {
 		leader, follower := w.leader(), w.follower()
 		leader.writing = true // and never finishes
-		w.run(stuckAfter + 2*time.Second)
+		w.run(StuckAfter + 2*time.Second)
 		if !follower.commit(time.Second) || follower.node.leader == leader.id {
 			violated("the hung leader still leads")
 		}

@@ -1,6 +1,9 @@
 package core
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Ledger time runs only while Config.Signers members can sign what is committed. To answer
 // is not enough for that, since a signature waits for the log's disk, for applying, and for the floor's disk.
@@ -11,12 +14,30 @@ type opening struct {
 	at   time.Duration
 }
 
-// catchingUp reports whether the log that the gate left is taking long to apply, as it does after a lost disk.
+// lagPings is how far a member may fall behind in applying and still count: about two seconds.
+// A leader that needs it then waits for it, so no signer's lag grows without bound.
+const lagPings = 10
+
+// noteCommit is called at each ping. Time in which nothing commits puts nobody further behind.
+func (n *Node) noteCommit() {
+	if n.committed() == n.commits[lagPings-1] {
+		return
+	}
+	copy(n.commits[:], n.commits[1:])
+	n.commits[lagPings-1] = n.committed()
+}
+
+// overdue is the last entry that every member has had the time to apply.
+func (n *Node) overdue() uint64 { return n.commits[0] }
+
+// catchingUp reports whether committed entries are taking long to apply, as they do after
+// a lost disk, a pause or a partition.
 func (n *Node) catchingUp() bool {
-	if n.raft == nil || n.applied.Index >= n.opening.last || n.awake-n.opening.at <= minOutage {
+	if n.raft == nil {
 		return false
 	}
-	return n.applied.Index < n.raft.BasicStatus().GetCommit()
+	slowStart := n.applied.Index < min(n.opening.last, n.committed()) && n.awake-n.opening.at > minOutage
+	return slowStart || n.applied.Index < n.overdue()
 }
 
 // A floorSync is the application's sync of the last root that it signs.
@@ -39,13 +60,23 @@ func (n *Node) cannotSign() bool {
 	return floorHangs || logHangs || n.catchingUp() || n.astray
 }
 
+func (n *Node) canSign(peer int) bool {
+	m := &n.members[peer]
+	return n.awake < m.openUntil && !m.cannotSign && !m.lags
+}
+
+// signers lists the peers that can sign.
+func (n *Node) signers() []int {
+	return slices.DeleteFunc(n.answering(), func(peer int) bool { return !n.canSign(peer) })
+}
+
 func (n *Node) enoughCanSign() bool {
 	able := 0
 	if !n.cannotSign() {
 		able++
 	}
 	for peer := range n.peers {
-		if m := n.members[peer]; n.awake < m.openUntil && !m.cannotSign {
+		if n.canSign(peer) {
 			able++
 		}
 	}

@@ -232,3 +232,101 @@ func TestABarredMemberCountsAsBlank(t *testing.T) {
 		}
 	})
 }
+
+// TestALeaderThatHearsAllKeepsTheLead, with no replica to spare: two are down, and one disk of the
+// other five is slow. The leader hears every replica that is running, so no other would do better.
+func TestBugOneSlowDiskWithNoSpareMakesAnElectionStorm(t *testing.T) {
+	for name, barred := range map[string][]int{"two down": nil, "two barred": {5, 6}} {
+		t.Run(name, func(t *testing.T) {
+			w := size{5, 7}.world(1)
+			w.cosign(0)
+			err := w.play(func(w *world) {
+				for _, m := range w.machines[:7-len(barred)] {
+					m.barred = barred
+					m.boot()
+				}
+				w.run(time.Second)
+				w.machines[5].crash()
+				w.machines[6].crash()
+				w.run(3 * time.Second)
+				leader := w.leader()
+				w.machines[(leader.id+1)%5].floorHangs = true
+				leader.commit(time.Second)
+				terms := len(w.judge.leaders)
+				w.run(2 * time.Minute)
+				if elections := len(w.judge.leaders) - terms; elections > 0 {
+					violated("%d elections in two minutes", elections)
+				}
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// As TestAReplicaThatIsCatchingUpNeitherCountsNorLeads, but the replica fell behind in a partition
+// and not at a restart. It signs only what it has applied, so no checkpoint can be had meanwhile.
+func TestBugDeadlinesRunWhileANeededReplicaAppliesWhatItMissed(t *testing.T) {
+	const lasts = 20 * time.Second
+	size{2, 3}.scenario(t, func(w *world) {
+		leader := w.leader()
+		slow, third := w.past(leader, 1), w.past(leader, 2)
+		leader.commit(time.Second)
+		w.isolate(slow.id)
+		for range 20 {
+			leader.commit(time.Second)
+			w.run(250 * time.Millisecond)
+		}
+		slow.applyHangs = true
+		w.cut = [MaxMembers][MaxMembers]bool{}
+		w.run(3 * time.Second)
+
+		seen := len(w.judge.entries)
+		third.crash()
+		w.run(lasts)
+		slow.applyHangs = false
+		w.run(time.Second)
+		if !w.leader().commit(time.Second) {
+			violated("nothing commits afterwards")
+		}
+		if marked := w.outageSince(seen); marked < lasts-2*time.Second {
+			violated("for %v only one replica of three could sign, and %v was marked as an outage", lasts, marked)
+		}
+	})
+}
+
+// Nothing can be compacted during an outage, so it must log nothing.
+func TestAnOutageAddsNothingToTheLog(t *testing.T) {
+	for _, size := range []size{{4, 5}, {5, 7}} {
+		size.scenario(t, func(w *world) {
+			leader := w.leader()
+			for i := range size.members - size.signers + 1 {
+				w.past(leader, 1+i).crash()
+			}
+			w.run(5 * time.Second)
+			before := leader.disk.Last
+			w.run(time.Minute)
+			if leader.disk.Last != before {
+				violated("the log grew from %v to %v", before, leader.disk.Last)
+			}
+			w.heal()
+		})
+	}
+}
+
+// The leader's majority commits without the fourth signer, which gets no entries and so cannot tell that it lags.
+func TestTimeWithASignerThatGetsNoEntriesIsAnOutage(t *testing.T) {
+	const lasts = 20 * time.Second
+	size{4, 5}.scenario(t, func(w *world) {
+		leader, seen := w.leader(), len(w.judge.entries)
+		starved := w.past(leader, 1)
+		w.past(leader, 2).crash()
+		w.intercept = func(m Message) bool { return m.To == starved.id && len(m.Raft.GetEntries()) > 0 }
+		w.run(lasts)
+		w.heal()
+		if marked := w.outageSince(seen); marked < lasts-3*time.Second {
+			violated("only %v was marked", marked)
+		}
+	})
+}

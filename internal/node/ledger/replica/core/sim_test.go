@@ -77,6 +77,9 @@ func randomSchedule(w *world) {
 	if w.rot {
 		s.faults = append(s.faults, s.damage)
 	}
+	if w.disksHang {
+		s.faults = append(s.faults, s.hang, s.hang, s.hang)
+	}
 	w.intercept = s.ambush(pick(w, 0, 0.05, 0.5), pick(w, 0, 0.002, 0.02), pick(w, 0, 0.5))
 	w.handshakes = w.chance(0.7)
 	w.bootAll()

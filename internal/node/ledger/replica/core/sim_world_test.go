@@ -41,12 +41,13 @@ type world struct {
 	weather  weather
 	logBytes uint64
 	// shortLog makes a random schedule's log so short that even a peer for which it is held falls out.
-	shortLog bool
-	logAge   time.Duration
-	notary   *notary // if set, the machines cosign
-	signers  int
-	rot      bool // random schedules damage disks too
-	condemns bool // and some of that damage is run into
+	shortLog  bool
+	logAge    time.Duration
+	notary    *notary // if set, the machines cosign
+	signers   int
+	rot       bool // random schedules damage disks too
+	condemns  bool // and some of that damage is run into
+	disksHang bool // and they hang
 
 	cut [MaxMembers][MaxMembers]bool // from, to
 	// handshakes tells each process of its peers' as it starts, as well as polls do.
@@ -188,6 +189,7 @@ func (w *world) heal() {
 	w.tracef("heal")
 	w.weather, w.cut, w.intercept = calm, [MaxMembers][MaxMembers]bool{}, nil
 	for _, m := range w.machines {
+		m.floorHangs, m.logHangs, m.applyHangs = false, false, false
 		m.boot()
 		m.resume()
 	}

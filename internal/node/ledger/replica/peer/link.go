@@ -230,5 +230,6 @@ func refusal(response *http.Response) error {
 		return ErrSuperseded
 	}
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, 256))
-	return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+	// It is quoted since it may end up in a status, which must be valid UTF-8.
+	return fmt.Errorf("%s: %q", response.Status, strings.TrimSpace(string(reason)))
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -161,5 +162,20 @@ func TestOnlyAnUploadThatStallsIsEnded(t *testing.T) {
 				t.Errorf("with a byte taken every %v, ended is %v", pause, ended)
 			}
 		})
+	}
+}
+
+func TestOnlyPlainAddressesAreKept(t *testing.T) {
+	configured := []string{"a:1", "b:1", "c:1"}
+	for _, bad := range []string{"", "\xff:1", "a b:1", "a\n:1", strings.Repeat("a", maxAddress) + ":1"} {
+		b := newBook(Config{Configured: configured, Saved: []string{"a:1", bad, "c:1"}, Logger: slog.New(slog.DiscardHandler)})
+		b.learn(2, []string{bad, bad, bad})
+		if !slices.Equal(b.current(), configured) || len(b.candidates(1)) != 1 {
+			t.Errorf("told of %.20q, it has %.20q", bad, b.current())
+		}
+	}
+	b := newBook(Config{Configured: configured, Saved: []string{"a:2", "b:2", "c:2"}, Barred: []int{2}})
+	if got := b.current(); !slices.Equal(got, []string{"a:1", "b:2", "c:1"}) {
+		t.Errorf("with the third barred, it starts from %q", got)
 	}
 }

@@ -850,7 +850,8 @@ type Pong struct {
 	Damaged       bool                   `protobuf:"varint,4,opt,name=damaged,proto3" json:"damaged,omitempty"` // part of its disk cannot be read
 	Applied       uint64                 `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
 	LacksSnapshot bool                   `protobuf:"varint,6,opt,name=lacks_snapshot,json=lacksSnapshot,proto3" json:"lacks_snapshot,omitempty"` // it would like a savepoint
-	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is still applying what the gate copied
+	CannotSign    bool                   `protobuf:"varint,7,opt,name=cannot_sign,json=cannotSign,proto3" json:"cannot_sign,omitempty"`          // one of its disks hangs, or it is far behind in applying
+	LacksSigners  bool                   `protobuf:"varint,8,opt,name=lacks_signers,json=lacksSigners,proto3" json:"lacks_signers,omitempty"`    // it hears too few that can sign, so time would not run if it led
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +935,13 @@ func (x *Pong) GetCannotSign() bool {
 	return false
 }
 
+func (x *Pong) GetLacksSigners() bool {
+	if x != nil {
+		return x.LacksSigners
+	}
+	return false
+}
+
 var File_quorumglass_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
@@ -993,7 +1001,7 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\tunhurried\x18\x06 \x01(\bR\tunhurried\".\n" +
 	"\x04Ping\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
-	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xd9\x01\n" +
+	"\x04sent\x18\x02 \x01(\x03R\x04sent\"\xfe\x01\n" +
 	"\x04Pong\x12-\n" +
 	"\x04ping\x18\x01 \x01(\v2\x19.quorumglass.peer.v1.PingR\x04ping\x12\x12\n" +
 	"\x04wall\x18\x02 \x01(\x03R\x04wall\x12\x12\n" +
@@ -1002,7 +1010,8 @@ const file_quorumglass_peer_v1_peer_proto_rawDesc = "" +
 	"\aapplied\x18\x05 \x01(\x04R\aapplied\x12%\n" +
 	"\x0elacks_snapshot\x18\x06 \x01(\bR\rlacksSnapshot\x12\x1f\n" +
 	"\vcannot_sign\x18\a \x01(\bR\n" +
-	"cannotSignBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
+	"cannotSign\x12#\n" +
+	"\rlacks_signers\x18\b \x01(\bR\flacksSignersBHZFgithub.com/quorumglass/quorumglass/internal/node/ledger/replica/peerpbb\x06proto3"
 
 var (
 	file_quorumglass_peer_v1_peer_proto_rawDescOnce sync.Once

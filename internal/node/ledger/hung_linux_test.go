@@ -1,0 +1,33 @@
+package ledger
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+)
+
+// "A leader whose disk hangs for 5 s falls silent." There is no client here until it has had 15.
+func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts processes")
+	}
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Ledgers: 3, Flags: func(*devnet.Node) []string { return []string{"--scrub-rest", "1s"} }})
+	w := newWorld(t, network.Genesis, network.Treasury)
+	leader := w.settle()
+	follower := (leader + 1) % 3
+
+	devnettest.HangWrites(t, network.Ledgers[leader])
+	time.Sleep(15 * time.Second)
+
+	ctx, cancel := context.WithTimeout(hedge.Pin(w.ctx, follower), 20*time.Second)
+	defer cancel()
+	if _, err := w.client.Submit(ctx, w.signed(w.treasury, transfer(newKey(), 1), nil)); err != nil {
+		t.Fatalf("replica %d's disk hangs, replica %d says that %d leads, and a transfer there ends with: %v",
+			leader+1, follower+1, w.status(follower).GetLeader(), err)
+	}
+}

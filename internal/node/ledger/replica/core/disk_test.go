@@ -1,0 +1,82 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// This is TestLeaderWithAHungDiskIsReplaced with the reads that every real replica
+// makes unasked: keepInTouch in package ledger passes a barrier every 250 ms.
+func TestBugALeaderWithAHungDiskIsReplacedWhileReplicasRead(t *testing.T) {
+	for _, members := range []int{3, 7} {
+		scenario(t, members, func(w *world) {
+			leader, follower := w.leader(), w.follower()
+			leader.writing = true // and never finishes
+			for range 4 * 60 {
+				follower.read()
+				w.run(250 * time.Millisecond)
+			}
+			if follower.node.leader == leader.id || !follower.commit(time.Second) {
+				violated("after a minute the hung leader still leads, and nothing commits")
+			}
+		})
+	}
+}
+
+// hangs are the ways in which a machine's disks can hang.
+func (m *machine) hangs() []*bool { return []*bool{&m.logHangs, &m.applyHangs, &m.floorHangs} }
+
+func TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn(t *testing.T) {
+	for seed := range uint64(36) {
+		size, kind, place := []size{{2, 3}, {5, 7}}[seed%2], seed/2%3, int(seed/6%2)
+		w := size.world(seed)
+		w.cosign(0)
+		err := w.play(func(w *world) {
+			w.bootAll()
+			w.run(3 * time.Second)
+			hung := w.past(w.leader(), place)
+			sound := w.past(hung, 1)
+			*hung.hangs()[kind] = true
+			sound.propose()
+			for range 4 * 8 {
+				sound.read()
+				hung.read()
+				w.run(250 * time.Millisecond)
+			}
+			if status, waiting := hung.node.Status(), len(hung.node.reads.waiting); status.Stuck == "" || waiting > 0 {
+				violated("it keeps %d readers waiting, and says %+v", waiting, status)
+			}
+			if !sound.commit(time.Second) {
+				violated("nothing commits")
+			}
+			w.heal()
+			w.run(moment)
+			if stuck := hung.node.Status().Stuck; stuck != "" {
+				violated("it still waits for %s", stuck)
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d, %v, hang %d, %d past the leader: %v", seed, size, kind, place, err)
+		}
+	}
+}
+
+// hang holds up one kind of a machine's work on its disks, at times for longer than StuckAfter.
+func (s *storm) hang(m *machine) {
+	hangs := pick(s.world, m.hangs()...)
+	*hangs = true
+	s.after(s.upTo(2*StuckAfter), func() { *hangs = false })
+}
+
+func TestSimulationOfDisksThatHang(t *testing.T) {
+	sizes := append([]size{{1, 1}, {2, 3}, {3, 5}}, otherSizes...)
+	partOfTheSeeds(4, func(seed uint64) {
+		size := sizes[seed%uint64(len(sizes))]
+		w := size.world(seed)
+		w.disksHang = true
+		w.cosign(0)
+		if err := w.play(randomSchedule); err != nil {
+			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
+		}
+	})
+}
