@@ -83,7 +83,7 @@ func (tx *Tx) KeepBlob(hash Hash) error {
 }
 
 // ReleaseBlob takes away one reference that KeepBlob added. A blob with none is
-// deleted after Config.BlobGrace.
+// deleted after Config.BlobGrace and Config.BlobLifetime.
 func (tx *Tx) ReleaseBlob(hash Hash) error {
 	return store.AddReferences(tx.Batch, hash, -1)
 }

@@ -72,7 +72,7 @@ func (r *Replica) openShelf(state core.State) {
 	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
 	r.loop.node.Saved(r.shelf.Kept().Index, r.shelf.Kept().Size)
 	r.Listen(snapshotTopic, r.shelf.Hear)
-	r.network.Handle("GET", "snapshot", r.serveSnapshot)
+	r.network.HandleLatest("GET", "snapshot", r.serveSnapshot)
 }
 
 // save fixes the state at the savepoint that has just been applied. The shelf writes it out later.

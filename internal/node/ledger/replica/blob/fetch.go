@@ -36,6 +36,13 @@ func (s *Store) serveBlob(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "not a SHA-256 hash", http.StatusBadRequest)
 		return
 	}
+	at, _ := s.files.lookUp(Hash(hash))
+	serving, size := s.shares[s.cfg.Network.Caller(r)].serving, int64(span(at.size))
+	if err := serving.Acquire(r.Context(), size); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	defer serving.Release(size)
 	data, err := s.readLocal(Hash(hash))
 	switch {
 	case errors.Is(err, ErrNotFound), errors.Is(err, errDamaged):

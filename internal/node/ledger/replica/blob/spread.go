@@ -188,7 +188,7 @@ func (s *spreader) take(l *lane) (batch []*parcel) {
 		}
 		p.takenBy |= bit
 		batch = append(batch, p)
-		size += len(p.data) + putOverhead
+		size += len(p.data) + len(p.Text) + putOverhead
 	}
 	if len(l.queue) > 0 {
 		sleep.Wake(l.offered)

@@ -1,14 +1,17 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"time"
 )
 
-// sweep forgets the blobs that neither this sweep nor the one before found
-// wanted, and frees the segments that are mostly dead. Counting sweeps, and not
-// reading the wall clock, means that a wrong clock deletes nothing.
-func (f *files) sweep(ctx context.Context, wanted func(Hash) bool) {
+// sweep forgets the blobs that earlier sweeps found unwanted too, once the log has passed
+// the last time at which an entry could name them. So a replica that has vouched for a blob
+// keeps it until that has been used or has expired, however long a liar holds it back.
+// It then frees the segments that are mostly dead.
+func (f *files) sweep(ctx context.Context, cfg Config) {
 	// Nothing more will be added to these, and after the flush all is indexed.
 	f.appending.Lock()
 	live := map[uint64]uint32{}
@@ -22,17 +25,19 @@ func (f *files) sweep(ctx context.Context, wanted func(Hash) bool) {
 		return
 	}
 
-	doomed := map[location]bool{}
+	doomed := map[location]time.Time{}
 	for hash, at := range f.all() {
 		if ctx.Err() != nil {
 			return
 		}
-		if !wanted(hash) {
-			if f.doomed[at] {
+		now, applied := cfg.Times() // first, or an entry could slip in between the two
+		if !cfg.Keeps(hash) {
+			until, seen := f.doomed[at]
+			if seen && applied.After(until) {
 				f.forget(hash, at)
 				continue
 			}
-			doomed[at] = true
+			doomed[at] = cmp.Or(until, now.Add(cfg.Lifetime))
 		}
 		if _, sealed := live[at.segment]; sealed {
 			live[at.segment] += span(at.size)

@@ -147,6 +147,7 @@ type Status struct {
 	Term       uint64
 	Committed  uint64
 	Applied    uint64
+	AppliedAt  time.Time // ledger time at Applied
 	Elections  uint64
 	Damaged    bool
 	Refused    uint64        // how many of its peers' messages it has refused

@@ -15,7 +15,7 @@ type opening struct {
 }
 
 // lagPings is how far a member may fall behind in applying and still count: about two seconds.
-// A leader that needs it then waits for it, so no signer's lag grows without bound.
+// A leader that needs it then waits for it, which keeps its lag well within cosign.Memory.
 const lagPings = 10
 
 // noteCommit is called at each ping. Time in which nothing commits puts nobody further behind.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 )
 
 // scenario is the function of that name, for a network of this size.
@@ -329,4 +331,36 @@ func TestTimeWithASignerThatGetsNoEntriesIsAnOutage(t *testing.T) {
 			violated("only %v was marked", marked)
 		}
 	})
+}
+
+// The only other signer applies more slowly than the busiest ledger commits. Left to itself it would
+// fall behind for ever, and sign only marks that the leader has forgotten.
+func TestTheLedgerWaitsForASignerThatItNeeds(t *testing.T) {
+	for seed := range uint64(3) {
+		w := size{2, 3}.world(seed)
+		w.cosign(0)
+		err := w.play(func(w *world) {
+			w.bootAll()
+			w.run(time.Second)
+			leader := w.leader()
+			w.past(leader, 1).crash()
+			slow := w.past(leader, 2)
+			slow.applyTakes = time.Second / 2
+			var furthest uint64
+			for range time.Minute / tickSpacing {
+				if len(leader.node.proposals.window) < 2 {
+					leader.propose()
+				}
+				w.run(tickSpacing)
+				furthest = max(furthest, leader.disk.Applied.Index-slow.disk.Applied.Index)
+			}
+			latest, _ := leader.cosigner.Latest()
+			if ticks := furthest / 2; ticks > cosign.Memory/2 || latest.Head.N < slow.disk.head.N-1 {
+				violated("it lagged by %d ticks, and has %d leaves, of which %d are cosigned", ticks, slow.disk.head.N, latest.Head.N)
+			}
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 }

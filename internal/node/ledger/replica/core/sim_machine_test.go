@@ -24,6 +24,8 @@ type machine struct {
 	barred       []int
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs bool
+	// applyTakes is the least time for each round of applying.
+	applyTakes time.Duration
 	*process
 	node *Node // nil while it is down
 }
@@ -261,7 +263,7 @@ func (m *machine) apply(applies []Apply) {
 		return
 	}
 	applies, m.applies, m.applying = m.applies, nil, true
-	m.afterDisk(&m.applyHangs, func(n *Node) {
+	done := func(n *Node) {
 		m.disk.change(func(im *image) {
 			for _, a := range applies {
 				m.w.judge.apply(m, im, a)
@@ -273,7 +275,12 @@ func (m *machine) apply(applies []Apply) {
 		})
 		m.applying = false
 		n.Applied(len(applies), m.w.judge.deadlineAfter(m.disk.Applied))
-	})
+	}
+	if m.applyTakes > 0 {
+		m.later(m.applyTakes, done)
+	} else {
+		m.afterDisk(&m.applyHangs, done)
+	}
 }
 
 // gatherSignatures keeps a draft once enough replicas within reach have the same,

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,6 +27,8 @@ type inbound struct {
 	stream  io.Closer // nil once it has ended
 	heard   time.Time
 	retired []string
+
+	requests atomic.Int64 // being served, of any of its processes
 }
 
 // refusal returns the HTTP status with which to turn a process away, or zero.

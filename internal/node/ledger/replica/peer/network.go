@@ -33,6 +33,9 @@ const (
 	addressesHeader = "Quorumglass-Addresses" // where the sender believes each member to be
 )
 
+// maxRequests bounds those of one peer that are being served. It is two connections' worth.
+const maxRequests = 4096
+
 var (
 	// ErrSuperseded means that peers have accepted a newer process as this member.
 	ErrSuperseded = errors.New("replica: another process has taken over this identity")
@@ -142,6 +145,29 @@ func (n *Network) Handle(method, name string, handler http.HandlerFunc) {
 	n.mux.HandleFunc(method+" "+Path+name, handler)
 }
 
+// HandleLatest is Handle for a long reply of which a peer needs one at a time. A new
+// request ends that peer's last, which may be a dead process's, and waits for it to go.
+func (n *Network) HandleLatest(method, name string, handler http.HandlerFunc) {
+	turns := make([]struct {
+		serving sync.Mutex
+		end     atomic.Pointer[context.CancelFunc]
+	}, len(n.links))
+	n.Handle(method, name, func(w http.ResponseWriter, r *http.Request) {
+		turn := &turns[n.Caller(r)]
+		life, end := context.WithCancel(context.Background())
+		defer end()
+		if last := turn.end.Swap(&end); last != nil {
+			(*last)()
+		}
+		turn.serving.Lock()
+		defer turn.serving.Unlock()
+		serveUntil(life, handler, w, r)
+		if life.Err() != nil {
+			panic(http.ErrAbortHandler) // half a reply must not pass for a whole one
+		}
+	})
+}
+
 // ServeHTTP serves the other members of this network, and nobody else.
 func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if n.Caller(r) < 0 {
@@ -152,11 +178,22 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this replica belongs to network "+n.id, http.StatusMisdirectedRequest)
 		return
 	}
+	requests := &n.callers[n.Caller(r)].requests
+	defer requests.Add(-1)
+	if requests.Add(1) > maxRequests {
+		http.Error(w, "too many of your requests are unfinished", http.StatusServiceUnavailable)
+		return
+	}
 	w.Header().Set(bootHeader, n.boot)
+	serveUntil(n.ctx, n.mux, w, r)
+}
+
+// serveUntil cuts a handler short when life ends, whether it is waiting, reading or writing.
+func serveUntil(life context.Context, handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	interrupted := make(chan struct{})
-	stop := context.AfterFunc(n.ctx, func() {
+	stop := context.AfterFunc(life, func() {
 		defer close(interrupted)
 		cancel()
 		r.Body.Close()
@@ -167,7 +204,7 @@ func (n *Network) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			<-interrupted // w must not be touched after the handler returns
 		}
 	}()
-	n.mux.ServeHTTP(w, r.WithContext(ctx))
+	handler.ServeHTTP(w, r.WithContext(ctx))
 }
 
 // Caller returns the peer that sent r, or -1.

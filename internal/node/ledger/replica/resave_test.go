@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// slowDrafts writes a snapshot's draft at so many bytes a second, once it is switched on.
+type slowDrafts struct {
+	vfs.FS
+	on     *atomic.Bool
+	drafts *atomic.Int64
+	rate   time.Duration
+}
+
+func (fs slowDrafts) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err == nil && fs.on.Load() && strings.HasSuffix(name, "snapshot.draft") {
+		fs.drafts.Add(1)
+		return slowFile{file, fs.rate}, nil
+	}
+	return file, err
+}
+
+type slowFile struct {
+	vfs.File
+	rate time.Duration
+}
+
+func (f slowFile) Write(p []byte) (int, error) {
+	time.Sleep(time.Duration(len(p)) * time.Second / f.rate)
+	return f.File.Write(p)
+}
+
+// The state takes the three disks 3 to 4 s to write out. One bit of one replica's SNAPSHOT flips.
+func TestBugALeaderThatLosesItsSnapshotNeverGetsAnother(t *testing.T) {
+	for name, offset := range map[string]int{"follower": 1, "leader": 0} {
+		t.Run(name, func(t *testing.T) {
+			var slow atomic.Bool
+			var drafts atomic.Int64
+			rate := time.Duration(8 << 20) // 7.3, 6.6 and 5.9 MiB a second, where savepoint.go allows for 4
+			c := newCluster(t, 3, quiet, quickScrub, func(cfg *Config) {
+				rate -= 7 << 20 / 10
+				cfg.LogBytes, cfg.FS = 4<<20, slowDrafts{vfs.Default, &slow, &drafts, rate}
+			})
+			c.write(0, 48, 512<<10) // 24 MiB
+			full := c.processes[0].Status().Applied
+			for _, p := range c.processes {
+				c.eventually("waiting for a snapshot of it all", func() error {
+					c.propose(0, verbCount, make([]byte, 900<<10))
+					return unless(p.Status().Snapshot > full, "there is none")
+				})
+			}
+			slow.Store(true)
+			leader := c.leader()
+			victim := c.processes[(leader+offset)%3]
+			flipMiddleByte(t, c.configs[(leader+offset)%3].Dir+"/SNAPSHOT")
+			c.eventually("waiting for the scrub", func() error { return unless(victim.Status().Snapshot == 0, "it has not found it") })
+
+			const limit = 45 * time.Second
+			for began := time.Now(); victim.Status().Snapshot == 0; time.Sleep(100 * time.Millisecond) {
+				if time.Since(began) > limit {
+					t.Fatalf("after %v it has no snapshot, and the three replicas have begun %d drafts", limit, drafts.Load())
+				}
+			}
+			t.Logf("mended after %d drafts", drafts.Load())
+		})
+	}
+}
