@@ -32,7 +32,11 @@ type standing struct {
 // whyNotServing is the one place that says why this replica answers no client, and signs
 // for no write. It returns nil if there is no such reason.
 func (n *node) whyNotServing() error {
-	if status := n.replica.Status(); !status.Open {
+	status := n.replica.Status()
+	if status.Stuck != "" {
+		return fmt.Errorf("its disk hangs: %s has taken seconds, and has not ended", status.Stuck)
+	}
+	if !status.Open {
 		return fmt.Errorf("it is not open: %s", status.Waiting)
 	}
 	if err := n.astray(); err != nil {

@@ -2,11 +2,13 @@ package ledger
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/doctor"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
@@ -30,4 +32,8 @@ func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 		t.Fatalf("replica %d's disk hangs, replica %d says that %d leads, and a transfer there ends with: %v",
 			leader+1, follower+1, w.status(follower).GetLeader(), err)
 	}
+	eventually(t, "doctor names the disk", func() bool {
+		finding := doctor.Examine(w.ctx, doctor.Config{Genesis: network.Genesis, Now: time.Now})[leader]
+		return !finding.OK && strings.Contains(finding.Detail, "its disk hangs")
+	})
 }
