@@ -194,6 +194,9 @@ type KeepHoldsRequest struct {
 	Released []*KeepHoldsRequest_Released `protobuf:"bytes,1,rep,name=released,proto3" json:"released,omitempty"`
 	// The latest edition of the rules that the gateway can work under.
 	LatestEdition uint32 `protobuf:"varint,2,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
+	// The closed polls, up to 4,096, for which it has ballots in line or on their way
+	// that show a ticket. Each message has the whole list.
+	Ticketed      []uint64 `protobuf:"varint,3,rep,packed,name=ticketed,proto3" json:"ticketed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +243,13 @@ func (x *KeepHoldsRequest) GetLatestEdition() uint32 {
 		return x.LatestEdition
 	}
 	return 0
+}
+
+func (x *KeepHoldsRequest) GetTicketed() []uint64 {
+	if x != nil {
+		return x.Ticketed
+	}
+	return nil
 }
 
 type KeepHoldsResponse struct {
@@ -2678,10 +2688,11 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xe9\x01\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\x85\x02\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
 	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
-	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x1ag\n" +
+	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x12\x1a\n" +
+	"\bticketed\x18\x03 \x03(\x04R\bticketed\x1ag\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +

@@ -9,7 +9,7 @@ import (
 
 // The rule on receipts, in seconds. It is the specification: see docs/promises.md.
 const (
-	// A ballot must be sent earlyBy and so many round trips before the close; or
+	// A ballot that was not in line must be sent earlyBy and so many round trips before the close; or
 	// earlyByIfStruck before it, if its first gateway was under a fault.
 	earlyBy, earlyRoundTrips = 1.0, 4
 	earlyByIfStruck          = 3.0
@@ -53,11 +53,21 @@ func (j *judge) able(p *Poll) spans {
 }
 
 func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
+	if cast.WasInLine() && !j.betrayed(cast) {
+		return true
+	}
 	if j.FirstGatewayStruck(cast) {
 		return cast.Sent <= p.Closes-earlyByIfStruck
 	}
 	roundTrip := j.plan.Workload.Network.RoundTripMs / 1000
 	return cast.WasInLine() || cast.Sent <= p.Closes-earlyBy-earlyRoundTrips*roundTrip
+}
+
+// betrayed reports whether a ballot was told "in line" by a gateway that did not mean it.
+func (j *judge) betrayed(cast history.Cast) bool {
+	return slices.ContainsFunc(cast.Tries, func(try history.Try) bool {
+		return try.InLine != nil && slices.ContainsFunc(j.faults[try.Gateway], func(f history.Fault) bool { return f.Betrays })
+	})
 }
 
 func (j *judge) hadItsChance(p *Poll, cast history.Cast, works spans) bool {

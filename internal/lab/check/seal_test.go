@@ -46,7 +46,11 @@ func TestWhoIsOwedAReceipt(t *testing.T) {
 		{"or told that it was in line", 1, 0, func(w *world, x float64) { w.lose(39.9, gateways[:int(x)]...) }},
 		{"3 s early if its first gateway was struck", 37, 37.01, func(w *world, x float64) {
 			w.strike(workload.Slow, first, 44, 46)
-			w.lose(x, first...)
+			w.lose(x)
+		}},
+		{"but at any time if that one had it in line", 1, 0, func(w *world, x float64) {
+			w.strike(workload.Kill, first, 39.95, 50)
+			w.lose(39.9, gateways[:int(x)]...)
 		}},
 		{"a fault before its sending is no matter", 37.9, 38.1, func(w *world, x float64) {
 			w.strike(workload.Pause, first, 30, x)

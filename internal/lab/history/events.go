@@ -175,6 +175,8 @@ type Fault struct {
 	Due  float64  `json:"due,omitempty"`
 	From float64  `json:"from"`
 	To   *float64 `json:"to,omitempty"`
+	// Betrays is set for a dishonest gateway that releases polls with voters still in line.
+	Betrays bool `json:"betrays,omitempty"`
 	// Missed says why the fault could not be delivered.
 	Missed string `json:"missed,omitempty"`
 }

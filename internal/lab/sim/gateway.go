@@ -30,6 +30,10 @@ type gateway struct {
 	streams []*member
 	// unsent has the releases that are to go to each replica.
 	unsent [][]*api.KeepHoldsRequest_Released
+	// ticketed has the polls with ballots that show a ticket.
+	ticketed []uint64
+	// cameInTime has, for the judge, the ballots that this process put in line before their close.
+	cameInTime map[string]bool
 	// hoard has the ballots that a dishonest gateway may use again.
 	hoard []*vote
 }
@@ -51,6 +55,7 @@ func bootGateway(p *process) {
 		process: p, key: public(w.gatewayKeys[p.index]), pool: newPool(p, true),
 		lines:   line.New(line.Config{Capacity: w.Line, Workers: 1}),
 		streams: make([]*member, len(w.members)), unsent: make([][]*api.KeepHoldsRequest_Released, len(w.replicas)),
+		cameInTime: map[string]bool{},
 	}
 	w.gateways[p.index] = g
 	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}
@@ -99,9 +104,9 @@ func (g *gateway) keepHolds() {
 }
 
 func (g *gateway) callHolds(to int) {
-	released := g.unsent[to]
+	released, ticketed := g.unsent[to], slices.Clone(g.ticketed)
 	g.unsent[to] = nil
-	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, reply) }
+	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, ticketed, reply) }
 	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
@@ -199,6 +204,7 @@ func (g *gateway) open(now time.Time, p *heldPoll, record *api.Job) {
 		ID: p.id, Members: int(spec.Committee), Threshold: int(spec.Threshold),
 		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)), MaxWeight: spec.MaxWeight,
 		KeptUntil: time.UnixMilli(cmp.Or(record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.w.genesis.Retention()),
+		Restarted: seal.Restarted(record, g.servingSince(p).UnixMilli()),
 	}, p.early)
 	for operator, m := range g.streams {
 		if number := record.MemberNumber(g.w.operators[operator]); number > 0 {

@@ -117,7 +117,7 @@ func (w *world) checkSeal(p *poll, job *api.Job) {
 }
 
 // checkMark demands a warning if a ballot was left in line at an honest gateway, and the
-// seal's own mark if that was at two that kept their lines.
+// seal's own mark if it came in time to two that kept their lines.
 func (w *world) checkMark(p *poll, job *api.Job) {
 	warns := seal.Examine(job, nil).Possible()
 	for _, cast := range w.history.Casts {
@@ -129,9 +129,7 @@ func (w *world) checkMark(p *poll, job *api.Job) {
 		}
 		lines := 0
 		for _, g := range w.gateways {
-			since := w.clock.Of(bigBang.Add(g.started))
-			heldIt := func(try history.Try) bool { return try.Gateway == g.name && try.InLine != nil && try.Sent >= since }
-			if g.honest() && slices.ContainsFunc(cast.Tries, heldIt) {
+			if g.honest() && g.cameInTime[cast.Ballot] {
 				lines++
 			}
 		}
@@ -141,7 +139,7 @@ func (w *world) checkMark(p *poll, job *api.Job) {
 	}
 }
 
-// checkAnswer demands that an honest gateway's receipts hold, and that it left nobody in line if its release sealed the poll.
+// checkAnswer demands that an honest gateway's receipts hold, and that it left nobody in line who came to it in time, if its release sealed the poll.
 func (w *world) checkAnswer(g *gateway, a line.Answer) {
 	if !g.honest() {
 		return
@@ -150,7 +148,7 @@ func (w *world) checkAnswer(g *gateway, a line.Answer) {
 	if a.Err == nil && !w.counts(a.Proof, v.vote) {
 		w.violate("clashes: %s gave voter %d of poll %d a false receipt", g.name, v.Serial, v.poll.Index)
 	}
-	if api.ReasonOf(a.Err) != api.Reason_REASON_NOT_COUNTED {
+	if api.ReasonOf(a.Err) != api.Reason_REASON_NOT_COUNTED || !g.cameInTime[history.Short(v.Digest[:])] {
 		return
 	}
 	for _, event := range eventsAt(w.log, v.poll.leaves) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -17,9 +18,12 @@ type place struct {
 	replies []func(*api.LogProof, error)
 }
 
+// A sending is what comes with a ballot. No ticket here is forged.
+type sending struct{ isCopy, hasTicket bool }
+
 func placeOf(b *line.Ballot) *place { return b.Tag.(*place) }
 
-func (g *gateway) cast(v *vote, isCopy bool, placed func(inLine bool), reply func(*api.LogProof, error)) {
+func (g *gateway) cast(v *vote, sent sending, placed func(inLine bool), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Garbage {
 		reply(nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is no ballot"))
 		return
@@ -27,7 +31,7 @@ func (g *gateway) cast(v *vote, isCopy bool, placed func(inLine bool), reply fun
 	p, arrived := g.seek(v.poll.job), g.w.time()
 	admit := func(timely bool) {
 		g.after(costPerBallot/4, func() {
-			g.step(func(now time.Time) { g.admit(now, timely, v, isCopy, placed, reply) })
+			g.step(func(now time.Time) { g.admit(now, timely, v, sent, placed, reply) })
 		})
 	}
 	if p.record != nil {
@@ -44,16 +48,21 @@ func (g *gateway) cast(v *vote, isCopy bool, placed func(inLine bool), reply fun
 	})
 }
 
-func (g *gateway) admit(now time.Time, timely bool, v *vote, isCopy bool, placed func(inLine bool), reply func(*api.LogProof, error)) {
+func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, placed func(inLine bool), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Forged || v.kind == plan.Ineligible {
 		g.lines.Reject(now, v.poll.job, timely)
 		reply(nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass or the signature does not hold"))
 		return
 	}
-	b, err := g.lines.Admit(now, v.poll.job, timely, &line.Ballot{Serial: v.Serial, Weight: v.Weight, Digest: v.Digest, Copy: isCopy, Tag: &place{vote: v}})
+	b, err := g.lines.Admit(now, v.poll.job, timely, &line.Ballot{
+		Serial: v.Serial, Weight: v.Weight, Digest: v.Digest, Copy: sent.isCopy, Ticket: sent.hasTicket && !timely, Tag: &place{vote: v},
+	})
 	if err != nil {
 		reply(nil, err)
 		return
+	}
+	if timely && b.InLine() {
+		g.cameInTime[history.Short(v.Digest[:])] = true
 	}
 	placeOf(b).replies = append(placeOf(b).replies, reply)
 	if b.InLine() || (!timely && !b.Answered()) {
@@ -90,6 +99,11 @@ func (g *gateway) start(action line.Action) {
 		g.w.checkAnswer(g, a)
 	case line.Release:
 		g.release(g.poll(a.Poll), a.TurnedAway)
+	case line.Ticketed:
+		g.ticketed = slices.DeleteFunc(g.ticketed, func(id uint64) bool { return id == a.Poll })
+		if a.Any {
+			g.ticketed = append(g.ticketed, a.Poll)
+		}
 	case line.Report:
 		g.report(g.poll(a.Poll), a.Members)
 	case line.Sealed:

@@ -33,7 +33,7 @@ func (w *world) planLie() {
 		// To the checker, a gateway that does not do its duty is under a fault.
 		g := w.gateways[1%len(w.gateways)]
 		w.tracef(g.name, "LIAR: it %s", w.Lie)
-		w.history.Faults = append(w.history.Faults, history.Fault{Do: workload.Slow, Nodes: []string{g.name}})
+		w.history.Faults = append(w.history.Faults, history.Fault{Do: workload.Slow, Nodes: []string{g.name}, Betrays: w.Lie == ReleasesFalsely})
 	}
 	for _, p := range w.polls {
 		if w.Lie == SealsEarly {
@@ -53,7 +53,7 @@ func (w *world) holdAsStranger(p *process) {
 			}
 		}
 		for to := range w.replicas {
-			keep := func(reply func([]uint64, error)) { w.replicas[to].keepHolds(public(key), released, reply) }
+			keep := func(reply func([]uint64, error)) { w.replicas[to].keepHolds(public(key), released, nil, reply) }
 			call(p, w.machines[to], keep, func([]uint64, error) {})
 		}
 	})

@@ -58,7 +58,8 @@ func (r *replica) seal() {
 	}
 }
 
-func (r *replica) keepHolds(gateway []byte, released []*api.KeepHoldsRequest_Released, reply func([]uint64, error)) {
+func (r *replica) keepHolds(gateway []byte, released []*api.KeepHoldsRequest_Released, ticketed []uint64, reply func([]uint64, error)) {
+	r.listener.Ticketed(r.now(), holds.Key(gateway), ticketed)
 	for _, said := range released {
 		job := r.ledger.rules.Job(said.Job)
 		switch {

@@ -142,6 +142,7 @@ func (c *casting) send(send voter.Send) {
 	current := func() bool { return !c.over && c.attempts[to.index] == attempt }
 	c.tracef("goes to %s", to.name)
 	c.cast.Try(to.name, w.seconds())
+	sent := sending{send.Copy, c.cast.WasInLine()}
 	placed := func(inLine bool) {
 		switch {
 		case !current():
@@ -159,7 +160,7 @@ func (c *casting) send(send voter.Send) {
 	}
 	call(w.public, to, func(reply func(*api.LogProof, error)) {
 		g := w.gateways[to.index]
-		g.cast(c.vote, send.Copy, func(inLine bool) { g.send(w.public, func() { placed(inLine) }) }, reply)
+		g.cast(c.vote, sent, func(inLine bool) { g.send(w.public, func() { placed(inLine) }) }, reply)
 	}, func(proof *api.LogProof, err error) {
 		if current() {
 			c.hear(to, proof, err, w.time())

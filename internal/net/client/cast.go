@@ -47,6 +47,10 @@ type CastTrace struct {
 	InLine func(gateway string)
 	// Refused is called with a gateway's own refusal, which may be false.
 	Refused func(gateway string, reason api.Reason)
+	// Ticketed is called with all the ballot's tickets when it gains one. They show that it
+	// came in time. Whoever saves a ballot to cast it again saves them too, and gives them as Tickets.
+	Ticketed func(tickets []string)
+	Tickets  []string
 }
 
 type castTraceKey struct{}

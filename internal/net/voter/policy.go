@@ -44,7 +44,9 @@ type Policy struct {
 	race     hedge.Race
 	attempts []attempt // by gateway
 
-	firstInLine time.Time
+	// wasInLine is set once a gateway has said so, and ticketAt is when the others should then see its ticket.
+	wasInLine bool
+	ticketAt  time.Time
 	// secondAt is when the ballot should have a second place, once it has one.
 	secondAt time.Time
 	refusals []Refusal
@@ -58,7 +60,9 @@ type attempt struct {
 	// Placed means that the gateway has the ballot, and inLine that it came in time.
 	open, placed, inLine bool
 	isCopy               bool
-	expires              time.Time
+	// hasTicket is set if it was sent after some gateway had said "in line".
+	hasTicket bool
+	expires   time.Time
 }
 
 // A Step is what the voter must do now.
@@ -72,7 +76,7 @@ type Step struct {
 	Refusal *Refusal
 }
 
-// A Send is an order to send the ballot. It ends any earlier attempt at that
+// A Send is an order to send the ballot, with the tickets that it has. It ends any earlier attempt at that
 // gateway: hang up on it, and report nothing more of it.
 type Send struct {
 	Gateway int
@@ -103,9 +107,22 @@ func New(order []int, link Link) *Policy {
 
 // InLine notes that a gateway has put the ballot in line.
 func (p *Policy) InLine(gateway int, now time.Time) {
-	p.place(gateway, now, receiptWait+2*p.link.RoundTrip)
+	alone := receiptWait + 2*p.link.RoundTrip
+	p.place(gateway, now, alone)
 	p.attempts[gateway].inLine = true
-	p.firstInLine = cmp.Or(p.firstInLine, now)
+	p.wasInLine, p.ticketAt = true, cmp.Or(p.ticketAt, now.Add(alone))
+}
+
+// WasInLine notes, before the first step, that the ballot has a ticket from an earlier casting.
+func (p *Policy) WasInLine() { p.wasInLine = true }
+
+// expiry returns when an open attempt has had its time. A gateway that has called the ballot
+// late has not seen its ticket, and would count it if it had.
+func (p *Policy) expiry(a attempt) time.Time {
+	if a.placed && !a.inLine && !a.hasTicket && p.wasInLine && p.ticketAt.Before(a.expires) {
+		return p.ticketAt
+	}
+	return a.expires
 }
 
 // Late notes that a gateway had the ballot only after the close, and will answer at
@@ -161,7 +178,7 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	}
 	for gateway, a := range p.attempts {
 		switch {
-		case !a.open || now.Before(a.expires):
+		case !a.open || now.Before(p.expiry(a)):
 		case a.placed:
 			p.end(gateway, now)
 			p.race.Patience = p.patience()
@@ -183,7 +200,7 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	step.Wake = hedge.Sooner(now, step.Wake, p.race.Wake(now))
 	for _, a := range p.attempts {
 		if a.open {
-			step.Wake = hedge.Sooner(now, step.Wake, a.expires)
+			step.Wake = hedge.Sooner(now, step.Wake, p.expiry(a))
 		}
 	}
 	if len(p.refusals) > 0 {
@@ -198,7 +215,7 @@ func (a attempt) mayBeInLine() bool { return a.open && (a.inLine || !a.placed) }
 
 func (p *Policy) send(gateway int, now time.Time) Send {
 	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.mayBeInLine() && !a.isCopy })
-	a := attempt{number: p.attempts[gateway].number + 1, open: true, isCopy: isCopy}
+	a := attempt{number: p.attempts[gateway].number + 1, open: true, isCopy: isCopy, hasTicket: p.wasInLine}
 	a.expires = now.Add(a.lengthen(p.silenceLimit()))
 	p.attempts[gateway] = a
 	return Send{gateway, isCopy}
@@ -274,7 +291,7 @@ func (p *Policy) best(reason api.Reason) *Refusal {
 		if exact := p.firstWith(api.Reason_REASON_NOT_COUNTED); exact != nil {
 			return exact
 		}
-		if !p.firstInLine.IsZero() {
+		if p.wasInLine {
 			return &Refusal{p.firstWith(reason).Gateway, api.Reason_REASON_NOT_COUNTED}
 		}
 	}

@@ -59,6 +59,7 @@ var stories = []struct {
 	{"in line at one that died, and late at the rest", []conduct{dies, tooLate, tooLate}, 0, 0, "NotCounted", 220, 3},
 	{"late, and waiting for the seal", []conduct{sealsAt3000, sealsAt3000, sealsAt3000, sealsAt3000}, 0, 0, "TooLate", 3010, 3},
 	{"in line at a slow one, and late at the rest", []conduct{countsAt(9000), saysLate, saysLate, saysLate}, 0, 0, "Receipt", 9000, 2},
+	{"late at the second, until it has a ticket", []conduct{always(word{after: 600, event: "inLine"}), until(1000, saysLate, healthy)}, 0, 0, "Receipt", 1900, 4},
 	{"falsely said to be late", []conduct{saysLate, healthy}, 0, 0, "Receipt", 310, 2},
 	{"one says late for ever, and two refuse", []conduct{saysLate, tooLate, tooLate}, 0, 0, "TooLate", 4020, 3},
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},

@@ -1,10 +1,147 @@
 package gateway_test
 
 import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
+
+// leisurely is a decryption window with which the seal waits ten seconds for tickets, as a crowded machine needs.
+const leisurely = 400 * time.Second
+
+// One gateway of two loses its power in the last second, just as it has put the last of thirty voters in line.
+func TestBugOneGatewayLosesItsLineAndTheResultSaysNothing(t *testing.T) {
+	const lastSecond = 30
+	f := openFor(t, 20*time.Second, leisurely)
+	for serial := range uint32(2) {
+		_, err := f.client.Cast(t.Context(), f.ballot(serial, 0))
+		f.must(err)
+	}
+	var ballots [][]byte
+	for serial := range uint32(lastSecond) {
+		ballots = append(ballots, f.ballot(10+serial, 1))
+	}
+	time.Sleep(time.Until(time.UnixMilli(f.poll.Job.Spec().ClosesMs)) - 800*time.Millisecond)
+
+	first := f.network.Gateways[f.poll.Job.Id%2]
+	var told, counted atomic.Uint64
+	var voters sync.WaitGroup
+	for _, data := range ballots {
+		voters.Go(func() {
+			inLine := false
+			trace := client.CastTrace{InLine: func(string) {
+				if !inLine && told.Add(1) == lastSecond {
+					first.Signal(syscall.SIGSTOP) // a power cut closes no connection
+				}
+				inLine = true
+			}}
+			_, err := f.client.Cast(client.WithCastTrace(t.Context(), trace), data)
+			if err == nil {
+				counted.Add(1)
+			} else if inLine {
+				t.Errorf("a voter who was in line got %v", err)
+			}
+		})
+	}
+	voters.Wait()
+	first.Kill()
+	f.must(f.network.Start(t.Context()))
+	f.audited(2, counted.Load())
+}
+
+// ticketFrom leaves a ballot in a gateway's line.
+func (f *fixture) ticketFrom(gateway int, data []byte) (ticket string) {
+	f.Helper()
+	ctx, hangUp := context.WithCancel(f.Context())
+	defer hangUp()
+	_, err := rpc.Sending{Ballot: data}.To(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], func(_ rpc.Place, given string) {
+		ticket = given
+		hangUp()
+	})
+	if ticket == "" {
+		f.Fatalf("the ballot got no ticket: %v", err)
+	}
+	return ticket
+}
+
+// withATicket returns a poll that has closed, with two ballots counted and a third in line at
+// gateway 0. Gateway 1 has released it, and the committee is paused.
+func withATicket(t *testing.T, decryptWindow time.Duration) (*fixture, rpc.Sending) {
+	f := openFor(t, briefly, decryptWindow)
+	for serial := range uint32(2) {
+		_, err := f.cast(1, f.ballot(10+serial, 0))
+		f.must(err)
+	}
+	signalAll(f.network.Operators, syscall.SIGSTOP)
+	data := f.ballot(0, 1)
+	sending := rpc.Sending{Ballot: data, Copy: true, Tickets: []string{f.ticketFrom(0, data)}}
+	f.awaitClose()
+	return f, sending
+}
+
+func TestAGatewayThatHasReleasedHonoursATicket(t *testing.T) {
+	for name, fail := range map[string]func(*devnet.Node){
+		"the first is killed":    func(n *devnet.Node) { n.Kill() },
+		"the first is restarted": func(n *devnet.Node) { n.Kill(); n.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, sending := withATicket(t, leisurely)
+			send := func(s rpc.Sending, placed chan<- rpc.Place, answer chan<- error) {
+				_, err := s.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(place rpc.Place, _ string) { placed <- place })
+				answer <- err
+			}
+			places, answer, stolen := make(chan rpc.Place, 2), make(chan error, 1), make(chan error, 1)
+			go send(rpc.Sending{Ballot: f.ballot(1, 1), Tickets: sending.Tickets}, places, stolen)
+			if <-places != rpc.Late {
+				t.Error("one ballot's ticket has put another in line")
+			}
+			fail(f.network.Gateways[0])
+			go send(sending, places, answer)
+
+			// The seal must wait for as long as the ballot is in line, and not only for its arrival.
+			time.Sleep(12 * time.Second)
+			signalAll(f.network.Operators, syscall.SIGCONT)
+			f.must(<-answer)
+			if err := <-stolen; api.ReasonOf(err) != api.Reason_REASON_TOO_LATE {
+				t.Errorf("the late ballot got %v", err)
+			}
+			f.audited(2, 1)
+		})
+	}
+}
+
+func TestTheSealWaitsForASlowUploadWithATicket(t *testing.T) {
+	f, sending := withATicket(t, 2*time.Minute)
+	body, upload := io.Pipe()
+	go func() {
+		const parts = 60
+		for i := range parts {
+			upload.Write(sending.Ballot[i*len(sending.Ballot)/parts : (i+1)*len(sending.Ballot)/parts])
+			if i == 10 {
+				f.network.Gateways[0].Kill()
+				signalAll(f.network.Operators, syscall.SIGCONT)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		upload.Close()
+	}()
+	response, err := http.Post(fmt.Sprintf("%s/cast?ticket=%s", f.network.GatewayURLs()[1], sending.Tickets[0]), "", body)
+	f.must(err)
+	response.Body.Close()
+	f.audited(2, 1)
+}
 
 // The voter leaves with the ballot in line at one gateway, which then dies. The result must own up.
 func TestBugAResultDoesNotSayThatAGatewayDiedWithItsLine(t *testing.T) {

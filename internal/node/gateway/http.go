@@ -46,8 +46,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	call(apiconnect.LedgerServiceSubmitProcedure, limit.Route{MaxBody: maxWrite, Serve: ledger})
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
 
-	ballots := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, g.metrics)}
-	mux.Handle("POST "+rpc.CastPath, l.crossOrigin(l.uploads, ballots))
+	mux.HandleFunc("POST "+rpc.CastPath, g.takeBallots)
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 

@@ -67,7 +67,7 @@ func TestBallotsThatWaitForAPollAreSharedByCaller(t *testing.T) {
 		unknown := &poll{id: 1, fetched: make(chan struct{}), err: api.Refuse(api.Reason_REASON_NOT_FOUND, "no")}
 		g := &gateway{limits: newLimits(Config{}), lines: line.New(line.Config{}), polls: map[uint64]*poll{1: unknown}}
 		g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
-		route := limit.Route{MaxBody: maxBallot, Serve: receiveBallots(g.cast, newMetrics(prometheus.NewRegistry(), nil, nil))}
+		route := limit.Route{MaxBody: maxBallot, Serve: receiveBallots((&visit{gateway: g}).cast, newMetrics(prometheus.NewRegistry(), nil, nil))}
 		pass := ballot.Credential{Terms: ballot.Terms{Job: 1, Weight: 1}}
 		data := append(pass.Bytes(), make([]byte, 100<<10)...)
 		post := func(from string) *httptest.ResponseRecorder {

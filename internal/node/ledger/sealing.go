@@ -96,9 +96,12 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 		return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "only a gateway, which dials with its key, may hold a poll")
 	case len(request.Released) > seal.MaxReleases:
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message releases at most %d polls", seal.MaxReleases)
+	case len(request.Ticketed) > seal.MaxTicketed:
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message tells of tickets in at most %d polls", seal.MaxTicketed)
 	}
 	n.hearGateway(gateway, request.LatestEdition)
 	s := n.sealer
+	s.ticketed(gateway, request.Ticketed)
 	if err := s.release(gateway, request.Released); err != nil {
 		if api.ReasonOf(err) == api.Reason_REASON_BAD_SIGNATURE { // any stranger can earn the other refusals
 			n.log.Warn("refused a gateway's releases", "gateway", hex.EncodeToString(gateway), "error", err)
@@ -108,6 +111,12 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return &api.KeepHoldsResponse{Awaited: s.listener.Heard(n.replica.Now(), holds.Key(gateway))}, nil
+}
+
+func (s *sealer) ticketed(gateway []byte, polls []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.listener.Ticketed(s.replica.Now(), holds.Key(gateway), polls)
 }
 
 // release checks a gateway's releases, so that a false one cannot spoil the seal of other polls.

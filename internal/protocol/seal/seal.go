@@ -27,6 +27,8 @@ const (
 
 	// MaxReleases is the most that a gateway sends in one message.
 	MaxReleases = 256
+	// MaxTicketed is the most polls that it names there as having ballots with tickets.
+	MaxTicketed = 4096
 
 	releaseLabel = "quorumglass/v2/release\n"
 	reportLabel  = "quorumglass/v2/report\n"

@@ -7,6 +7,7 @@ const callTimeoutMs = 45_000;
 const largestAnswer = 8 << 20;
 /** Ample for a receipt or a refusal. A voter may be paying for each byte. */
 const largestVerdict = 256 << 10;
+const longestTicket = 256;
 /** The smallest answer that says anything of a link's speed. */
 const leastTimed = 8 << 10;
 /** How much slower a phone sends than it receives. */
@@ -62,17 +63,24 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
   }
 }
 
-/** Sends a ballot once, and returns the bytes of the gateway's CastResponse. */
-export async function sendBallot(gateway, ballot, { isCopy, onInLine, onLate, signal }) {
+/** Sends a ballot once, and returns the bytes of the gateway's CastResponse. onInLine is given the ticket, if there is one. */
+export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, onLate, signal }) {
   try {
-    const response = await post(`${gateway}/cast${isCopy ? "?copy" : ""}`, { body: ballot, signal });
+    const query = [...(isCopy ? ["copy"] : []), ...tickets.map((ticket) => `ticket=${encodeURIComponent(ticket)}`)].join("&");
+    const response = await post(`${gateway}/cast${query && "?"}${query}`, { body: ballot, signal });
     if (!response.ok) throw await refusalIn(response);
-    if (response.status === 202) onInLine();
+    if (response.status === 202) onInLine(ticketIn(response));
     if (response.status === 203) onLate();
     return await bodyOf(response, largestVerdict);
   } catch (error) {
     throw asRefusal(error, gateway);
   }
+}
+
+/** One that is too long would have the next gateway refuse the request. */
+function ticketIn(response) {
+  const ticket = response.headers.get("Quorumglass-Ticket") ?? "";
+  return ticket.length <= longestTicket ? ticket : "";
 }
 
 function post(url, options) {

@@ -49,14 +49,18 @@ export class Policy {
   #upload;
   #race;
   #attempts;
-  #firstInLine;
+  #wasInLine;
+  /** When the other gateways should see the ballot's ticket, once one has said "in line". */
+  #ticketAt;
   /** When the ballot should have a second place, once it has one. */
   #secondAt;
   #refusals = [];
   /** When there was last a reason to doubt a refusal, or the first one came. */
   #hope;
 
-  constructor(order, { roundTrip, upload }) {
+  /** wasInLine is for a ballot that has a ticket from an earlier casting. */
+  constructor(order, { roundTrip, upload }, wasInLine = false) {
+    this.#wasInLine = wasInLine;
     this.#roundTrip = Math.min(roundTrip, longestDelayMs);
     this.#upload = Math.min(upload, longestDelayMs);
     this.#race = new Race([...order]);
@@ -69,9 +73,16 @@ export class Policy {
   }
 
   inLine(gateway, now) {
-    this.#place(gateway, now, receiptWaitMs + 2 * this.#roundTrip);
+    const aloneMs = receiptWaitMs + 2 * this.#roundTrip;
+    this.#place(gateway, now, aloneMs);
     this.#attempts[gateway].isInLine = true;
-    this.#firstInLine ??= now;
+    this.#wasInLine = true;
+    this.#ticketAt ??= now + aloneMs;
+  }
+
+  /** A gateway that has called the ballot late has not seen its ticket, and would count it if it had. */
+  #expiry({ isPlaced, isInLine, hasTicket, expires }) {
+    return isPlaced && !isInLine && !hasTicket ? Math.min(expires, this.#ticketAt ?? Infinity) : expires;
   }
 
   /** The gateway had the ballot only after the close, and will answer at the seal. That may be false, so a second is tried at once. */
@@ -119,9 +130,9 @@ export class Policy {
     if (refusal || this.#race.left === 0) return { isDone: true, refusal };
 
     const sends = [];
-    this.#attempts.forEach(({ isOpen, isPlaced, expires }, gateway) => {
-      if (!isOpen || now < expires) return;
-      if (!isPlaced) return this.broke(gateway, now);
+    this.#attempts.forEach((attempt, gateway) => {
+      if (!attempt.isOpen || now < this.#expiry(attempt)) return;
+      if (!attempt.isPlaced) return this.broke(gateway, now);
       this.#end(gateway, now);
       this.#race.asked(gateway, now + this.#patience());
       sends.push(this.#send(gateway, now));
@@ -132,7 +143,7 @@ export class Policy {
       if (gateway === undefined) break;
       sends.push(this.#send(gateway, now));
     }
-    const expiries = this.#attempts.filter(({ isOpen }) => isOpen).map(({ expires }) => expires);
+    const expiries = this.#attempts.filter(({ isOpen }) => isOpen).map((attempt) => this.#expiry(attempt));
     const givesUp = this.#refusals.length > 0 ? this.#hope + this.#silence() : Infinity;
     return { sends, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
   }
@@ -140,7 +151,7 @@ export class Policy {
   #send(gateway, now) {
     // A silent gateway is more often busy than dead, so it too may have the ballot in line.
     const isCopy = this.#attempts.some(({ isOpen, isPlaced, isInLine, isCopy }) => isOpen && (isInLine || !isPlaced) && !isCopy);
-    const attempt = { number: this.#attempts[gateway].number + 1, isOpen: true, isCopy };
+    const attempt = { number: this.#attempts[gateway].number + 1, isOpen: true, isCopy, hasTicket: this.#wasInLine };
     this.#attempts[gateway] = { ...attempt, expires: now + lengthened(this.#silence(), attempt) };
     return { gateway, isCopy };
   }
@@ -183,6 +194,6 @@ export class Policy {
   #best(gist) {
     const firstWith = (wanted) => this.#refusals.find(({ reason }) => reason === wanted);
     if (gist !== "TooLate") return firstWith(gist);
-    return firstWith("NotCounted") ?? { ...firstWith(gist), reason: this.#firstInLine === undefined ? gist : "NotCounted" };
+    return firstWith("NotCounted") ?? { ...firstWith(gist), reason: this.#wasInLine ? "NotCounted" : gist };
   }
 }

@@ -24,6 +24,8 @@ type trio struct {
 	views     []View
 	// hears says which replicas the gateways reach.
 	hears map[Key][]int
+	// ticketed is what the first gateway says of tickets.
+	ticketed []uint64
 }
 
 func newTrio() *trio {
@@ -47,6 +49,9 @@ func (t *trio) run(until time.Duration) string {
 			lapses := l.Tick(t.now, t.views[i])
 			for _, other := range t.listeners {
 				other.Told(t.now, uint32(i+1), lapses)
+			}
+			if slices.Contains(t.hears[a], i) {
+				l.Ticketed(t.now, a, t.ticketed)
 			}
 			for key, replicas := range t.hears {
 				if slices.Contains(replicas, i) {
@@ -123,14 +128,15 @@ func TestAHoldLapsesAtAQuorum(t *testing.T) {
 	r.hears[b] = []int{1, 2}
 	expect(t, r.run(20*time.Second), "nothing")
 	r.hears[b] = []int{2}
-	expect(t, r.run(time.Minute), "21.5s 1 [held lapsed]")
+	expect(t, r.run(time.Minute), "22.5s 1 [held lapsed]")
 }
 
-func TestALongDeadGatewayDelaysNothing(t *testing.T) {
+// It may be only cut off, and have been giving tickets until the close.
+func TestALongSilentGatewayDelaysOnlyByTheWaitForTickets(t *testing.T) {
 	r := newTrio()
 	r.record()
 	delete(r.hears, b)
-	expect(t, r.run(time.Minute), "10s 1 [held lapsed]")
+	expect(t, r.run(time.Minute), "12.8s 1 [held lapsed]")
 }
 
 func TestSilenceCountsOnlyWhileAReplicaListens(t *testing.T) {
@@ -148,7 +154,7 @@ func TestSilenceCountsOnlyWhileAReplicaListens(t *testing.T) {
 		delete(r.hears, b)
 		r.run(9 * time.Second)
 		interrupt(r)
-		expect(t, name+" "+r.run(time.Minute), name+" 13.5s 1 [held lapsed]")
+		expect(t, name+" "+r.run(time.Minute), name+" 14.5s 1 [held lapsed]")
 	}
 }
 
@@ -177,14 +183,47 @@ func TestManyDeadGatewaysDelayNoOtherPoll(t *testing.T) {
 		}
 		voting = append(voting, &api.Job{Id: uint64(id + 1), Requested: &api.Requested{Spec: r.job.Spec(), Gateways: gateways}})
 	}
+	r.run(12700 * time.Millisecond)
 	signed := 0
 	for i, l := range r.listeners {
 		r.views[i].Voting = voting
 		sign := l.config.Lapse
 		l.config.Lapse = func(gateway []byte, from, until time.Time) *api.Lapse { signed++; return sign(gateway, from, until) }
 	}
-	expect(t, r.run(11*time.Second), "10s 1 [held lapsed lapsed]")
+	expect(t, r.run(14*time.Second), "12.8s 1 [held lapsed lapsed]")
 	if signed > len(r.listeners)*MaxLapses {
 		t.Errorf("%d lapses were signed at one tick", signed)
 	}
+}
+
+func TestTheSealWaitsForAFailedGatewaysVoters(t *testing.T) {
+	lapses := func(r *trio) { delete(r.hears, b) }
+	restarts := func(r *trio) {
+		for _, l := range r.listeners {
+			l.Released(r.job, b, &api.Release{ServingSinceMs: r.job.Spec().ClosesMs - 1})
+		}
+	}
+	for ending, fail := range map[string]func(*trio){"lapsed": lapses, "released": restarts} {
+		for when, then := range map[string]func(*trio){
+			"20.2s": func(r *trio) { r.ticketed = nil },
+			"21.5s": func(r *trio) { delete(r.hears, a) },
+			"38.5s": func(*trio) {}, // just before time runs out
+		} {
+			r := newTrio()
+			r.record()
+			r.ticketed = []uint64{r.job.Id}
+			fail(r)
+			expect(t, r.run(20*time.Second), "nothing")
+			then(r)
+			expect(t, r.run(time.Minute), when+" 1 [held "+ending+"]")
+		}
+	}
+}
+
+func TestTicketsDelayNoPollWhoseGatewaysAreWell(t *testing.T) {
+	r := newTrio()
+	r.ticketed = []uint64{r.job.Id}
+	r.release(a, 0, 1, 2)
+	r.release(b, 0, 1, 2)
+	expect(t, r.run(time.Minute), "10s 1 [released released]")
 }

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
+
+// The poll closes at 6 s. A short fault that ends a process is a restart.
+func TestOneGatewaysFailureLosesNobodyInLine(t *testing.T) {
+	seed := uint64(0)
+	for _, harm := range []Harm{Kill, PowerCut, Pause, Cut, Starve} {
+		for _, at := range []float64{5, 5.6, 5.9, 5.99, 6.02, 6.1} {
+			for _, lasts := range []float64{0.05, 1, 2.4, 30} {
+				seed++
+				size := sizes[int(seed)%len(sizes)]
+				s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
+				s.Workload.Polls[0].Arrival = workload.Surge
+				s.Faults = []Fault{{At: at, For: lasts, Do: harm, Whom: FirstGateway, Count: 1}}
+				if seed%2 == 0 { // so that the line is long, and the seal must wait for the next gateway too
+					s.Faults = append(s.Faults, Fault{At: 5.5, For: 4, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators})
+				}
+				for _, cast := range passes(t, s).History.Casts {
+					if cast.WasInLine() && cast.Receipt == "" {
+						t.Fatalf("%vvoter %d was in line, and got %s%s", s, cast.Serial, cast.Refusal, cast.Error)
+					}
+				}
+			}
+		}
+	}
+}
+
+// As TestALoneReplicaThatIsCutOffLosesNobody, but the gateways were out of touch for a moment just
+// before the replica's own cut. One call from a member in that moment once vouched for all the silence after it.
+func TestBugALoneReplicaThatIsCutOffStillSealsOnEveryLine(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, cut := range []float64{5, 8} { // the second outlasts the wait for tickets
+			s := Quiet(seed, 1, 1, 10, 40)
+			s.Faults = []Fault{{At: 0.5, For: 2.5, Do: Cut, Whom: Gateways, Count: 3}, {At: 2.9, For: cut, Do: Cut, Whom: Leader, Count: 1}}
+			passes(t, s)
+		}
+	}
+}

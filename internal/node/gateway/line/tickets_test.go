@@ -1,0 +1,61 @@
+package line
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func (b *bench) castWithTicket(serial uint32) *Ballot {
+	b.Helper()
+	place, err := b.admit(1, &Ballot{Serial: serial, Weight: 1, Digest: digest(serial, 0), Ticket: true})
+	if err != nil {
+		b.Fatal(err)
+	}
+	return place
+}
+
+func TestATicketIsHonouredAfterTheRelease(t *testing.T) {
+	b := newBench(t, roomy)
+	b.until(61 * time.Second)
+	b.expect("release 1 turning away 0")
+	b.cast(1) // late, until it comes again with its ticket
+	b.expect()
+	if !b.castWithTicket(1).InLine() {
+		t.Fatal("it is not in line")
+	}
+	b.expect("tickets true", "prepare [1]")
+
+	// A ticket says nothing of the proof, and is good only once.
+	b.Prepared(b.now, b.last(), []error{api.Refuse(api.Reason_REASON_BAD_PROOF, "no")})
+	b.expect("1 BadProof", "tickets false")
+	if b.castWithTicket(1).InLine() {
+		t.Error("a ballot whose proof fails can keep the poll waiting")
+	}
+}
+
+func TestAnUploadIsWaitedForButNotForEver(t *testing.T) {
+	b := newBench(t, roomy)
+	b.Expect(b.now, 1, 1)
+	b.until(67 * time.Second)
+	b.expect("tickets true", "release 1 turning away 0")
+	b.until(68 * time.Second)
+	b.expect("tickets false")
+}
+
+func TestARestartedGatewayWaitsForItsVoters(t *testing.T) {
+	for started, releases := range map[time.Duration]time.Duration{
+		50 * time.Second: 60 * time.Second,
+		60 * time.Second: 61800 * time.Millisecond,
+		65 * time.Second: 66 * time.Second,
+	} {
+		b := &bench{T: t, Lines: New(roomy), now: epoch.Add(started)}
+		closes := epoch.Add(time.Minute)
+		b.Open(b.now, Poll{ID: 1, Members: 3, Threshold: 2, Closes: closes, SealsBy: closes.Add(10 * time.Second), Restarted: true}, nil)
+		b.until(releases - time.Millisecond)
+		b.expect()
+		b.until(releases)
+		b.expect("release 1 turning away 0")
+	}
+}

@@ -1,0 +1,74 @@
+package holds
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
+)
+
+// The voters of a gateway that fails take their tickets to another, which may have released
+// the poll already. So a poll that one has failed is not sealed until they have had time to
+// get there, nor while that other says that it has them in line. No other poll waits.
+
+const (
+	// afterLapse is for a gateway that said "in line" just before it fell silent, long after the close.
+	afterLapse = time.Second
+	// overtaking is how far one of a gateway's messages may be behind a later one.
+	overtaking = 2 * TickEvery
+)
+
+// Ticketed takes a gateway's list of the polls for which it has ballots that show a ticket.
+// The driver gives it before the releases of the same message.
+func (l *Listener) Ticketed(now time.Time, gateway Key, polls []uint64) {
+	if _, known := l.quietSince[gateway]; !known {
+		return
+	}
+	for _, id := range polls {
+		p := l.polls[id]
+		if p == nil || records.GatewayIndex(p.record.Requested.Gateways, gateway[:]) < 0 {
+			continue
+		}
+		if p.ticketed == nil {
+			p.ticketed = map[Key]time.Time{}
+		}
+		p.ticketed[gateway] = now
+	}
+	for _, p := range l.polls {
+		if at, listed := p.ticketed[gateway]; listed && now.Sub(at) >= overtaking {
+			delete(p.ticketed, gateway)
+		}
+	}
+}
+
+// awaitsTickets reports whether a poll must wait although these holds would seal it.
+func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool {
+	spec := p.record.Spec()
+	closes, sealsBy := time.UnixMilli(spec.ClosesMs), time.UnixMilli(records.SealsBy(spec))
+	grace := sealsBy.Sub(closes)
+	if sealsBy.Sub(now) <= min(grace/8, seal.LapseAfter) {
+		return false // or time would run out, and the seal would not say who had failed
+	}
+	failed := false
+	for i, hold := range holds {
+		// One that has restarted waits by itself, before it releases.
+		failed = failed || hold.Lapses != nil || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
+		tooFresh := func(lapse *api.Lapse) bool { return now.Sub(time.UnixMilli(lapse.FromMs)) < seal.LapseAfter+afterLapse }
+		if hold.Lapses != nil && (now.Sub(closes) < seal.TicketWait(grace) || slices.ContainsFunc(hold.Lapses, tooFresh)) {
+			return true
+		}
+	}
+	return failed && l.anyTicketed(now, p)
+}
+
+// anyTicketed reports whether a gateway that is still heard has ballots that show a ticket.
+func (l *Listener) anyTicketed(now time.Time, p *poll) bool {
+	for gateway := range p.ticketed {
+		if now.Sub(l.quietSince[gateway]) < l.lapseAfter {
+			return true
+		}
+	}
+	return false
+}

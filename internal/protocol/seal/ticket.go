@@ -1,0 +1,75 @@
+package seal
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+const (
+	ticketLabel = "quorumglass/v2/ticket\n"
+	ticketSize  = 8 + 2 + 32 + ed25519.SignatureSize
+
+	// leastTicketWait covers the second for which a voter waits at one gateway, the way to
+	// the next, and that one's word to the replicas. It leaves the seal within 3 s of the close.
+	leastTicketWait = 2800 * time.Millisecond
+)
+
+// A Ticket is a gateway's signed word that a ballot reached it in time. Any gateway of the
+// poll honours it until the seal, so the voter's place outlives the gateway that gave it.
+type Ticket struct {
+	Job uint64
+	// Gateway is the signer's place in the job's list, from 0.
+	Gateway   int
+	Ballot    [32]byte
+	Signature []byte
+}
+
+func (n Network) ticketMessage(job *api.Job, ballot [32]byte) []byte {
+	return n.message(ticketLabel, slices.Concat(job.GetRequested().GetDigest(), ballot[:]))
+}
+
+// Ticket signs that the ballot with this digest came in time, with the key of one of the job's gateways.
+func (n Network) Ticket(gateway ed25519.PrivateKey, job *api.Job, ballot [32]byte) Ticket {
+	place := records.GatewayIndex(job.GetRequested().GetGateways(), gateway.Public().(ed25519.PublicKey))
+	return Ticket{job.GetId(), place, ballot, ed25519.Sign(gateway, n.ticketMessage(job, ballot))}
+}
+
+// Honours reports whether one of the job's gateways signed a ticket, and for this job.
+func (n Network) Honours(job *api.Job, t Ticket) bool {
+	gateways := job.GetRequested().GetGateways()
+	if t.Job != job.GetId() || t.Gateway >= len(gateways) {
+		return false
+	}
+	return signature.Claim{Key: gateways[t.Gateway].Key, Message: n.ticketMessage(job, t.Ballot), Signature: t.Signature}.Holds()
+}
+
+// String returns the ticket as it goes in a header or a URL.
+func (t Ticket) String() string {
+	data := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(nil, t.Job), uint16(t.Gateway))
+	return base64.RawURLEncoding.EncodeToString(slices.Concat(data, t.Ballot[:], t.Signature))
+}
+
+// ParseTicket reads what String wrote. It checks no signature.
+func ParseTicket(text string) (t Ticket, ok bool) {
+	if len(text) != base64.RawURLEncoding.EncodedLen(ticketSize) {
+		return t, false
+	}
+	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
+	if err != nil || len(data) != ticketSize {
+		return t, false
+	}
+	return Ticket{binary.BigEndian.Uint64(data), int(binary.BigEndian.Uint16(data[8:])), [32]byte(data[10:42]), data[42:]}, true
+}
+
+// TicketWait returns how long after its close a poll waits for the voters of a gateway that
+// has failed to show their tickets at another. Grace is its G.
+func TicketWait(grace time.Duration) time.Duration {
+	return min(max(leastTicketWait, grace/20), grace*3/4)
+}
