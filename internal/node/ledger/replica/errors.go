@@ -40,6 +40,8 @@ var (
 	// ErrDamaged means that the replica cannot go on with its database. It should be started
 	// again at once, each time. It fetches a copy from its peers once they can spare its own.
 	ErrDamaged = store.ErrDamaged
+	// ErrCorrupt is for an Application to wrap, when what it reads from the database does not fit together.
+	ErrCorrupt = store.ErrCorrupt
 	// ErrSuperseded means that another process has taken over this identity.
 	ErrSuperseded = peer.ErrSuperseded
 )

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/blob"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
@@ -31,6 +33,7 @@ type Replica struct {
 
 	disk    *store.Disk
 	store   *store.Store
+	standIn *pebble.DB // what the application has loaded in place of the store, if anything
 	shelf   *snapshot.Shelf
 	blobs   *blob.Store
 	network *peer.Network

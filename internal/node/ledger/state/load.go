@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/watch"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
@@ -28,7 +29,7 @@ func (s *State) Load(db *pebble.DB) error {
 	}
 	s.memo.Store(new(merklelog.Memo))
 	if leaves := rules.Stats().Leaves; leaves != s.log.Size() {
-		return fmt.Errorf("the rules have counted %d leaves, and the log has %d", leaves, s.log.Size())
+		return fmt.Errorf("%w: the rules have counted %d leaves, and the log has %d", replica.ErrCorrupt, leaves, s.log.Size())
 	}
 	last, err := get(db, revision.at())
 	if err != nil {
@@ -149,7 +150,7 @@ func storedOperator(db pebble.Reader, identity []byte) (*api.Operator, error) {
 func storedJob(db pebble.Reader, id uint64) (*api.Job, error) {
 	record, err := getMessage[api.Job](db, jobs.at(id))
 	if record == nil && err == nil {
-		err = fmt.Errorf("the record of job %d is missing", id)
+		err = fmt.Errorf("%w: the record of job %d is missing", replica.ErrCorrupt, id)
 	}
 	return record, err
 }

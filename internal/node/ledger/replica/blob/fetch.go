@@ -45,7 +45,7 @@ func (s *Store) serveBlob(w http.ResponseWriter, r *http.Request) {
 	defer serving.Release(size)
 	data, err := s.readLocal(Hash(hash))
 	switch {
-	case errors.Is(err, ErrNotFound), errors.Is(err, errDamaged):
+	case errors.Is(err, ErrNotFound), errors.Is(err, errDamaged), errors.Is(err, errUnread):
 		http.NotFound(w, r)
 	case err != nil:
 		http.Error(w, err.Error(), http.StatusInternalServerError)

@@ -76,6 +76,9 @@ func (f *files) reindexSegment(segment uint64, size uint32) error {
 	defer file.Close()
 	for offset := uint32(0); offset < size; {
 		data, at, ok := readRecord(file, location{segment: segment, offset: offset})
+		if !ok { // a blob that is passed over is gone for good
+			data, at, ok = readRecord(file, location{segment: segment, offset: offset})
+		}
 		if !ok {
 			offset += block
 			continue

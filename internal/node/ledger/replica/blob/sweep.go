@@ -66,6 +66,10 @@ func (f *files) vacate(ctx context.Context, segments map[uint64]bool) {
 		if errors.Is(err, ErrNotFound) || errors.Is(err, errDamaged) {
 			continue // left to repair
 		}
+		if errors.Is(err, errUnread) {
+			delete(segments, at.segment)
+			continue
+		}
 		if err != nil || f.save(ctx, hash, data) != nil {
 			return
 		}

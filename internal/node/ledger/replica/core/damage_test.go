@@ -168,3 +168,55 @@ func TestSimulationOfCondemnedDatabases(t *testing.T) {
 	})
 	t.Logf("%d rebuilds", rebuilds.Load())
 }
+
+// powerCutSchedule has more bad disks than the network is built to bear: after a power cut one
+// database is gone, and as many other disks as may be blank. It need not come back, but if it
+// does it must have all that it confirmed. With unsynced set, the file of its promises is seconds old.
+func powerCutSchedule(unsynced bool) func(*world) {
+	return func(w *world) {
+		w.bootAll()
+		w.run(time.Second)
+		order := w.rand.Perm(len(w.machines))
+		victim, bearable := w.machines[order[0]], (len(order)-1)/2
+		promised := victim.disk.versions[0]
+		for _, lagging := range order[len(order)-w.rand.IntN(bearable+1):] {
+			w.isolate(lagging)
+		}
+		w.run(2 * time.Second)
+		for range 1 + w.rand.IntN(5) {
+			victim.commit(time.Second)
+		}
+		victim.propose()
+		w.run(w.upTo(5 * time.Millisecond))
+		for _, m := range w.machines {
+			m.crash()
+		}
+		if unsynced {
+			victim.disk.restore(promised)
+		}
+		victim.loseDatabase()
+		for _, replaced := range order[1 : 1+bearable] {
+			w.machines[replaced].swapDisk(blankDisk)
+		}
+		w.cut = [MaxMembers][MaxMembers]bool{}
+		w.bootAll()
+		w.run(3 * time.Second)
+		victim.commit(time.Second)
+	}
+}
+
+func TestSimulationOfPowerCutsThatLoseADatabase(t *testing.T) {
+	caught := 0
+	for seed := range uint64(60) {
+		members := 3 + 2*int(seed%3)
+		if err := newWorld(seed, members).play(powerCutSchedule(false)); err != nil {
+			t.Errorf("%d members, seed %d: %v", members, seed, err)
+		}
+		if newWorld(seed, members).play(powerCutSchedule(true)) != nil {
+			caught++
+		}
+	}
+	if caught == 0 {
+		t.Error("no schedule shows that promises must be synced")
+	}
+}

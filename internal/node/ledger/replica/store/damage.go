@@ -14,10 +14,10 @@ import (
 // case the next Open sets it aside, and begins an empty one for the peers to refill.
 var ErrDamaged = errors.New("replica: the database is damaged, and will be copied afresh from the other replicas")
 
-var (
-	errCorrupt = errors.New("the store is corrupt")
-	errFormat  = errors.New("replica: the data folder is of another version")
-)
+// ErrCorrupt means that what the database holds does not fit together.
+var ErrCorrupt = errors.New("the store is corrupt")
+
+var errFormat = errors.New("replica: the data folder is of another version")
 
 // notDamage lists the errors that say nothing of what a database holds. Any other
 // is taken for damage: Pebble has many ways to report a bad file, and few are marked.
@@ -57,7 +57,7 @@ func (s *Store) Check(err error) {
 
 // Blame condemns the database if it is the cause of an error of the application's.
 func (s *Store) Blame(err error) error {
-	if pebble.IsCorruptionError(err) || errors.Is(err, errCorrupt) || errors.Is(err, syscall.EIO) {
+	if pebble.IsCorruptionError(err) || errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		return s.condemn(err)
 	}
 	return err
@@ -78,8 +78,7 @@ func (s *Store) Condemned() bool { return s.condemned }
 // Acquit is for a database that is new, or that has been read through and found sound.
 func (s *Store) Acquit() {
 	s.condemned = false
-	s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(condemnedName)))
-	s.cfg.Disk.SyncDir(s.cfg.Dir)
+	s.remove(condemnedName)
 }
 
 // GiveUp leaves word for the next Open, and returns the error to stop with.
@@ -89,33 +88,37 @@ func (s *Store) stopWithNote(name string, why error) error {
 	if !s.cfg.Replaceable {
 		return fmt.Errorf("the database is damaged, and no other replica has a copy: %w", why)
 	}
-	disk := s.cfg.Disk
-	note, _ := disk.Create(s.path(name), vfs.WriteCategoryUnspecified)
-	note.Close()
-	disk.SyncDir(s.cfg.Dir)
+	s.leaveNote(name)
 	return fmt.Errorf("%w: %w", ErrDamaged, why)
 }
 
-func (s *Store) hasNote(name string) bool {
+// has stops the disk if it cannot tell, since what is deleted may depend on the answer.
+func (s *Store) has(name string) bool {
 	_, err := s.cfg.Disk.Stat(s.path(name))
+	if !errors.Is(err, fs.ErrNotExist) {
+		s.cfg.Disk.Check(err)
+	}
 	return err == nil
 }
 
-// setAside keeps the latest database to have been given up, for people to look at.
-func (s *Store) setAside(name string) {
-	disk := s.cfg.Disk
-	if _, err := disk.Stat(s.path(dbName)); err == nil {
-		disk.Check(disk.RemoveAll(s.path(name)))
-		disk.Check(disk.Rename(s.path(dbName), s.path(name)))
+func (s *Store) leaveNote(name string) {
+	note, _ := s.cfg.Disk.Create(s.path(name), vfs.WriteCategoryUnspecified)
+	note.Close()
+	s.cfg.Disk.SyncDir(s.cfg.Dir)
+}
+
+func (s *Store) remove(names ...string) {
+	for _, name := range names {
+		s.cfg.Disk.Check(s.cfg.Disk.RemoveAll(s.path(name)))
 	}
-	disk.SyncDir(s.cfg.Dir)
+	s.cfg.Disk.SyncDir(s.cfg.Dir)
 }
 
 // openPebble turns Pebble's panics over a bad file into errors.
 func openPebble(dir string, options *pebble.Options) (db *pebble.DB, err error) {
 	defer func() {
 		if r := recover(); r != nil {
-			err = fmt.Errorf("%w: %v", errCorrupt, r)
+			err = fmt.Errorf("%w: %v", ErrCorrupt, r)
 		}
 	}()
 	return pebble.Open(dir, options)

@@ -133,7 +133,7 @@ func (in *Incoming) addState(start, end byte) error {
 	in.beginTable()
 	err := in.table.DeleteRange([]byte{start}, []byte{end})
 	if start == prefixLog {
-		err = errors.Join(err, in.table.Set(baseKey, encode(in.Position)), in.table.Set(serialKey(in.s.serial.Load()+1), nil))
+		err = errors.Join(err, in.table.Set(baseKey, encode(in.Position)), in.table.Set(writeNumbers.key(in.s.serial.Load()+1), nil))
 	}
 	for err == nil && len(in.key) > 0 && start <= in.key[0] && in.key[0] < end {
 		// The table refuses keys that are out of order.
@@ -164,6 +164,7 @@ func (in *Incoming) addHistory(staged pebble.Reader, start, end byte) error {
 // Install has Pebble take the tables in, with one atomic, durable step.
 func (in *Incoming) Install() {
 	s := in.s
+	s.endReplacing()
 	s.Check(s.db.Ingest(context.Background(), in.names))
 	s.last = in.Position
 	s.serial.Add(1)

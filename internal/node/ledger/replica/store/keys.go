@@ -13,7 +13,7 @@ import (
 // A key's first byte says what it is. The order matters: a snapshot carries
 // everything from prefixProgress up, and replaces everything from prefixLog up.
 const (
-	Local          = 0x00 // the stamp, the vote, the peers' addresses, and a key of package blob's
+	Local          = 0x00 // the stamp, the vote, the peers' addresses, the last commit's number, and a key of package blob's
 	BlobIndex      = 0x01 // package blob's
 	prefixLog      = 0x02 // alone, the log's base; with an index, an entry
 	prefixSerial   = 0x03 // with the number of the last write
@@ -66,14 +66,14 @@ func load(r pebble.Reader, key []byte, value any) (found bool, err error) {
 	}
 	defer closer.Close()
 	if !decode(data, value) {
-		return false, fmt.Errorf("%w: key %x has %d bytes", errCorrupt, key, len(data))
+		return false, fmt.Errorf("%w: key %x has %d bytes", ErrCorrupt, key, len(data))
 	}
 	return true, nil
 }
 
 func entryPosition(key, value []byte) (core.Position, error) {
 	if len(key) != 9 || len(value) < 8 {
-		return core.Position{}, fmt.Errorf("%w: log entry %x", errCorrupt, key)
+		return core.Position{}, fmt.Errorf("%w: log entry %x", ErrCorrupt, key)
 	}
 	return core.Position{Term: binary.BigEndian.Uint64(value), Index: binary.BigEndian.Uint64(key[1:])}, nil
 }

@@ -97,9 +97,8 @@ func (s *Store) changes() int64 {
 	return m.Flush.Count + m.Compact.Count + int64(m.Ingest.Count)
 }
 
-func (s *Store) rehearseOpen() error {
-	serial := s.serial.Load()
-	db, err := openPebble(s.path(dbName), &pebble.Options{
+func (s *Store) openReadOnly(name string) (*pebble.DB, error) {
+	return openPebble(s.path(name), &pebble.Options{
 		FS:                      unlocked{s.cfg.Disk.FS},
 		ReadOnly:                true,
 		DisableConsistencyCheck: true,
@@ -107,6 +106,11 @@ func (s *Store) rehearseOpen() error {
 		Logger:                  rehearsalLogger{},
 		EventListener:           &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
+}
+
+func (s *Store) rehearseOpen() error {
+	serial := s.serial.Load()
+	db, err := s.openReadOnly(dbName)
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,12 @@ import (
 )
 
 // Commit makes the application's batch visible together with its progress. It
-// does not sync: if it is lost, the entries are applied again from the log.
+// does not sync: if it is lost, the entries are applied again from the log. Calls must not overlap.
 func (s *Store) Commit(batch *pebble.Batch, through core.Progress) {
 	s.Check(batch.Set(progressKey, encode(through), nil))
+	s.Check(commitNumbers.advance(batch, s.commits))
 	s.Check(batch.Commit(pebble.NoSync))
+	s.commits++
 }
 
 // AddReferences changes a blob's count of references in an indexed batch.
@@ -24,7 +26,7 @@ func AddReferences(batch *pebble.Batch, hash [32]byte, change int64) error {
 		return err
 	}
 	if count += change; count < 0 {
-		return fmt.Errorf("replica: blob %x was released more often than it was kept", hash)
+		return fmt.Errorf("%w: blob %x was released more often than it was kept", ErrCorrupt, hash)
 	}
 	if count == 0 {
 		return batch.Delete(key, nil)

@@ -1,0 +1,258 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// serves reports whether a replica passes a barrier within some time. Like the
+// command line, it starts again any replica that stops for damage.
+func (c *cluster) serves(i int, within time.Duration) bool {
+	for deadline := time.Now().Add(within); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		for j, p := range c.processes {
+			if p == nil {
+				continue
+			}
+			select {
+			case <-p.done:
+				if errors.Is(p.err, ErrDamaged) {
+					c.startPatiently(j)
+				}
+			default:
+			}
+		}
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		err := c.processes[i].Barrier(ctx)
+		cancel()
+		if err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// startPatiently is start for a replica whose Open may fail, and be tried again by its unit.
+func (c *cluster) startPatiently(i int) {
+	for range 3 {
+		cfg := c.configs[i]
+		cfg.Application = new(notebook)
+		r, err := Open(cfg)
+		if err == nil {
+			ended, end := context.WithCancel(context.Background())
+			end()
+			r.Run(ended)
+			break
+		}
+		c.t.Logf("replica %d did not start: %v", i+1, err)
+	}
+	c.start(i)
+}
+
+func (c *cluster) lostNotes(i int) (lost int) {
+	book := c.processes[i].book
+	for number, want := range c.notes {
+		got, closer, err := locked(book, &book.db).Get(noteKey(number))
+		if err != nil || !bytes.Equal(got, want) {
+			lost++
+		}
+		if err == nil {
+			closer.Close()
+		}
+	}
+	return lost
+}
+
+// Replica 3 is a few entries behind when the power fails. Replica 1's database does
+// not survive that, and replica 2 gets a new disk. The gate must wait for a reset.
+func TestBugAPowerCutMakesALostDatabaseOweTooLittle(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"control, a clean stop", "a power cut"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, func(cfg *Config) { cfg.FS, cfg.ScrubRest = vfs.NewCrashableMem(), 2*time.Second })
+			c.write(0, 5, 100)
+			c.check()
+			c.eventually("a scrub", func() error { return unless(c.processes[0].Status().Scrubs > 0, "none yet") })
+			c.write(0, 1, 100)
+			c.check()
+			c.stop(2)
+			c.write(0, 20, 100)
+			if name == "a power cut" {
+				c.configs[0].FS = c.configs[0].FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+			}
+			c.stop(0, 1)
+			if err := c.configs[0].FS.RemoveAll(c.configs[0].Dir + "/db"); err != nil {
+				t.Fatal(err)
+			}
+			c.configs[1].FS = vfs.NewCrashableMem()
+			for i := range 3 {
+				c.start(i)
+			}
+			if !c.serves(0, 8*time.Second) {
+				t.Logf("it waits: %s", c.processes[0].Status().Waiting)
+			} else if lost := c.lostNotes(0); lost > 0 {
+				_, err := c.processes[0].Propose(t.Context(), []byte{verbCount})
+				t.Errorf("the gate opened with no reset, and %d of %d confirmed notes are gone; a new write gives error %v", lost, len(c.notes), err)
+			}
+		})
+	}
+}
+
+// Only replica 1 has the last notes, since 3 was down and 2 has lost its disk. Its
+// database is sound, but one read fails, once, as it starts.
+func TestBugOneFailedReadGivesUpTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	for name, failures := range map[string]int32{"control": 0, "one failed read": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			c.stop(2)
+			c.write(0, 20, 1000)
+			c.stop(0, 1)
+			c.wipe(1)
+			var left atomic.Int32
+			left.Store(failures)
+			c.configs[0].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+				if reads && strings.Contains(op.Path, "MANIFEST") && left.Add(-1) >= 0 {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			for i := range 3 {
+				c.startPatiently(i)
+			}
+			if c.serves(2, time.Minute) {
+				c.check()
+				return
+			}
+			t.Errorf("nothing serves: %s", c.processes[2].Status().Waiting)
+			c.stop(0)
+			cfg := c.configs[0]
+			cfg.Application = new(notebook)
+			if _, err := Inspect(cfg, func(pebble.Reader) error { return nil }); err != nil {
+				t.Errorf("nor can a reset start from replica 1: %v", err)
+			}
+			db, err := pebble.Open(filepath.Join(cfg.Dir, "db.corrupt"), &pebble.Options{ReadOnly: true})
+			if err == nil {
+				t.Logf("the database in db.corrupt opens, and its check gives error %v", errors.Join(db.CheckLevels(nil), db.Close()))
+			}
+		})
+	}
+}
+
+// unloadable is an application that meets a bad block as it loads a database with notes in it.
+type unloadable struct{ *notebook }
+
+func (u unloadable) Load(db *pebble.DB) error {
+	if err := u.notebook.Load(db); err != nil || u.count == 0 {
+		return err
+	}
+	return pebble.ErrCorruption
+}
+
+// As in TestDamageThatApplyingMeetsLosesNothing, but the bad block is one that Load reads.
+// The log, which is all that the others need, is sound.
+func TestBugDamageThatLoadingMeetsGivesUpTheOnlyLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	c.stop(2)
+	c.write(0, 20, 1000)
+	c.stop(0, 1)
+	c.wipe(1)
+	cfg := c.configs[0]
+	cfg.Application = unloadable{new(notebook)}
+	for range 2 {
+		r, err := Open(cfg)
+		if err == nil {
+			ended, end := context.WithCancel(context.Background())
+			end()
+			r.Run(ended)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(cfg.Dir, "CORRUPT")); err == nil {
+		t.Error("replica 1 gave its database up before it had heard from any other")
+	}
+	for i := range 3 {
+		c.start(i)
+	}
+	if !c.serves(2, time.Minute) {
+		t.Fatalf("nothing serves: %s", c.processes[2].Status().Waiting)
+	}
+}
+
+// A lone replica reads a confirmed blob. Reads fail for a moment; the bytes on the disk are sound.
+func TestBugOneFailedReadLosesALoneReplicasBlob(t *testing.T) {
+	t.Parallel()
+	var left atomic.Int32
+	c := newCluster(t, 1, func(cfg *Config) {
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.Contains(op.Path, "/blobs/") && left.Add(-1) >= 0 {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+	data := randomBytes(50_000)
+	hash := c.put(0, data)
+	c.propose(0, verbKeep, hash[:])
+	if _, err := c.processes[0].GetBlob(t.Context(), hash); err != nil {
+		t.Fatal(err)
+	}
+	for _, failures := range []int32{1, 10} {
+		left.Store(failures)
+		c.processes[0].GetBlob(t.Context(), hash)
+	}
+	left.Store(0)
+	c.stop(0)
+	c.start(0)
+	c.check()
+	if got, err := c.processes[0].GetBlob(t.Context(), hash); !bytes.Equal(got, data) {
+		t.Errorf("after one failed read, and a restart, the blob gives: %v", err)
+	}
+}
+
+// The replica dies after the database has taken a snapshot in, and before the file has its name.
+func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, smallLog)
+	c.stop(2)
+	c.outrun(0, 1)
+	sound := c.configs[2]
+	c.configs[2].FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, "snapshot.incoming") {
+			return syscall.EIO // which stops the process there and then
+		}
+		return nil
+	}))
+	c.start(2)
+	select {
+	case <-c.processes[2].done:
+	case <-time.After(time.Minute):
+		t.Fatal("it took no snapshot")
+	}
+	// The stopped process has kept its locks, so the restart is on a copy.
+	dir := t.TempDir() + "/data"
+	if err := os.CopyFS(dir, os.DirFS(sound.Dir)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "snapshot.incoming")); err != nil {
+		t.Fatal(err)
+	}
+	sound.Dir, sound.Application = dir, new(notebook)
+	if _, err := Inspect(sound, func(pebble.Reader) error { return nil }); err != nil {
+		t.Errorf("after a crash alone, a reset cannot start from this folder: %v", err)
+	}
+}
