@@ -88,12 +88,12 @@ func resetPlanCommand() *cobra.Command {
 		if err := saveIndented(args[0], plan); err != nil {
 			return err
 		}
-		return s.print(planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict})
+		return s.print(viewOfPlan(plan, verdict))
 	})
 }
 
 func resetApplyCommand() *cobra.Command {
-	var acceptLoss bool
+	var consent ledger.Consent
 	cmd := stoppedCommand(&cobra.Command{
 		Use:   "apply PLAN",
 		Short: "Check a plan, and ready this replica's folders to start as it says",
@@ -103,8 +103,13 @@ func resetApplyCommand() *cobra.Command {
 		if err := loadJSON(args[0], &plan); err != nil {
 			return err
 		}
-		verdict, err := replica.Apply(plan, acceptLoss)
-		view := planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict, Applied: err == nil}
+		verdict, err := replica.Apply(plan, consent)
+		view := viewOfPlan(plan, verdict)
+		view.Applied = err == nil
+		if errors.Is(err, ledger.ErrUnsignedState) {
+			view.writeText(s.notes)
+			return withHint(err, "look for a copy that has one; failing that, agree with the other keepers to give --accept-unsigned-state")
+		}
 		if errors.Is(err, ledger.ErrMayLose) {
 			view.writeText(s.notes)
 			return withHint(err, "look for a better copy or more floors; failing that, give --accept-loss")
@@ -114,7 +119,8 @@ func resetApplyCommand() *cobra.Command {
 		}
 		return s.print(view)
 	})
-	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on even if what was confirmed may be lost")
+	cmd.Flags().BoolVar(&consent.Loss, "accept-loss", false, "go on even if what was confirmed may be lost")
+	cmd.Flags().BoolVar(&consent.UnsignedState, "accept-unsigned-state", false, "go on even if the copy has lost its signed snapshot")
 	return cmd
 }
 
@@ -147,7 +153,12 @@ type planView struct {
 	Source int        `json:"source"`
 	Copy   reset.Head `json:"copy"`
 	reset.Verdict
-	Applied bool `json:"applied"`
+	Unsigned bool `json:"unsigned_state"`
+	Applied  bool `json:"applied"`
+}
+
+func viewOfPlan(plan reset.Plan, verdict reset.Verdict) planView {
+	return planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict, Unsigned: plan.Restart.Unsigned != nil}
 }
 
 func (v planView) writeText(w io.Writer) {
@@ -160,6 +171,9 @@ func (v planView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "WHAT WAS CONFIRMED MAY BE LOST: a replica signed a log of size %d.\n", v.FurthestOff)
 	default:
 		fmt.Fprintln(w, "WHAT WAS CONFIRMED MAY BE LOST: those off it or unknown are enough to have confirmed another log.")
+	}
+	if v.Unsigned {
+		fmt.Fprintf(w, "THE COPY HAS NO SIGNED SNAPSHOT: its log is checked, but balances and running sums are as replica %d has them.\n", v.Source)
 	}
 	if v.Applied {
 		fmt.Fprint(w, "Start this replica")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -51,5 +52,30 @@ func TestALostDataFolderIsNotFoundedAgain(t *testing.T) {
 	must(0, os.RemoveAll(first.DataDir))
 	if _, err := first.Join(); !errors.Is(err, ErrFounded) || exists(first.DataDir) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The ids are compared after the last round, which has also stamped the data folder.
+func TestAFoundingStartsAgainAsTheRunbookSays(t *testing.T) {
+	t.Parallel()
+	runbook := must(os.ReadFile("../../../docs/runbook.md"))
+	emptied := regexp.MustCompile(`start again with empty ([a-z ]+) folders`).FindSubmatch(runbook)
+	if emptied == nil {
+		t.Fatal("the runbook does not say how to start again")
+	}
+	founders := []Founder{newFounder(t, "", 1), newFounder(t, "", 2)}
+	for range 2 {
+		folder := planForTwo(t)
+		founders[0].Folder, founders[1].Folder = folder, folder
+		for _, i := range []int{0, 1, 0, 1} {
+			if _, err := founders[i].Join(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, founder := range founders {
+			for name := range strings.SplitSeq(string(emptied[1]), " and ") {
+				must(0, os.RemoveAll(filepath.Join(filepath.Dir(founder.KeysDir), name)))
+			}
+		}
 	}
 }

@@ -25,8 +25,15 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
-// ErrMayLose refuses a reset that is not proved to keep all that was confirmed.
-var ErrMayLose = errors.New("this plan may lose what was confirmed")
+var (
+	// ErrMayLose refuses a reset that is not proved to keep all that was confirmed.
+	ErrMayLose = errors.New("this plan may lose what was confirmed")
+	// ErrUnsignedState refuses a reset from a copy whose snapshot is gone.
+	ErrUnsignedState = errors.New("this plan's copy has no signed snapshot")
+)
+
+// Consent is what a keeper accepts of a plan, beyond what it proves.
+type Consent struct{ Loss, UnsignedState bool }
 
 // Stopped is the folders of a replica that is not running. Its methods are the
 // three steps of a reset, which package reset explains.
@@ -46,7 +53,7 @@ func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) 
 	}
 	s := &Stopped{genesis: g, keysDir: keysDir, key: secrets.identity, settings: replicaConfig(g, dataDir, secrets.identity)}
 	s.number = 1 + slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, keyfile.Public(s.key)) })
-	s.settings.Signers, s.settings.Logger = g.Signers, log
+	s.settings.Signers, s.settings.Logger, s.settings.History = g.Signers, log, state.History{}
 	return s, replica.CheckStopped(s.settings)
 }
 
@@ -56,7 +63,10 @@ func (s *Stopped) Report(restored bool) (reset.Report, error) {
 	if err != nil && !errors.Is(err, floor.ErrDamaged) {
 		return reset.Report{}, err
 	}
-	report := reset.Report{Replica: s.number, Floor: reset.HeadOf(head), Restored: restored || head.N == 0, Made: time.Now().UTC().Truncate(time.Second)}
+	report := reset.Report{Replica: s.number, Floor: reset.HeadOf(head), Restored: restored || head.N == 0, Made: time.Now().UTC()}
+	if err := addNotes(s.keysDir, &report); err != nil {
+		return reset.Report{}, err
+	}
 	report.Sign(s.genesis, s.key)
 	return report, nil
 }
@@ -94,13 +104,16 @@ func proveFloors(db pebble.Reader, plan *reset.Plan) error {
 }
 
 // Apply readies the folders to start as a plan says. If it is cut short, do it again.
-func (s *Stopped) Apply(plan reset.Plan, acceptLoss bool) (reset.Verdict, error) {
+func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error) {
 	verdict, err := plan.Judge(s.genesis)
 	if err != nil {
 		return verdict, err
 	}
-	if verdict.Liars < 0 && !acceptLoss {
+	if verdict.Liars < 0 && !consent.Loss {
 		return verdict, ErrMayLose
+	}
+	if plan.Restart.Unsigned != nil && !consent.UnsignedState {
+		return verdict, ErrUnsignedState
 	}
 	now, err := s.Report(false)
 	if err != nil {
@@ -109,6 +122,9 @@ func (s *Stopped) Apply(plan reset.Plan, acceptLoss bool) (reset.Verdict, error)
 	reported, present := plan.ReportOf(s.number)
 	if !present || (now.Floor != reported.Floor && now.Floor != verdict.Kept) {
 		return verdict, fmt.Errorf("the plan does not hold replica %d's floor as it is now; make a new one", s.number)
+	}
+	if err := noteUsed(s.keysDir, plan); err != nil {
+		return verdict, err
 	}
 	if err := replica.Reset(s.settings, plan.Restart, plan.Source == s.number); err != nil {
 		return verdict, err

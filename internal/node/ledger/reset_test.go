@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,9 +13,13 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // Keepers follow the runbook's reset, with the real command.
@@ -44,13 +50,18 @@ func newKeepers(t *testing.T, replicas, signers int) *keepers {
 // reset runs one step for a replica, and requires it to succeed or fail, and to say something.
 func (k *keepers) reset(replica int, succeeds bool, says string, args ...string) {
 	k.t.Helper()
+	out, err := k.tryReset(replica, args...)
+	if (err == nil) != succeeds || !strings.Contains(out, says) {
+		k.t.Fatalf("reset %v at replica %d ended with %v, and was to say %q:\n%s", args, replica+1, err, says, out)
+	}
+}
+
+func (k *keepers) tryReset(replica int, args ...string) (string, error) {
 	node := k.nodes[replica]
 	cmd := exec.Command(k.binary, append([]string{"ledger", "reset", "--genesis", k.genesisPath, "--keys", node.KeysDir, "--data", node.DataDir}, args...)...)
 	cmd.Dir = k.dir
 	out, err := cmd.CombinedOutput()
-	if (err == nil) != succeeds || !strings.Contains(string(out), says) {
-		k.t.Fatalf("reset %v at replica %d ended with %v, and was to say %q:\n%s", args, replica+1, err, says, out)
-	}
+	return string(out), err
 }
 
 // floors stops the replicas, and returns the arguments of a plan with their floors.
@@ -186,4 +197,105 @@ func TestAResetJoinsSplitFloors(t *testing.T) {
 	k.settle()
 	k.awaitTraffic()
 	k.audit()
+}
+
+// The runbook plans with /tmp/floor-*.json, and nothing tells keepers to delete those files afterwards.
+func TestBugAFloorFromAnEarlierResetHidesALoss(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.close()
+	pay := func() { k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil)) }
+	k.checkExtends(0, k.checkpoint())
+	k.reset(0, true, "Nothing that was confirmed is lost", k.floors(0, 1, 2)...)
+	for i := range 3 {
+		k.reset(i, true, "Start this replica", "apply", "plan.json")
+	}
+	k.start(0, 1, 2)
+	k.settle()
+	pay()
+
+	// Later on, replica 1 is down while the other two confirm a payment. Then replica 3's
+	// machine is destroyed, and replica 2 loses its data.
+	k.checkExtends(0, k.checkpoint())
+	k.nodes[0].Kill()
+	pay()
+	confirmed := k.tree(k.checkpoint())
+	k.nodes[2].Kill()
+	k.floors(0, 1)
+	k.wipe(k.nodes[1])
+
+	k.reset(0, true, "MAY BE LOST", "plan", "plan.json", "floor-1.json", "floor-2.json") // which is the truth
+	plan := []string{"plan", "plan.json"}
+	for _, path := range must(filepath.Glob(filepath.Join(k.dir, "floor-*.json"))) {
+		plan = append(plan, filepath.Base(path))
+	}
+	out, _ := k.tryReset(0, plan...)
+	if !strings.Contains(out, "Nothing that was confirmed is lost") {
+		return
+	}
+	for i := range 2 {
+		if _, err := k.tryReset(i, "apply", "plan.json"); err != nil {
+			return
+		}
+	}
+	k.flags = []string{"--bar", "3"}
+	k.start(0, 1)
+	if size := k.tree(k.checkpoint()).N; size < confirmed.N {
+		t.Errorf("a log of %d was cosigned, and is now of %d, with no --accept-loss. The plan said:\n%s", confirmed.N, size, out)
+	}
+}
+
+// The keepers write their floors, think better of it, and start again.
+func TestAFloorFromAResetThatWasGivenUpIsRefused(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.close()
+	plan := k.floors(0, 1, 2)
+	k.start(0, 1, 2)
+	k.settle()
+	k.nodes[2].Kill()
+	k.floors(0, 1)
+	k.reset(0, false, "replica 3's floor of", plan...)
+}
+
+// Two replicas lose their disks, and the third its snapshot.
+func TestAResetFromASoundDatabaseWithNoSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.stopAll()
+	for _, r := range c.replicas {
+		r.adjust = func(cfg *replica.Config) { cfg.LogBytes = 4 << 10 }
+	}
+	c.startAll()
+	c.settle()
+	for range 200 {
+		c.pay(1)
+	}
+	confirmed := c.checkpoint()
+	must(only(c.world, 0, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+	balance := c.balance(c.treasury)
+	c.stopAll()
+	for _, lost := range []string{c.path(0, "data", "SNAPSHOT"), c.path(1, "data"), c.path(2, "data")} {
+		must(0, os.RemoveAll(lost))
+	}
+
+	var stopped []*Stopped
+	var reports []reset.Report
+	for i := range c.replicas {
+		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
+		reports = append(reports, must(stopped[i].Report(false)))
+	}
+	plan := must(stopped[0].Plan(reports))
+	for _, s := range stopped {
+		if _, err := s.Apply(plan, Consent{Loss: true}); !errors.Is(err, ErrUnsignedState) {
+			t.Fatalf("without its keeper's consent: %v", err)
+		}
+		must(s.Apply(plan, Consent{UnsignedState: true}))
+	}
+	c.startAll()
+	c.settle()
+	for i := range c.replicas {
+		c.checkExtends(i, confirmed)
+		if got := must(only(c.world, i, c.client.GetAccount, &api.GetAccountRequest{Account: keyfile.Public(c.treasury)})); got.Balance != balance {
+			t.Errorf("replica %d has a balance of %d, want %d", i+1, got.Balance, balance)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
@@ -24,6 +25,23 @@ type Restart struct {
 	LastIndex uint64 `json:"last_index"`
 	// Term is the one in which the replicas begin.
 	Term uint64 `json:"term"`
+	// Unsigned is set if the copy has lost its signed snapshot. The others must then
+	// take its state as it is, which only their keepers can decide.
+	Unsigned *UnsignedState `json:"unsigned_state,omitempty"`
+}
+
+// An UnsignedState names the state after one entry.
+type UnsignedState struct {
+	Index  uint64    `json:"index"`
+	Size   uint64    `json:"size"`
+	Digest tlog.Hash `json:"digest"`
+}
+
+func (u *UnsignedState) claim() snapshot.Claim {
+	if u == nil {
+		return snapshot.Claim{}
+	}
+	return snapshot.Claim{Index: u.Index, Size: u.Size, Digest: u.Digest}
 }
 
 func (r Restart) last() core.Position { return core.Position{Term: r.LastTerm, Index: r.LastIndex} }
@@ -63,34 +81,61 @@ func Inspect(cfg Config, look func(db pebble.Reader) error) (restart Restart, er
 		return Restart{}, err
 	}
 	err = withFolder(cfg, func(disk *store.Disk, s *store.Store, state core.State) error {
-		if err := checkSound(shelfConfig(cfg, self, disk), s, state); err != nil {
+		if err := checkSound(s, state); err != nil {
 			return err
 		}
 		term := min(max(state.Vote.Term, state.Last.Term)+termsSkipped, core.TermLimit(time.Now()))
 		restart = Restart{LastTerm: state.Last.Term, LastIndex: state.Last.Index, Term: term}
+		if !hasSignedSnapshot(shelfConfig(cfg, self, disk), state) {
+			if restart.Unsigned, err = measureState(cfg, s, state); err != nil {
+				return err
+			}
+		}
 		return rehearse(cfg.Application, s, state, look)
 	})
 	return restart, err
 }
 
-func checkSound(shelfConfig snapshot.Config, s *store.Store, state core.State) error {
+func checkSound(s *store.Store, state core.State) error {
 	if state.Last.Index == 0 {
 		return errors.New("replica: the data folder is empty")
 	}
-	unpaced := func(int) {}
 	s.Scrub(context.Background(), unpaced)
 	select {
 	case <-s.Damaged():
 		return errors.New("replica: the database is damaged")
 	default:
 	}
-	shelfConfig.Kept = func(snapshot.Claim) {}
-	shelf := snapshot.Open(shelfConfig, state.Base.Index, state.Applied.Index)
-	shelf.Scrub(context.Background(), unpaced)
-	if len(shelfConfig.Members) > 1 && shelf.Kept().Index < state.Base.Index {
-		return errors.New("replica: the snapshot is missing or damaged, so no other replica could copy this one")
-	}
 	return nil
+}
+
+func unpaced(int) {}
+
+// hasSignedSnapshot is also true of a copy that needs none.
+func hasSignedSnapshot(cfg snapshot.Config, state core.State) bool {
+	cfg.Kept = func(snapshot.Claim) {}
+	shelf := snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
+	shelf.Scrub(context.Background(), unpaced)
+	return len(cfg.Members) == 1 || shelf.Signed().Index >= state.Base.Index
+}
+
+func measureState(cfg Config, s *store.Store, state core.State) (*UnsignedState, error) {
+	cut, err := cutState(cfg, s)
+	if err != nil {
+		return nil, err
+	}
+	defer cut.Close()
+	claim, err := snapshot.Measure(context.Background(), state.Applied.Index, cut)
+	return &UnsignedState{Index: claim.Index, Size: claim.Size, Digest: claim.Digest}, err
+}
+
+func writeUnsigned(cfg Config, shelf snapshot.Config, s *store.Store, state *UnsignedState) error {
+	cut, err := cutState(cfg, s)
+	if err != nil {
+		return err
+	}
+	defer cut.Close()
+	return snapshot.WriteAgreed(context.Background(), shelf, state.claim(), cut)
 }
 
 // rehearse applies the rest of the log to a transaction that is never committed.
@@ -117,7 +162,7 @@ func rehearse(app Application, s *store.Store, state core.State, look func(pebbl
 // which is its own if source is set. Otherwise it sets its database aside, and takes
 // that copy at the gate as if it had acknowledged nothing else.
 func Reset(cfg Config, restart Restart, source bool) error {
-	cfg, _, err := cfg.withDefaults()
+	cfg, self, err := cfg.withDefaults()
 	if err != nil {
 		return err
 	}
@@ -127,11 +172,24 @@ func Reset(cfg Config, restart Restart, source bool) error {
 	vote := core.Vote{Term: restart.Term}
 	if !source {
 		disk := store.NewDisk(cfg.FS)
-		return disk.Do(func() error { return store.Reset(storeConfig(cfg, disk, true), vote, restart.last()) })
+		return disk.Do(func() error {
+			if err := store.Reset(storeConfig(cfg, disk, true), vote, restart.last()); err != nil {
+				return err
+			}
+			snapshot.Agree(shelfConfig(cfg, self, disk), restart.Unsigned.claim())
+			return nil
+		})
 	}
-	return withFolder(cfg, func(_ *store.Disk, s *store.Store, state core.State) error {
+	return withFolder(cfg, func(disk *store.Disk, s *store.Store, state core.State) error {
 		if state.Last != restart.last() || state.Vote.Term > vote.Term {
 			return errors.New("replica: the data folder has changed since it was inspected")
+		}
+		shelf := shelfConfig(cfg, self, disk)
+		snapshot.Agree(shelf, restart.Unsigned.claim())
+		if restart.Unsigned != nil {
+			if err := writeUnsigned(cfg, shelf, s, restart.Unsigned); err != nil {
+				return err
+			}
 		}
 		s.Acquit()
 		if state.Vote.Term < vote.Term {

@@ -252,7 +252,53 @@ func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 		t.Fatal(err)
 	}
 	sound.Dir, sound.Application = dir, new(notebook)
-	if _, err := Inspect(sound, func(pebble.Reader) error { return nil }); err != nil {
-		t.Errorf("after a crash alone, a reset cannot start from this folder: %v", err)
+	if restart, err := Inspect(sound, func(pebble.Reader) error { return nil }); err != nil || restart.Unsigned != nil {
+		t.Errorf("after a crash alone, this folder has no signed snapshot: %v", err)
 	}
+}
+
+// Replica 3 has fallen behind the log, 2 loses its disk, and one bit flips in 1's snapshot. The
+// others must not take 1's word for the state. Once their keepers do, nothing is lost.
+func TestBugOneFlippedBitInTheOnlySnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, smallLog)
+	c.stop(2)
+	c.outrun(0, 1)
+	c.stop(0, 1)
+	c.wipe(1)
+	flipMiddleByte(t, c.configs[0].Dir+"/SNAPSHOT")
+	resetAndStart := func(agreed bool) {
+		cfg := c.configs[0]
+		cfg.Application = new(notebook)
+		restart, err := Inspect(cfg, func(pebble.Reader) error { return nil })
+		if err != nil {
+			t.Fatalf("a reset cannot start from replica 1: %v", err)
+		}
+		others := restart
+		if !agreed {
+			others.Unsigned = nil
+		}
+		if err := errors.Join(Reset(c.configs[0], restart, true), Reset(c.configs[1], others, false), Reset(c.configs[2], others, false)); err != nil {
+			t.Fatal(err)
+		}
+		for i := range 3 {
+			c.start(i)
+		}
+	}
+	resetAndStart(false)
+	if c.serves(1, 3*time.Second) || c.processes[1].Status().Applied+c.processes[2].Status().Applied > 0 {
+		t.Fatal("a snapshot was installed on one replica's word")
+	}
+	c.stop(0, 1, 2)
+	resetAndStart(true)
+	c.check()
+
+	// A replacement's keeper has agreed to nothing, so it needs a signed one.
+	for _, p := range c.processes {
+		c.eventually("a signed snapshot", func() error { return unless(p.Status().Snapshot > 0, "there is none") })
+	}
+	c.stop(2)
+	c.wipe(2)
+	c.start(2)
+	c.check()
 }

@@ -189,7 +189,7 @@ func (r *Replica) Status() Status {
 		Damaged:       view.Damaged,
 		TooFewSigners: view.TooFewSigners,
 		Scrubs:        r.scrubs.Load(),
-		Snapshot:      r.shelf.Kept().Index,
+		Snapshot:      r.shelf.Signed().Index,
 		Disputes:      r.shelf.Disputes(),
 		Refused:       view.Refused,
 		MissingBlobs:  r.blobs.Missing(),

@@ -70,7 +70,7 @@ func (r *Replica) openShelf(state core.State) {
 	cfg.Tell = func(peer int, data []byte) { r.TellOne(peer, snapshotTopic, data) }
 	cfg.Kept = func(c snapshot.Claim) { r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) }) }
 	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
-	r.loop.node.Saved(r.shelf.Kept().Index, r.shelf.Kept().Size)
+	r.loop.node.Saved(r.shelf.Signed().Index, r.shelf.Signed().Size)
 	r.Listen(snapshotTopic, r.shelf.Hear)
 	r.network.HandleLatest("GET", "snapshot", r.serveSnapshot)
 }
@@ -80,12 +80,20 @@ func (r *Replica) save(index uint64) {
 	if r.astray.Load() {
 		return
 	}
-	head, err := r.cfg.History.Head(r.store.DB())
+	cut, err := cutState(r.cfg, r.store)
 	if err != nil {
 		r.cfg.Logger.Warn("could not begin a snapshot", "index", index, "error", err)
 		return
 	}
-	r.shelf.Save(index, r.store.Cut(r.cfg.History.Tables(), head))
+	r.shelf.Save(index, cut)
+}
+
+func cutState(cfg Config, s *store.Store) (*store.Cut, error) {
+	head, err := cfg.History.Head(s.DB())
+	if err != nil {
+		return nil, err
+	}
+	return s.Cut(cfg.History.Tables(), head), nil
 }
 
 func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {

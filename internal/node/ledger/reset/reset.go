@@ -6,9 +6,13 @@
 // was confirmed has Q signatures, and an honest replica's floor extends all that it has
 // signed. So anything confirmed that is not on the copy was signed only by replicas whose
 // floors are off it, or unknown, or who lie. While those are fewer than Q, nothing is lost.
+//
+// That holds only if no replica has run since its report. One that is gone cannot say so,
+// and therefore each report also tells what its own replica knows of the others'.
 package reset
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -36,9 +40,30 @@ type Report struct {
 	Replica int  `json:"replica"` // from 1
 	Floor   Head `json:"floor"`
 	// Restored says that the keys folder is from a backup, so the replica may have signed more.
-	Restored  bool        `json:"restored"`
-	Made      time.Time   `json:"made"`
-	Signature genesis.Hex `json:"signature,omitempty"`
+	Restored bool      `json:"restored"`
+	Made     time.Time `json:"made"`
+	// Started is when the replica last began to run, if that is known.
+	Started time.Time `json:"started,omitzero"`
+	// Used has the signatures of the reports in all the plans that the replica has applied.
+	Used      []genesis.Hex `json:"used,omitempty"`
+	Signature genesis.Hex   `json:"signature,omitempty"`
+}
+
+// maxSpread is the longest that keepers may take to write their reports.
+const maxSpread = 24 * time.Hour
+
+// outdates says why another report may be older than its replica's last signature, or returns "".
+// The first reason rests on no clock. The others are for a reset that was begun and given up.
+func (r Report) outdates(other Report) string {
+	switch {
+	case slices.ContainsFunc(r.Used, func(used genesis.Hex) bool { return bytes.Equal(used, other.Signature) }):
+		return "applied an earlier reset with it"
+	case r.Started.After(other.Made) && !r.Started.After(r.Made):
+		return "has been started since"
+	case r.Made.Sub(other.Made) > maxSpread:
+		return "wrote its own more than a day later"
+	}
+	return ""
 }
 
 // A Plan proposes to start again from its source's copy.
@@ -139,6 +164,18 @@ func (p Plan) check(g *genesis.Genesis) error {
 	}
 	if len(seen) < g.Signers || !seen[p.Source] {
 		return fmt.Errorf("a reset takes the floors of %d replicas, the source among them, and there are %d", g.Signers, len(seen))
+	}
+	return p.checkFresh()
+}
+
+func (p Plan) checkFresh() error {
+	for _, report := range p.Reports {
+		for _, witness := range p.Reports {
+			if why := witness.outdates(report); why != "" {
+				return fmt.Errorf("replica %d's floor of %s is out of date, for replica %d %s: have it written again, or leave it out",
+					report.Replica, report.Made.Format(time.RFC3339), witness.Replica, why)
+			}
+		}
 	}
 	return nil
 }

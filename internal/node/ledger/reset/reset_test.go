@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"testing"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -98,6 +99,30 @@ func TestTheSourceCannotSpeakForOthers(t *testing.T) {
 		p.Sign(n.Genesis, n.keys[0])
 		if v, err := p.Judge(n.Genesis); err == nil {
 			t.Errorf("%s: %+v", name, v)
+		}
+	}
+}
+
+func TestAFloorThatMayBeOutOfDateIsRefused(t *testing.T) {
+	n, now := newNetwork(2, 3), time.Now().UTC()
+	for name, c := range map[string]struct {
+		amend   func(witness *Report, other Report)
+		refused bool
+	}{
+		"used before, whatever the clocks say": {func(r *Report, other Report) { r.Used = []genesis.Hex{other.Signature} }, true},
+		"older than a start":                   {func(r *Report, _ Report) { r.Started = now.Add(time.Second) }, true},
+		"older by days":                        {func(r *Report, _ Report) { r.Made = now.Add(48 * time.Hour) }, true},
+		"newer than every start":               {func(r *Report, _ Report) { r.Started = now.Add(-time.Second) }, false},
+		"a start by a clock that was wrong":    {func(r *Report, _ Report) { r.Started = now.Add(time.Hour) }, false},
+	} {
+		p := n.plan("abcd", "abc", "abc")
+		p.Reports[0].Made, p.Reports[1].Made = now.Add(time.Minute), now
+		p.Reports[1].Sign(n.Genesis, n.keys[1])
+		c.amend(&p.Reports[0], p.Reports[1])
+		p.Reports[0].Sign(n.Genesis, n.keys[0])
+		p.Sign(n.Genesis, n.keys[0])
+		if _, err := p.Judge(n.Genesis); (err != nil) != c.refused {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -86,7 +86,8 @@ func (cfg *Config) readProved(r io.Reader) (*proof, error) {
 	}
 	p := &proof{Claim: offered.Claim}
 	cfg.merge(p, offered)
-	if p.signers() < cfg.Signers {
+	agreed := cfg.agreed != Claim{} && p.Claim == cfg.agreed
+	if p.signers() < cfg.Signers && !agreed {
 		return nil, fmt.Errorf("%w: it has %d signatures of %d", ErrUnproved, p.signers(), cfg.Signers)
 	}
 	return p, nil

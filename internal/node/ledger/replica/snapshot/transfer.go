@@ -91,10 +91,9 @@ func (s *Shelf) Scrub(ctx context.Context, pace func(bytes int)) error {
 	if claim == (Claim{}) {
 		return nil
 	}
-	f, err := s.OpenKept()
-	if err == nil {
-		err = f.Send(pacer{ctx, pace})
-		f.Close()
+	err := s.readThrough(ctx, pace)
+	if err != nil { // one failed read must not cost the file
+		err = s.readThrough(ctx, pace)
 	}
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
@@ -108,6 +107,15 @@ func (s *Shelf) Scrub(ctx context.Context, pace func(bytes int)) error {
 	s.remove(keptName)
 	s.cfg.Kept(Claim{})
 	return err
+}
+
+func (s *Shelf) readThrough(ctx context.Context, pace func(bytes int)) error {
+	f, err := s.OpenKept()
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Send(pacer{ctx, pace})
 }
 
 type pacer struct {

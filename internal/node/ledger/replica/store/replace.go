@@ -18,6 +18,10 @@ func (s *Store) openOrReplace(promised promises) (core.State, error) {
 	if isDamage(err) {
 		state, err = s.open(promised)
 	}
+	if err == nil && isEmpty(state) && s.has(unreadName) && s.asideCovers(state) {
+		promised.Vote, promised.Last = state.Vote, state.Owed
+		state, err = s.bringBack()
+	}
 	if s.cfg.Replaceable && isDamage(err) {
 		s.cfg.Logger.Error("the database is damaged; starting an empty one", "kept_as", s.path(asideName), "error", err)
 		if !s.has(corruptName) && !s.has(emptyName) && s.has(dbName) {
@@ -30,11 +34,8 @@ func (s *Store) openOrReplace(promised promises) (core.State, error) {
 		return state, err
 	}
 	s.replacing = s.has(emptyName) || s.has(unreadName)
-	switch {
-	case !isEmpty(state):
+	if !isEmpty(state) {
 		s.endReplacing()
-	case s.has(unreadName) && s.asideCovers(state):
-		return s.bringBack()
 	}
 	return state, nil
 }
@@ -106,18 +107,14 @@ func (s *Store) asideCovers(empty core.State) bool {
 }
 
 func (s *Store) bringBack() (core.State, error) {
-	s.cfg.Logger.Warn("the database that was set aside opens after all; going on with it")
+	s.cfg.Logger.Warn("the database that was set aside can be read after all; trying it again")
 	if err := s.db.Close(); err != nil {
 		return core.State{}, err
 	}
 	s.remove(dbName)
 	s.remove(emptyName)
 	s.rename(asideName, dbName)
-	state, err := s.openDatabase(1)
-	if err == nil {
-		s.endReplacing()
-	}
-	return state, err
+	return s.openDatabase(1)
 }
 
 // Reset sets a folder's database aside, for an empty one that has a vote and owes a log.

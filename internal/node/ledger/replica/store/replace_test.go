@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -270,5 +271,28 @@ func TestAResetKeepsTheOldDatabaseThroughAPowerCut(t *testing.T) {
 		}
 		old.Close()
 		s.Close()
+	}
+}
+
+// Its log and vote can be read, so each start tries it again.
+func TestADatabaseThatStillDoesNotOpenStaysAside(t *testing.T) {
+	dir := t.TempDir()
+	s, _ := mustOpen(t, config(vfs.Default, dir))
+	fill(s, "state", core.Position{Term: 1, Index: 8})
+	if err := errors.Join(s.DB().Flush(), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	tables, _ := filepath.Glob(filepath.Join(dir, dbName, "*.sst"))
+	last := filepath.Base(tables[len(tables)-1])
+	if err := os.Truncate(filepath.Join(dir, dbName, last), 10); err != nil {
+		t.Fatal(err)
+	}
+	for range 3 {
+		s, state := mustOpen(t, replaceable(vfs.Default, dir))
+		s.Close()
+		_, err := os.Stat(filepath.Join(dir, asideName, last))
+		if err != nil || state.Last.Index != 0 || state.Owed.Index != 10 {
+			t.Fatalf("it opens as %+v, and of the old one: %v", state, err)
+		}
 	}
 }

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// No disk is lost or rolled back here, and Q replicas are running and in touch throughout the wait.
+func TestBugRestartsWithGoodDisksStopTheLedger(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for name, c := range map[string]struct {
+		size
+		down, restarted int
+	}{
+		"2 of 3, one down, one restarts":  {size{2, 3}, 1, 1},
+		"3 of 4, one down, one restarts":  {size{3, 4}, 1, 1},
+		"4 of 5, one down, one restarts":  {size{4, 5}, 1, 1},
+		"4 of 5, one down, two restart":   {size{4, 5}, 1, 2},
+		"5 of 7, two down, one restarts":  {size{5, 7}, 2, 1},
+		"5 of 7, two down, two restart":   {size{5, 7}, 2, 2},
+		"5 of 7, one down, three restart": {size{5, 7}, 1, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			err := c.world(1).play(func(w *world) {
+				w.bootAll()
+				w.run(time.Second)
+				for _, m := range w.machines[:c.down+c.restarted] {
+					m.crash()
+				}
+				for _, m := range w.machines[c.down:] {
+					m.boot()
+				}
+				w.run(time.Minute)
+				if m := w.machines[c.down]; !m.commit(5 * time.Second) {
+					violated("nothing commits: %s", m.node.Status().Waiting)
+				}
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// Why that bug stays. While b is down, a restarts. In one world its disk is good. In the
+// other it is from before an entry that only a and b had. Neither a nor c can tell which.
+func TestARestoredDiskLooksLikeAGoodOne(t *testing.T) {
+	var seen [2][2]State
+	for i, restored := range []bool{false, true} {
+		err := newWorld(1, 3).play(func(w *world) {
+			direct(w)
+			w.isolate(c)
+			if !w.machines[a].commit(moment) {
+				violated("nothing commits")
+			}
+			w.run(moment)
+			backup, lagging := w.machines[a].disk.versions[0], w.machines[c].disk.State
+			if restored && !w.machines[a].commit(moment) {
+				violated("nothing commits")
+			}
+			w.machines[b].crash()
+			w.cut = [MaxMembers][MaxMembers]bool{}
+			w.machines[a].restartWith(backup)
+			seen[i] = [2]State{w.machines[a].disk.State, lagging}
+			w.run(10 * time.Second)
+			if restored && w.machines[a].open() {
+				violated("it opened without the only replica that has a confirmed entry")
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+	if seen[0] != seen[1] {
+		t.Errorf("the disks differ: %+v", seen)
+	}
+}
