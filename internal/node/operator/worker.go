@@ -51,6 +51,8 @@ func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
 		w.offerTotal(record.total)
 	case seat.AskNeed, seat.AskTurn:
 		done.Need, done.Err = w.askNeed(ctx, task)
+	case seat.VerifyAnchor:
+		done.Err = w.verifyAnchor(ctx, task)
 	default:
 		done.Err = w.work(ctx, task)
 		w.report(ctx, task, done.Err)
@@ -75,6 +77,17 @@ func (w *worker) askNeed(ctx context.Context, task seat.Action) (*api.AwaitNeedR
 	}
 	request.Member, request.Signature = uint32(task.Member), records.SignTurn(w.identity, w.network.ID, w.id)
 	return persist(ctx, func() (*api.AwaitNeedResponse, error) { return w.ledger.AwaitNeed(ctx, request) })
+}
+
+func (w *worker) verifyAnchor(ctx context.Context, task seat.Action) error {
+	anchor, err := agreed(ctx, w.node, func(ctx context.Context) (*api.Anchor, error) {
+		response, err := w.ledger.GetJob(ctx, &api.GetJobRequest{Id: w.id})
+		return &api.Anchor{Hash: response.GetJob().AnchorOf(task.Member)}, err
+	})
+	if err == nil && len(anchor.Hash) == 0 {
+		return seat.ErrNoAnchor
+	}
+	return err
 }
 
 func (w *worker) work(ctx context.Context, task seat.Action) (err error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -171,5 +172,35 @@ func TestAFileOfALaterVersionIsRefused(t *testing.T) {
 	}
 	if _, err := Open(dir, bfv.Toy, network); err == nil {
 		t.Error("the file was passed over")
+	}
+}
+
+// One fdatasync fails. Then the disk is sound again; in the end it is even a new one.
+func TestBugOneFailedSyncDoesNotEndAKeysUse(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(1, time.Now()))
+	key.syncs.Sync(func() error { return syscall.EIO }) // as in answer, for some earlier poll
+
+	later := seatOf(key, 2)
+	for _, mend := range []string{"nothing", "the file written again"} {
+		if mend != "nothing" {
+			os.Remove(key.path)
+			must(ring.Mend())
+		}
+		if secure, err := ring.Secure(later), ring.Answer(later, bfv.Digest{1}); secure == nil && err != nil {
+			t.Errorf("after %s: the member may sign another poll's ballots, and cannot give its share: %v", mend, err)
+		}
+	}
+}
+
+func TestWhatAFailedTryLeftDoesNotStopTheNext(t *testing.T) {
+	whole := must(open(t.TempDir()).Generate(1, time.Now()))
+	for name, left := range map[string][]byte{"nothing": nil, "half a slot": make([]byte, slotSize/2), "a key": must(os.ReadFile(whole.path))} {
+		ring := open(t.TempDir())
+		check(t, os.WriteFile(ring.path(epochFormat, 1), left, 0o600))
+		key, err := ring.Generate(1, time.Now())
+		if err != nil || (key.Digest == whole.Digest) != (name == "a key") {
+			t.Errorf("with %s in the file: the wrong key, or %v", name, err)
+		}
 	}
 }

@@ -50,12 +50,13 @@ func (s *Store) use(job uint64, flags int, do func(*jobFile) error) error {
 	return do(j)
 }
 
-// abandon closes a file whose sync failed. None of its unsynced records was
-// confirmed, and one that comes again is written again, so a fresh start is safe.
+// abandon closes a file whose sync failed, and cuts off the unsynced records. None of
+// them was confirmed, and they could still be read from memory as if they were kept.
 func (s *Store) abandon(job uint64, f *file) {
 	j := s.lock(job)
 	defer s.unlock(job, j)
 	if j.file == f {
+		f.Truncate(f.synced.Load()) // a disk that refuses this too will fail the next opening
 		j.close()
 	}
 }

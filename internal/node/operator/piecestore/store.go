@@ -1,6 +1,9 @@
 // Package piecestore keeps an operator's pieces of ballot batches on disk, in
 // one append-only file of checksummed records for each job. Only the files in
 // recent use are open and indexed, so memory does not follow the history.
+//
+// No piece is ever replaced. Another piece of the same batch, as for another
+// seat, is kept beside it, and the latest is the one that is served.
 package piecestore
 
 import (
@@ -129,7 +132,7 @@ func (s *Store) Put(job uint64, p Piece) error {
 	return err
 }
 
-// Get returns a piece, or fails with [ErrNotFound] or [ErrDamaged].
+// Get returns a batch's latest piece, or fails with [ErrNotFound] or [ErrDamaged].
 func (s *Store) Get(job uint64, batch BatchID) (piece []byte, err error) {
 	err = s.use(job, 0, func(j *jobFile) error {
 		piece, err = j.file.read(new([]byte), batch)
@@ -150,6 +153,21 @@ func (s *Store) Read(job uint64, batch BatchID, use func(piece []byte)) {
 	if err == nil {
 		use(piece)
 	}
+}
+
+// Earlier returns those of a batch's pieces before the latest that are whole.
+func (s *Store) Earlier(job uint64, batch BatchID) (pieces [][]byte) {
+	s.use(job, 0, func(j *jobFile) error {
+		places := j.file.records[batch]
+		for _, place := range places[:max(len(places)-1, 0)] {
+			piece, err := j.file.readAt(new([]byte), batch, place)
+			if err == nil {
+				pieces = append(pieces, piece)
+			}
+		}
+		return nil
+	})
+	return pieces
 }
 
 // WorthPruning reports whether Prune would do anything.

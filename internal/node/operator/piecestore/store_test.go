@@ -245,3 +245,59 @@ func TestDamageIsNotTakenForALaterVersion(t *testing.T) {
 		}
 	}
 }
+
+// A second gateway sends each batch again, which is free and puts its own number in the record.
+func TestBugAGatewayCannotTakeOverAnothersQuota(t *testing.T) {
+	s, stored := open(t, t.TempDir()), 0
+	for round := range 10 {
+		for i := range MaxShared + 1 {
+			p := piece(100*round+i, 0, 1)
+			if s.Put(job, p) != nil {
+				continue
+			}
+			stored++
+			p.Gateway = 1
+			s.Put(job, p)
+		}
+		s.Forget(job) // as after 30 s without use, or a restart
+	}
+	if stored > 2*MaxShared {
+		t.Fatalf("a serial shares %d stored batches; two gateways may have %d", stored, 2*MaxShared)
+	}
+}
+
+func TestNoPieceIsEverReplaced(t *testing.T) {
+	s, first, second := open(t, t.TempDir()), piece(0, 1), piece(0, 1)
+	second.Data[0]++
+	second.Accepted = true
+	put(t, s, first, second, piece(1))
+	if err := s.Prune(job, func(batch BatchID) bool { return batch == first.Batch }); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(must(s.Get(job, first.Batch)), second.Data) {
+		t.Error("the latest piece is not the one that is served")
+	}
+	if earlier := s.Earlier(job, first.Batch); len(earlier) != 1 || !bytes.Equal(earlier[0], first.Data) {
+		t.Error("the first piece is gone")
+	}
+}
+
+// A piece whose sync failed can still be read from memory, and would pass for one that is kept.
+func TestAPieceWhoseSyncFailedIsNotHeld(t *testing.T) {
+	s := open(t, t.TempDir())
+	put(t, s, piece(0))
+	s.jobs[job].file.syncs.Sync(func() error { return errors.New("the disk failed") })
+	if s.Put(job, piece(1)) == nil || !slices.Equal(held(t, s, 2), []int{0}) {
+		t.Errorf("it was confirmed, or the store holds %v", held(t, s, 2))
+	}
+}
+
+// The last process may have died between a write and its sync.
+func TestPiecesAreSyncedBeforeTheyAreFound(t *testing.T) {
+	contents, _ := threePieces(t)
+	s := open(t, t.TempDir())
+	os.WriteFile(s.path(job), contents, 0o600)
+	if len(held(t, s, 3)) != 3 || s.jobs[job].file.synced.Load() != int64(len(contents)) {
+		t.Error("pieces were found that a power cut could take")
+	}
+}

@@ -129,7 +129,7 @@ func (s *scenario) done() seat.Done {
 		done.Need.Missing = missing
 	}
 	if name := s.text("err"); name != "" {
-		known := map[string]error{"Undecryptable": seat.ErrUndecryptable, "Answered": seat.ErrAnswered}
+		known := map[string]error{"Undecryptable": seat.ErrUndecryptable, "Answered": seat.ErrAnswered, "NoAnchor": seat.ErrNoAnchor}
 		done.Err, done.Need = cmp.Or(known[name], errors.New(name)), nil
 	}
 	for id, kind := range s.running {

@@ -62,3 +62,97 @@ func TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue(t *testing.T) {
 		}
 	}
 }
+
+// firstShare runs a seat against a replica that answers as told, until it
+// sends a share that is taken. It returns the zero time if the window ends first.
+func firstShare(s *seat.Seat, now time.Time, first seat.Event, answer func(seat.Action, time.Time) seat.Done) time.Time {
+	spec := record(api.Stage_STAGE_VOTING).Spec()
+	end := time.UnixMilli(spec.ClosesMs + spec.DecryptWindowMs)
+	for events := []seat.Event{first}; now.Before(end); {
+		for _, action := range s.Step(events[0], now) {
+			if action.Kind == seat.Cancel || action.Kind == seat.Check {
+				continue
+			}
+			done := answer(action, now)
+			if action.Kind == seat.Share && done.Err == nil {
+				return now
+			}
+			done.ID = action.ID
+			events = append(events, done)
+		}
+		if events = events[1:]; len(events) == 0 {
+			if now = s.Wake(); now.IsZero() {
+				break
+			}
+			events = append(events, seat.Tick{})
+		}
+	}
+	return time.Time{}
+}
+
+// The seat has proof of the draw and not of the key. Its
+// fetches are refused until the close, and from then on every one would be answered.
+func TestBugRefusalsDoNotPutASeatWithNoProofOfTheKeyToSleep(t *testing.T) {
+	s, closed := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_DECRYPTING)
+	closes := time.UnixMilli(closed.Spec().ClosesMs)
+	news := seat.News{Proved: record(api.Stage_STAGE_KEYGEN), Heard: record(api.Stage_STAGE_VOTING)}
+	news.Heard.Dealings = []*api.Dealing{{Member: 1}}
+	shared := firstShare(s, closes.Add(-55*time.Second), news, func(action seat.Action, now time.Time) seat.Done {
+		if action.Kind == seat.Fetch && now.Before(closes) {
+			return seat.Done{Err: errors.New("no")}
+		}
+		return seat.Done{News: seat.News{Heard: closed, Proved: closed}}
+	})
+	if shared.IsZero() {
+		t.Fatalf("the member slept through the whole window of 20s: it next wakes %v after the close", s.Wake().Sub(closes))
+	}
+}
+
+// The share is refused for 13 s of the window, and for the last 7 s it would be taken.
+func TestBugRefusalsOfItsShareDoNotPutASeatToSleep(t *testing.T) {
+	s, closed := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_DECRYPTING)
+	closes, last := time.UnixMilli(closed.Spec().ClosesMs), time.Time{}
+	news := seat.News{Heard: closed, Proved: closed}
+	shared := firstShare(s, closes, news, func(action seat.Action, now time.Time) seat.Done {
+		if action.Kind == seat.Share && now.Sub(closes) < 13*time.Second {
+			last = now
+			return seat.Done{Err: errors.New("no")}
+		}
+		return seat.Done{News: news}
+	})
+	if shared.IsZero() {
+		t.Fatalf("the member last tried %v after the close, and slept through the rest of its window of 20s", last.Sub(closes))
+	}
+}
+
+// As TestRefusalsDoNotPutASeatToSleepWhileItsShareIsDue, for a seat that has proof only of the draw.
+func TestBugASeatWithNoProofOfTheKeySleepsThroughItsWindow(t *testing.T) {
+	job := record(api.Stage_STAGE_KEYGEN)
+	closes := time.UnixMilli(job.Spec().ClosesMs)
+	end := closes.Add(time.Duration(job.Spec().DecryptWindowMs) * time.Millisecond)
+	slept, tried := 0, 0
+	for ahead := time.Second; ahead <= 400*time.Second; ahead += time.Second {
+		s, began := newSeat(1, &seat.Secrets{Key: true}, 0, 1), closes.Add(-ahead)
+		var event seat.Event = seat.News{Proved: job, Missed: true}
+		asked := false
+		for now := began; !now.IsZero() && now.Before(end); {
+			actions := s.Step(event, now)
+			event = nil
+			for _, action := range actions {
+				if action.Kind != seat.Cancel && action.Kind != seat.Check {
+					event = seat.Done{ID: action.ID, Err: errors.New("no")}
+					asked = asked || (action.Kind == seat.Fetch && now.After(closes))
+				}
+			}
+			if event == nil {
+				now, event = s.Wake(), seat.Tick{}
+			}
+		}
+		if tried++; !asked {
+			slept++
+		}
+	}
+	if slept > 0 {
+		t.Errorf("for %d of %d times at which the refusals begin, the seat asks no replica in the whole decryption window", slept, tried)
+	}
+}

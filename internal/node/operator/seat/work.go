@@ -16,7 +16,7 @@ func (s *Seat) nextWork() Kind {
 		return Forget
 	case stage == api.Stage_STAGE_PUBLISHING:
 		return s.whilePublishing()
-	case s.heard.HasLost(s.member):
+	case !s.canDecrypt() && s.heard.HasLost(s.member):
 		return 0
 	case !s.canDecrypt():
 		return s.once(ReportLoss)
@@ -50,10 +50,12 @@ func contribute[M interface{ GetMember() uint32 }](s *Seat, kind Kind, accepted 
 // the close some do, which leaves a twentieth of the work on a share for after it.
 func (s *Seat) whileVoting() Kind {
 	secrets := s.config.Secrets(s.proved)
-	anchored := s.round.done[Anchor] || s.heard.AnchorOf(s.member) != nil
+	anchored := s.round.done[Anchor] || (s.heard.AnchorOf(s.member) != nil && !s.round.unanchored)
 	switch {
 	case secrets.EpochOver && !secrets.Opening:
 		return Keep
+	case secrets.EpochOver && secrets.Key && s.keyLingers():
+		return VerifyAnchor
 	case secrets.EpochOver && !anchored:
 		return Anchor
 	case !s.nearClose():
@@ -62,6 +64,19 @@ func (s *Seat) whileVoting() Kind {
 		return s.once(Prepare)
 	}
 	return s.inAnchoringTurn()
+}
+
+// keyLingers reports whether an epoch key has outlasted its epoch for long, on no more than
+// one replica's word that the anchor is set. That replica could else keep it on the disk.
+func (s *Seat) keyLingers() bool {
+	r := &s.round
+	if r.done[VerifyAnchor] || r.unanchored {
+		return false
+	}
+	if r.verifyAt.IsZero() {
+		r.verifyAt = s.now.Add(releasePatience)
+	}
+	return s.reached(r.verifyAt)
 }
 
 func (s *Seat) whilePublishing() Kind {
