@@ -72,3 +72,17 @@ func TestTimeTakesKReplicas(t *testing.T) {
 		}
 	}
 }
+
+// This machine's clock is a day fast, and so is the replica that it asks first.
+func TestTimeIsNotKnownOnOneReplicasWord(t *testing.T) {
+	const day = 24 * time.Hour
+	c := clientOf(t, &teller{}, &teller{ahead: -day}, &teller{ahead: -day})
+	c.clock.believes = 2
+	c.Pool.SetHome(0)
+	if _, err := c.Status(t.Context()); err != nil || c.KnowsTime() {
+		t.Fatalf("the time is known, or: %v", err)
+	}
+	if err := c.LearnTime(t.Context()); err != nil || (time.Since(c.Now())-day).Abs() > time.Minute {
+		t.Errorf("ledger time is %v behind, with error %v", time.Since(c.Now()), err)
+	}
+}

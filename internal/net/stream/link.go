@@ -47,6 +47,7 @@ type Link struct {
 	changed  func()
 
 	need    atomic.Int32
+	budget  atomic.Pointer[Budget]
 	wake    chan struct{}
 	current atomic.Pointer[Stream]
 	failure atomic.Pointer[error]
@@ -64,6 +65,9 @@ func (l *Link) SetNeed(need Need) {
 		sleep.Wake(l.wake)
 	}
 }
+
+// SetBudget has the gateway's calls from now on draw on a budget.
+func (l *Link) SetBudget(budget *Budget) { l.budget.Store(budget) }
 
 // Stream returns the open stream, or nil.
 func (l *Link) Stream() *Stream { return l.current.Load() }
@@ -236,6 +240,7 @@ func (r *running) use(ctx context.Context, s *Stream) {
 	r.note(nil)
 	r.work.Go(func() {
 		defer context.AfterFunc(ctx, s.Close)()
+		s.shared = &r.budget
 		s.Serve(r.handlers)
 	})
 	r.work.Go(func() {

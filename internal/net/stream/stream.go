@@ -3,8 +3,8 @@
 //
 // Nothing on a stream is unbounded. A frame's length is checked before its body
 // is read. Each [Method] has a window: a caller waits for room in it, and an end
-// that oversteps it loses the stream. Streams share no limit, so a peer that
-// stalls holds up nobody but itself.
+// that oversteps it loses the stream. Streams share no limit but a [Budget], so
+// without one a peer that stalls holds up nobody but itself.
 //
 // An idle stream costs one sleeping goroutine and no timer.
 package stream
@@ -38,6 +38,8 @@ type Stream struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	allowed func() bool
+	// shared, if set, holds the budget that calls draw on.
+	shared *atomic.Pointer[Budget]
 	// room is what is left of the windows for this end's calls.
 	room [methods]*semaphore.Weighted
 	// A pong is owed for any number of pings, and a ping that has yet to leave need not be repeated.

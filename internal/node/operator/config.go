@@ -54,7 +54,7 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	// Ready, if set, is called once at the start with a function that returns
-	// nil whenever the operator is registered and following the ledger.
+	// nil whenever the operator is registered, follows the ledger and can write to its folders.
 	Ready func(check func() error)
 }
 

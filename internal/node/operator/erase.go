@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
@@ -13,6 +14,40 @@ import (
 
 // errNotYet means that a key will be erased later, and that nothing is wrong.
 var errNotYet = errors.New("the key is still needed")
+
+// dispensable returns a whole leaf for each old epoch whose file no open job needs, but for
+// the anchors that the leaf names. The log's own leaves are not enough, in two ways. They
+// free a key that was reported lost, though it may have come back. And none frees a
+// file that was only half made, and so never registered.
+func (m *membership) dispensable(ctx context.Context, logged []*api.Freed) (leaves []*api.Freed, err error) {
+	for _, epoch := range m.keys.Epochs() {
+		freed := wholeFreed(logged, epoch)
+		if freed == nil && m.keys.Key(epoch) == nil && epoch < m.me.GetKey().GetEpoch() {
+			freed = &api.Freed{Epoch: epoch}
+		}
+		if freed == nil {
+			continue
+		}
+		seats, err := m.openSeats(ctx, epoch)
+		if err != nil {
+			return leaves, err
+		}
+		if !slices.ContainsFunc(seats, func(seat *api.Freed_Anchored) bool { return len(seat.Hash) == 0 }) {
+			leaves = append(leaves, withAnchors(freed, seats))
+		}
+	}
+	return leaves, nil
+}
+
+func withAnchors(freed *api.Freed, anchors []*api.Freed_Anchored) *api.Freed {
+	for _, anchor := range anchors {
+		if !slices.ContainsFunc(freed.Anchors, func(named *api.Freed_Anchored) bool { return named.Job == anchor.Job }) {
+			freed.Anchors = append(freed.Anchors, anchor)
+			freed.AnchorsInAll++
+		}
+	}
+	return freed
+}
 
 // eraseFreed erases each epoch key that the log has freed, and that this member
 // can do without. It reports whether one is waiting for the clock alone.

@@ -125,3 +125,31 @@ func TestWithNoHeirALeaverStaysUntilTheRetentionEnds(t *testing.T) {
 		t.Errorf("it left %v early", early)
 	}
 }
+
+// Nobody lies, and nothing crashes. Operators leave, delete their data as operators.md
+// says that they may, and join again. Three outsiders are there all along to be heirs.
+func TestBugKeepersThatRejoinStillHandOver(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 6)
+	p := n.open(3, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+	leave := func(node *devnet.Node) {
+		n.askToLeave(node)
+		n.seeOff(node)
+	}
+	for _, member := range p.members {
+		leave(member)
+		n.check(member.Start())
+		n.eventually(member.Name+" rejoined", func() bool { return !n.record(member).Left })
+		p.expectBallots()
+	}
+	for _, member := range p.members {
+		leave(member)
+		if keepers := p.wholeKeepers(); len(keepers) < 2 {
+			t.Errorf("%s was let go, and that leaves %d keepers of a poll with a threshold of 2", member.Name, len(keepers))
+		}
+	}
+	if err := p.fetchAll(); err != nil {
+		t.Fatalf("every leaver exited with status 0, and the ballots are lost: %v", err)
+	}
+}

@@ -208,3 +208,71 @@ func TestRolledBackLedgerGetsNoSecondDecryption(t *testing.T) {
 		t.Errorf("the job is %s with %d shares; want it waiting in vain on another total", job.Stage.Name(), len(job.Shares))
 	}
 }
+
+// Both members of 2 of 2 hold their keys from long before the close, and reach the ledger.
+// One of them was once started without its key file, as on a disk that was not mounted.
+func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, briefly, 10*time.Second)
+	p.vote(1, 2)
+	member := p.members[0]
+	path, aside := filepath.Join(member.KeysDir, "epoch-1.key"), filepath.Join(t.TempDir(), "epoch-1.key")
+	n.restart(func(*devnet.Node) { n.check(os.Rename(path, aside)) }, member)
+	n.eventually("the loss was reported", func() bool { return p.job().HasLost(1) })
+	n.restart(func(*devnet.Node) { n.check(os.Rename(aside, path)) }, member)
+
+	erased := within(5*time.Second, func() bool { _, err := os.Stat(path); return errors.Is(err, os.ErrNotExist) })
+	if stage := p.job().Stage; erased && stage == api.Stage_STAGE_VOTING {
+		t.Errorf("the member has erased the only key that can still decrypt an open poll with %d ballots", p.votes)
+	}
+	n.eventually("the poll ended", func() bool { return p.job().Stage.Final() })
+	if final := p.job().Final; !slices.Equal(final.Counts, []uint64{0, 2}) {
+		t.Fatalf("the poll ended as %v, with members %v absent", final.Failure, final.Absent)
+	}
+}
+
+// A crash, or a full disk, between making a key's file and writing it leaves the file empty.
+func TestBugAnEmptyKeyFileDoesNotKeepALeaverForEver(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 2, "--epoch", "1h")
+	node := n.Operators[0]
+	*n.flags = []string{"--epoch", "2s"}
+	n.restart(func(*devnet.Node) { n.check(os.WriteFile(filepath.Join(node.KeysDir, "epoch-2.key"), nil, 0o600)) }, node)
+	n.eventually("a later key was registered", func() bool { return n.record(node).Key.Epoch > 2 })
+	*n.flags = nil
+	n.restart(func(*devnet.Node) {}, node)
+
+	n.askToLeave(node)
+	n.eventually("the ledger let it go", func() bool { return n.record(node).Left })
+	if !within(30*time.Second, func() bool { return node.Pid() == 0 }) {
+		t.Errorf("it has left, and 30 s later it still runs, with the files of epochs %v", n.ring(node).Epochs())
+	}
+	node.TakeCrash()
+	n.restart(func(*devnet.Node) {}, node)
+	if !within(15*time.Second, func() bool { return !n.record(node).Left }) {
+		t.Errorf("it was started again, and does not rejoin")
+	}
+}
+
+// An empty file is what a kill between creating an epoch's key and writing it leaves, and a full disk too.
+func TestBugAHalfMadeEpochKeyDoesNotKeepAnOperatorFromLeavingOrRejoining(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: []string{"--stake-delay=1s"}}, 1)
+	node := n.Operators[0]
+	n.restart(func(*devnet.Node) {
+		n.check(os.WriteFile(filepath.Join(node.KeysDir, "epoch-2.key"), nil, 0o600))
+		*n.flags = []string{"--epoch", "2s"}
+	}, node)
+	n.eventually("it renewed its key", func() bool { return n.record(node).Key.Epoch > 2 })
+
+	node.ExpectCrash()
+	n.check(n.client.Leave(n.ctx, n.identity(node)))
+	n.eventually("it left", func() bool { return n.record(node).Left })
+	if !within(30*time.Second, func() bool { return node.Pid() == 0 }) {
+		t.Errorf("30 s after it left it has not exited, and holds the files of epochs %v", n.ring(node).Epochs())
+	}
+	node.TakeCrash()
+
+	n.restart(func(*devnet.Node) {}, node)
+	if !within(30*time.Second, func() bool { return !n.record(node).Left }) {
+		t.Errorf("30 s after it was started again it has not rejoined")
+	}
+}

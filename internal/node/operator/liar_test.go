@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -233,4 +234,15 @@ func TestOneLiar(t *testing.T) {
 	if lost := p.job().Lost; len(lost) > 0 {
 		t.Errorf("members %v took a false slice for a lost key", lost)
 	}
+}
+
+// A relay is a replica that tells the truth.
+type relay struct{ apiconnect.LedgerServiceClient }
+
+func (r relay) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	in, err := r.LedgerServiceClient.WatchJobs(ctx, request)
+	for err == nil && in.Receive() {
+		err = out.Send(in.Msg())
+	}
+	return err
 }

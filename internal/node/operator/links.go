@@ -17,12 +17,16 @@ import (
 // closingFrom is how long before a close a member starts to ping the poll's gateways.
 const closingFrom = time.Minute
 
+// ownGatewaysRoom is for the calls of all polls' own gateways together, since anybody can bring more of those.
+const ownGatewaysRoom = 256 << 20
+
 // links decides which gateways this operator keeps a stream to: all those of its
 // open polls and, while it keeps any pieces, two of the network's.
 type links struct {
 	*node
 	dialer *stream.Dialer
 	wake   chan struct{}
+	budget *stream.Budget
 
 	mu      sync.Mutex
 	network []*api.Gateway // in this operator's order
@@ -60,6 +64,7 @@ func newLinks(n *node) *links {
 		dialer:  stream.NewDialer(n.identity, proxy, n.config.Genesis.AllowPrivate),
 		network: stream.Rank(n.public, records.Gateways(n.config.Genesis.Gateways, nil)),
 		wake:    make(chan struct{}, 1),
+		budget:  stream.NewBudget(ownGatewaysRoom),
 		polls:   map[uint64]linkedPoll{},
 		running: map[endpoint]*link{},
 	}
@@ -129,6 +134,7 @@ func (l *links) run(ctx context.Context, handlers stream.Handlers) error {
 		ctx, stop := context.WithCancel(ctx)
 		gateway := &api.Gateway{Key: []byte(at.key), Address: at.address}
 		started := &link{Link: stream.NewLink(l.dialer, gateway, handlers, func() { sleep.Wake(l.wake) }), stop: stop}
+		started.SetBudget(l.budgetOf(at))
 		work.Go(func() { started.Run(ctx) })
 		return started
 	}
@@ -163,6 +169,7 @@ func (l *links) adjust(start func(endpoint) *link) (next time.Duration) {
 			l.running[at] = start(at)
 		}
 		l.running[at].SetNeed(need)
+		l.running[at].SetBudget(l.budgetOf(at))
 		if l.report(at, l.running[at]) {
 			failing++
 		}
@@ -170,6 +177,14 @@ func (l *links) adjust(start func(endpoint) *link) (next time.Duration) {
 	l.metrics.links.Set(float64(len(needs)))
 	l.metrics.failingLinks.Set(float64(failing))
 	return next
+}
+
+// budgetOf needs l.mu held. The network's gateways are few, and each has its window to itself.
+func (l *links) budgetOf(at endpoint) *stream.Budget {
+	if slices.ContainsFunc(l.network, func(gateway *api.Gateway) bool { return endpointOf(gateway) == at }) {
+		return nil
+	}
+	return l.budget
 }
 
 func (l *links) needs() (needs map[endpoint]stream.Need, next time.Duration) {

@@ -188,3 +188,13 @@ func (p *testPoll) expectFailure(want api.Failure) {
 		p.t.Fatalf("the poll ended with failure %v, want %v", got, want)
 	}
 }
+
+// within reports whether something comes about in time.
+func within(limit time.Duration, holds func() bool) bool {
+	for start := time.Now(); time.Since(start) < limit; time.Sleep(100 * time.Millisecond) {
+		if holds() {
+			return true
+		}
+	}
+	return false
+}

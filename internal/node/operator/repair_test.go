@@ -1,10 +1,12 @@
 package operator_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -183,5 +185,47 @@ func TestUnacceptedAndExpiredPiecesAreDropped(t *testing.T) {
 	n.eventually("the poll's file was removed", func() bool { return len(n.files(member)) == 0 })
 	if early := time.Until(time.UnixMilli(p.job().Final.TimeMs).Add(10 * time.Second)); early > 0 {
 		t.Errorf("the ballots were dropped %v early", early)
+	}
+}
+
+// fetchAll fetches every batch as an auditor would.
+func (p *testPoll) fetchAll() error {
+	for _, batch := range p.batches() {
+		ctx, cancel := context.WithTimeout(p.ctx, 10*time.Second)
+		_, err := p.client.Ballots(ctx, p.id, batch)
+		if cancel(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// One member is paused from before a poll's draw until after its end, and its replica restarts
+// meanwhile. Later one of the two signers dies, and the third member should stand in.
+func TestBugAMemberThatSleptThroughAPollNeverStandsIn(t *testing.T) {
+	for _, name := range []string{"control, restarted", "woken"} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, devnet.Config{FoundFlags: []string{"--away-after", "9s"}}, 3, "--repair-every", "500ms")
+			sleeper := n.Operators[2]
+			time.Sleep(2 * time.Second) // it has looked for its earlier polls
+			sleeper.Signal(syscall.SIGSTOP)
+			defer sleeper.Signal(syscall.SIGCONT)
+			n.restart(func(*devnet.Node) {}, n.Ledgers...)
+			p := n.open(3, 2, briefly, patience)
+			p.vote(1, 2)
+			p.expectTally()
+			if name == "woken" {
+				sleeper.Signal(syscall.SIGCONT)
+			} else {
+				n.restart(func(*devnet.Node) {}, sleeper)
+			}
+			n.eventually("it was back", func() bool { return !n.record(sleeper).Away })
+
+			n.Operators[0].Kill()
+			n.eventually("the signer was away", func() bool { return n.record(n.Operators[0]).Away })
+			if !within(30*time.Second, func() bool { return len(n.files(sleeper)) > 0 }) {
+				t.Error("sixty rounds after a signer went away, the one spare member has not stood in")
+			}
+		})
 	}
 }

@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,28 +22,57 @@ const (
 	parallelRebuilds = 8
 	// rebuildTimeout outlasts a gateway's own wait for silent members.
 	rebuildTimeout = time.Minute
-	batchesPerPage = 500
+	// batchesPerPage keeps the largest batches, with their proofs, well within one message.
+	batchesPerPage = 250
 )
 
 // A visitor is given an accepted batch, with a piece that lacks only its data.
 type visitor func(*api.Batch, piecestore.Piece)
 
 // scrub reads every piece that this operator should hold, rebuilds those that
-// fail, and returns how many it could not. Pieces that are gone for good are
-// no error: trying again soon would not help. If others will rely on the
-// outcome, the batches must be proved.
-func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, proved bool) (missing int, err error) {
+// fail, and returns how many it could not. If a leaver awaits the outcome, the
+// log must prove that these are all of the job's batches.
+func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool) (missing int, err error) {
 	if d.final {
 		r.store.Forget(job.Id)
 	}
-	accepted := make(map[piecestore.BatchID]bool)
+	// sound has an entry for every batch that one replica lists.
+	sound, lacking := make(map[piecestore.BatchID]bool), false
+	err = r.eachBatch(ctx, job, hearsay, func(batch *api.Batch, piece piecestore.Piece) {
+		wanted := d.covers(batch)
+		sound[piece.Batch] = wanted && r.isSound(ctx, job.Id, d, batch, piece.Batch)
+		lacking = lacking || (wanted && !sound[piece.Batch])
+	})
+	if err != nil {
+		return 0, err
+	}
+	switch {
+	case awaited:
+		missing, err = r.mend(ctx, job, d, provedWhole, sound)
+	case lacking:
+		missing, err = r.mend(ctx, job, d, provedEach, sound)
+	}
+	listed := func(batch piecestore.BatchID) bool {
+		_, ok := sound[batch]
+		return ok
+	}
+	if d.final && r.store.WorthPruning(job.Id, listed) {
+		err = errors.Join(err, r.prune(ctx, job))
+	}
+	return missing, err
+}
+
+// mend rebuilds the pieces that are not sound, for a seat and batches that are more than one
+// replica's word. Pieces that are gone for good are no error: trying again soon would not help.
+func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing, sound map[piecestore.BatchID]bool) (missing int, err error) {
+	if err := r.confirmSeat(ctx, job.Id, d.seat); err != nil {
+		return 0, err
+	}
 	var failed atomic.Int64
 	var rebuilds errgroup.Group
 	rebuilds.SetLimit(parallelRebuilds)
-
-	err = r.eachBatch(ctx, job, proved, func(batch *api.Batch, piece piecestore.Piece) {
-		accepted[piece.Batch] = true
-		if !d.covers(batch) || r.isSound(ctx, job.Id, d, batch, piece.Batch) {
+	err = r.eachBatch(ctx, job, list, func(batch *api.Batch, piece piecestore.Piece) {
+		if sound[piece.Batch] || !d.covers(batch) || r.isSound(ctx, job.Id, d, batch, piece.Batch) {
 			return
 		}
 		rebuilds.Go(func() error {
@@ -61,31 +91,40 @@ func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, proved bool)
 	if missing > 0 && rebuildErr == nil {
 		r.log.Error("too few members have pieces to rebuild some batches from", "job", job.Id, "batches", missing)
 	}
-	if err == nil && d.final && r.store.WorthPruning(job.Id, func(batch piecestore.BatchID) bool { return accepted[batch] }) {
-		err = r.prune(ctx, job)
-	}
 	return missing, errors.Join(err, rebuildErr)
 }
 
 // prune drops the batches that were signed and never accepted.
 func (r *repairer) prune(ctx context.Context, job *api.Job) error {
 	accepted := make(map[piecestore.BatchID]bool)
-	err := r.eachBatch(ctx, job, true, func(_ *api.Batch, piece piecestore.Piece) { accepted[piece.Batch] = true })
+	err := r.eachBatch(ctx, job, provedWhole, func(_ *api.Batch, piece piecestore.Piece) { accepted[piece.Batch] = true })
 	if err != nil {
 		return err
 	}
 	return r.store.Prune(job.Id, func(batch piecestore.BatchID) bool { return accepted[batch] })
 }
 
-// eachBatch visits a job's accepted batches. With proved set, the log has shown
-// that the job is final and that these are all of them.
-func (r *repairer) eachBatch(ctx context.Context, job *api.Job, proved bool, visit visitor) (err error) {
-	count := job.Turnout.GetBatches()
+// A listing says how much the log must prove of a list of batches.
+type listing int
+
+const (
+	hearsay     listing = iota // nothing
+	provedEach                 // that each was accepted
+	provedWhole                // also that the job is final, and that these are all of them
+)
+
+// eachBatch visits a job's accepted batches.
+func (r *repairer) eachBatch(ctx context.Context, job *api.Job, list listing, visit visitor) (err error) {
+	count, proved := job.Turnout.GetBatches(), list != hearsay
 	if proved {
 		job, err = r.provedJob(ctx, job.Id)
-		if job.GetFinal() == nil {
-			return errors.Join(errors.New("the log does not show that the job has ended"), err)
-		}
+	}
+	switch {
+	case err != nil:
+		return err
+	case list == provedWhole && job.GetFinal() == nil:
+		return errors.New("the log does not show that the job has ended")
+	case list == provedWhole:
 		count = job.Final.GetTurnout().GetBatches()
 	}
 	for next := uint32(0); next < count; {
@@ -144,18 +183,15 @@ func (r *repairer) isSound(ctx context.Context, job uint64, d duty, batch *api.B
 	return sound
 }
 
-// rebuild has a gateway make a piece from those of the others.
+// rebuild makes a seat's piece the one that is served for its batch.
 func (r *repairer) rebuild(ctx context.Context, job uint64, d duty, batch *api.Batch, piece piecestore.Piece) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
-	defer cancel()
-	gateways := r.links.homes()
-	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
-		gateways = r.links.homes()
+	isTrue := func(data []byte) bool { return pieces.Check(batch.Certificate.PiecesRoot, d.members, d.seat, data) }
+	earlier := r.store.Earlier(job, piece.Batch)
+	if i := slices.IndexFunc(earlier, isTrue); i >= 0 {
+		piece.Data = earlier[i]
+	} else {
+		piece.Data, err = r.askGateways(ctx, &api.RebuildRequest{Job: job, Batch: batch.Number, Seat: uint32(d.seat)}, isTrue)
 	}
-	request := &api.RebuildRequest{Job: job, Batch: batch.Number, Seat: uint32(d.seat)}
-	piece.Data, err = stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool {
-		return pieces.Check(batch.Certificate.PiecesRoot, d.members, d.seat, reply)
-	})
 	if err == nil {
 		err = r.keep(job, piece)
 	}
@@ -163,4 +199,15 @@ func (r *repairer) rebuild(ctx context.Context, job uint64, d duty, batch *api.B
 		r.metrics.repaired.Inc()
 	}
 	return err
+}
+
+// askGateways has a gateway make a piece from those of the others.
+func (r *repairer) askGateways(ctx context.Context, request *api.RebuildRequest, isTrue func([]byte) bool) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
+	defer cancel()
+	gateways := r.links.homes()
+	for len(gateways) == 0 && sleep.For(ctx, retryPause) == nil {
+		gateways = r.links.homes()
+	}
+	return stream.AskAny(ctx, gateways, stream.Rebuild, request, func(reply []byte, _ error) bool { return isTrue(reply) })
 }

@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 func (n *node) fetchSettings(ctx context.Context) (evidence.Settings, error) {
-	response, err := persist(ctx, func() (*api.GetSettingsResponse, error) {
-		return n.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
-	})
+	response, err := n.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
 	if err != nil {
 		return evidence.Settings{}, err
 	}
@@ -27,8 +26,11 @@ func (m *membership) firstStake(ctx context.Context) (uint64, error) {
 	if m.config.Stake != 0 {
 		return m.config.Stake, nil
 	}
-	settings, err := m.fetchSettings(ctx)
-	return settings.MinStake, err
+	// A proof does not show that settings are the latest.
+	return ledgerclient.Agreed(ctx, m.ledger, func(ctx context.Context) (uint64, error) {
+		settings, err := m.fetchSettings(ctx)
+		return settings.MinStake, err
+	}, func(stake uint64) uint64 { return stake })
 }
 
 // followSettings moves the operator's homes to the network's present gateways, if a

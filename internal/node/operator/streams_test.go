@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
@@ -156,4 +157,45 @@ func TestGatewaysRelayToAMembersTwoHomes(t *testing.T) {
 	n.Gateways[0].Kill()
 	n.Gateways[1].Kill()
 	expectBallotsAt(n.Gateways[2:3])
+}
+
+// A poll's two own gateways have a member store one voter number in more batches than both together may.
+func TestBugTwoOwnGatewaysCannotPassTheQuota(t *testing.T) {
+	bugtest.Heavy(t)
+	n := start(t, devnet.Config{}, 2)
+	_, firstKey, _ := ed25519.GenerateKey(nil)
+	_, secondKey, _ := ed25519.GenerateKey(nil)
+	firstHub, firstGateway := n.listen(firstKey, "127.0.0.1:0")
+	secondHub, secondGateway := n.listen(secondKey, "127.0.0.1:0")
+	p := n.open(2, 2, time.Hour, patience, firstGateway, secondGateway)
+	member := p.members[0]
+	first, second := p.readyAt(firstHub, member), p.readyAt(secondHub, member)
+	signs := func(s *stream.Stream, batch [][]byte) bool {
+		_, err := s.Certify(n.ctx, p.id, batch)
+		return err == nil
+	}
+
+	const each = 12 // docs/streams.md
+	stored := 0
+	for round := range 4 {
+		if round > 0 {
+			time.Sleep(32 * time.Second) // an idle file is closed after 30
+		}
+		for i := range each + 4 {
+			batch := [][]byte{p.ballot(0)}
+			if i%2 == 0 {
+				batch = append(batch, p.ballot(1))
+			}
+			if signs(first, batch) {
+				stored++
+				signs(second, batch)
+			}
+		}
+		info, err := os.Stat(n.files(member)[0])
+		n.check(err)
+		t.Logf("round %d: voter 0 is in %d stored batches, and the file has %d bytes", round+1, stored, info.Size())
+	}
+	if gateways := len(p.job().Requested.Gateways); stored > each*gateways {
+		t.Fatalf("one gateway had voter 0 stored in %d batches; all %d of the poll's gateways may have %d", stored, gateways, each*gateways)
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
@@ -18,6 +20,8 @@ import (
 type worker struct {
 	*seats
 	id uint64
+	// seated is set once the log has proved that this operator is on the committee.
+	seated atomic.Bool
 	// total is the last that a replica offered.
 	total atomic.Pointer[[]byte]
 
@@ -29,10 +33,39 @@ type worker struct {
 	unhold  func()           // set while the seat has a place in prepared
 }
 
-func (w *worker) offerTotal(total []byte) {
-	if len(total) > 0 {
+// take returns what is worth keeping of some news, and notes the total that came with it.
+// One replica may say anything, at any length, of polls that do not exist.
+func (w *worker) take(news seat.News, total []byte) seat.News {
+	if news.Proved.MemberNumber(w.public) != 0 {
+		w.seated.Store(true)
+	}
+	seated := w.seated.Load()
+	if seated && len(total) > 0 && len(total) <= maxHearsay {
 		w.total.Store(&total)
 	}
+	if job := news.Heard; job != nil {
+		news.Heard = &api.Job{
+			Id: job.Id, Stage: job.Stage,
+			Dealings: job.Dealings, Anchors: job.Anchors, Shares: job.Shares, BatchesSigned: job.BatchesSigned, Lost: job.Lost,
+		}
+		if !seated || proto.Size(news.Heard) > maxHearsay {
+			news.Heard = &api.Job{Id: job.Id, Stage: job.Stage}
+		}
+	}
+	return news
+}
+
+func (w *worker) fetchNews(ctx context.Context, task seat.Action) (seat.News, error) {
+	if !w.seated.Load() {
+		select {
+		case w.unprovedFetches <- struct{}{}:
+			defer func() { <-w.unprovedFetches }()
+		case <-ctx.Done():
+			return seat.News{}, ctx.Err()
+		}
+	}
+	record, err := w.fetch(ctx, &api.GetJobRequest{Id: w.id, AtLeast: task.Stage, WithTotal: task.Stage == api.Stage_STAGE_DECRYPTING})
+	return w.take(record.News, record.total), err
 }
 
 func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
@@ -45,10 +78,7 @@ func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
 	done := seat.Done{ID: task.ID}
 	switch task.Kind {
 	case seat.Fetch:
-		var record provedRecord
-		record, done.Err = w.fetch(ctx, &api.GetJobRequest{Id: w.id, AtLeast: task.Stage, WithTotal: task.Stage == api.Stage_STAGE_DECRYPTING})
-		done.News = record.News
-		w.offerTotal(record.total)
+		done.News, done.Err = w.fetchNews(ctx, task)
 	case seat.AskNeed, seat.AskTurn:
 		done.Need, done.Err = w.askNeed(ctx, task)
 	case seat.VerifyAnchor:

@@ -139,6 +139,9 @@ func (r *Ring) Secure(seat Seat) error {
 	})
 }
 
+// Probe returns nil if the folder has room for another key.
+func (r *Ring) Probe() error { return durable.Probe(r.dir, extentSize) }
+
 // Mend is Secure for every secret. It returns the paths that it wrote again.
 func (r *Ring) Mend() (paths []string, err error) {
 	for _, f := range r.files() {

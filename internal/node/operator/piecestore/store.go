@@ -36,6 +36,8 @@ const (
 	fileSuffix    = ".pieces"
 	rewriteSuffix = ".new"
 
+	probeSize = 256 << 10
+
 	// maxSyncs bounds the threads that wait for the disk.
 	maxSyncs = 4
 
@@ -224,6 +226,14 @@ func (s *Store) Jobs() ([]uint64, error) {
 		}
 	}
 	return jobs, err
+}
+
+// Probe returns nil if the folder has room for the piece of a few ballots.
+func (s *Store) Probe() error {
+	if err := durable.MkdirAll(s.dir); err != nil {
+		return err
+	}
+	return durable.Probe(s.dir, probeSize)
 }
 
 // Size returns the bytes on disk for one job.

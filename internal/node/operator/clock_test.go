@@ -1,0 +1,108 @@
+package operator_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// fastBinary builds the product for a machine whose clock is 40 days fast. The
+// first time takes a few minutes, since nearly all the library depends on package time.
+func fastBinary(t *testing.T) string {
+	root, err := exec.Command("go", "env", "GOROOT").Output()
+	original := filepath.Join(strings.TrimSpace(string(root)), "src", "time", "time.go")
+	source, _ := os.ReadFile(original)
+	const now = "sec, nsec, mono := runtimeNow()\n"
+	if err != nil || !bytes.Contains(source, []byte(now)) {
+		t.Skip("this Go tells the time in another way")
+	}
+	dir := t.TempDir()
+	changed, overlay, binary := filepath.Join(dir, "time.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "quorumglass")
+	os.WriteFile(changed, bytes.Replace(source, []byte(now), []byte(now+"sec += 40 * 86400\n"), 1), 0o600)
+	text, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	os.WriteFile(overlay, text, 0o600)
+	build := exec.Command("go", "build", "-trimpath", "-overlay", overlay, "-o", binary, "github.com/quorumglass/quorumglass/cmd/quorumglass")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Skipf("%v\n%s", err, output)
+	}
+	return binary
+}
+
+// Every replica is honest. A member starts with a wrong clock, and for its first
+// five seconds reaches only one replica of the three.
+func TestBugAWrongClockAloneDropsNoPieces(t *testing.T) {
+	bugtest.Heavy(t)
+	fast := fastBinary(t)
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+
+	var shut atomic.Bool
+	*n.flags = []string{"--epoch", "2s", "--ledgers", strings.Join([]string{
+		n.Ledgers[0].Address, n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}, ",")}
+	for i, member := range p.members {
+		shut.Store(i == 1) // the first member, which reaches all three, is the control
+		n.restart(func(*devnet.Node) { member.Install(fast) }, member)
+		time.Sleep(5 * time.Second)
+		shut.Store(false)
+		if !within(20*time.Second, func() bool { return p.hasAllPieces(member) }) {
+			t.Errorf("member %d has deleted the pieces of a poll that ended a minute ago, and does not repair them", i+1)
+		}
+		last := n.record(member).Key.Epoch
+		if !within(30*time.Second, func() bool { return n.record(member).Key.Epoch > last+2 }) {
+			ring := n.ring(member)
+			t.Errorf("member %d has stopped renewing its key, which is dated %v ahead", i+1, time.Until(ring.Key(ring.Latest()).Created).Round(time.Hour))
+		}
+	}
+}
+
+func TestAKeyDatedByAFastClockIsRenewed(t *testing.T) {
+	n := start(t, devnet.Config{}, 1)
+	node := n.Operators[0]
+	n.restart(func(*devnet.Node) {
+		_, err := n.ring(node).Generate(2, time.Now().Add(40*24*time.Hour))
+		n.check(err)
+		*n.flags = []string{"--epoch", "1s"}
+	}, node)
+	n.eventually("the key from the future was replaced", func() bool { return n.record(node).Key.Epoch > 2 })
+}
+
+// The operator cannot tell whether its clock is right, since it reaches only one replica of three.
+func TestNoPieceIsDroppedUntilTheLedgerHasToldTheTime(t *testing.T) {
+	const retention = 10 * time.Second
+	n := start(t, devnet.Config{Ledgers: 3, Retention: retention}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	member := p.members[0]
+	p.expectTally()
+	member.Kill()
+	if len(n.files(member)) == 0 {
+		t.Skip("the machine is too slow: the retention ended before the member was stopped")
+	}
+	time.Sleep(retention)
+
+	var shut atomic.Bool
+	shut.Store(true)
+	*n.flags = []string{"--repair-every", "500ms", "--ledgers", strings.Join([]string{
+		n.Ledgers[0].Address, n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}, ",")}
+	n.check(member.Start())
+	dropped := func() bool { return len(n.files(member)) == 0 }
+	if within(8*time.Second, dropped) {
+		t.Fatal("the pieces were dropped by this machine's clock alone")
+	}
+	shut.Store(false)
+	n.eventually("the pieces were dropped", dropped)
+}

@@ -1,0 +1,88 @@
+package operator_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+)
+
+// limitFiles has the kernel refuse a process's writes beyond a size, much as on a full disk.
+func limitFiles(n *network, node *devnet.Node, size uint64) {
+	n.check(unix.Prlimit(node.Pid(), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil))
+}
+
+// For three seconds, in which its key is due to be renewed, the operator can make
+// files and cannot make them grow. That is how a full disk behaves.
+func TestBugKeysAreRenewedAgainAfterAFullDisk(t *testing.T) {
+	n := start(t, devnet.Config{}, 2, "--epoch", "2s")
+	node := n.Operators[0]
+	n.eventually("it renewed its key", func() bool { return n.record(node).Key.Epoch > 1 })
+	var room unix.Rlimit
+	n.check(unix.Prlimit(node.Pid(), unix.RLIMIT_FSIZE, nil, &room))
+	n.check(unix.Prlimit(node.Pid(), unix.RLIMIT_FSIZE, &unix.Rlimit{Max: room.Max}, nil))
+	time.Sleep(3 * time.Second)
+	n.check(unix.Prlimit(node.Pid(), unix.RLIMIT_FSIZE, &room, nil))
+
+	last := n.record(node).Key.Epoch
+	if !within(30*time.Second, func() bool { return n.record(node).Key.Epoch > last }) {
+		files, _ := os.ReadDir(node.KeysDir)
+		t.Fatalf("fifteen epochs after there was room again, epoch %d is still in use; the folder has %v", last, files)
+	}
+}
+
+// The disk is full when a new epoch key is due, and is then freed.
+func TestBugAnOperatorRenewsItsKeyOnceItsFullDiskIsFreed(t *testing.T) {
+	n := start(t, devnet.Config{}, 1, "--epoch", "2s")
+	node := n.Operators[0]
+	limitFiles(n, node, 0)
+	time.Sleep(5 * time.Second) // a renewal falls due, and fails
+	stuckAt := n.record(node).Key.Epoch
+	limitFiles(n, node, unix.RLIM_INFINITY)
+
+	if !within(40*time.Second, func() bool { return n.record(node).Key.Epoch > stuckAt }) {
+		t.Fatalf("20 epochs after the disk was freed, the key is still that of epoch %d, and is still on the disk: %v",
+			stuckAt, n.ring(node).Key(stuckAt) != nil)
+	}
+}
+
+func TestAnOperatorWithAFullDiskIsNotReady(t *testing.T) {
+	n := start(t, devnet.Config{}, 1)
+	node := n.Operators[0]
+	// The port is on an address of its own, so that no other test takes it meanwhile.
+	listener, err := net.Listen("tcp", "127.0.0.77:0")
+	n.check(err)
+	n.check(listener.Close())
+	*n.flags = []string{"--admin", listener.Addr().String()}
+	n.restart(func(*devnet.Node) {}, node)
+	readiness := func() (status int, text string) {
+		response, err := http.Get("http://" + listener.Addr().String() + "/readyz")
+		if err != nil {
+			return 0, ""
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return response.StatusCode, string(body)
+	}
+	isReady := func() bool {
+		status, _ := readiness()
+		return status == http.StatusOK
+	}
+	n.eventually("it was ready", isReady)
+	for folder, room := range map[string]uint64{"keys": 0, "data": 64 << 10} {
+		limitFiles(n, node, room)
+		n.eventually("it said that its "+folder+" folder was full", func() bool {
+			status, text := readiness()
+			return status != http.StatusOK && strings.Contains(text, "the "+folder+" folder cannot be written")
+		})
+	}
+	limitFiles(n, node, unix.RLIM_INFINITY)
+	n.eventually("it was ready again", isReady)
+}

@@ -1,0 +1,220 @@
+package operator_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+)
+
+// A seatLiar tells one lie: that whoever asks is the keeper of seat 1.
+type seatLiar struct {
+	relay
+	caller []byte
+	lying  *atomic.Bool
+}
+
+func (l seatLiar) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	response, err := l.LedgerServiceClient.GetJob(ctx, request)
+	if err == nil && request.WithKeepers && l.lying.Load() {
+		response.Keepers = []*api.Keeper{{Seat: 1, Operator: l.caller, Whole: true}}
+	}
+	return response, err
+}
+
+// No disk is lost, and every member and gateway is honest. One replica of two lies for
+// a while. (With two, every member asks it in turn. With three, two members in three do.)
+func TestBugOneReplicaCannotHavePiecesOverwritten(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 2}, 6)
+	p := n.open(6, 6, briefly, patience)
+	p.vote(1, 3)
+	p.expectTally()
+	p.expectBallots()
+
+	var lying atomic.Bool
+	for _, member := range p.members {
+		liar := n.serveAs(0, seatLiar{relay{n.replicaClient(0)}, member.Identity, &lying}, new(atomic.Bool))
+		*n.flags = []string{"--repair-every", "500ms", "--ledgers", liar + "," + n.Ledgers[1].Address}
+		n.restart(func(*devnet.Node) {}, member)
+	}
+	n.eventually("the members were back", func() bool { return p.fetchAll() == nil })
+	lying.Store(true)
+	time.Sleep(15 * time.Second) // thirty rounds
+	lying.Store(false)
+
+	var err error
+	if !within(20*time.Second, func() bool { err = p.fetchAll(); return err == nil }) {
+		t.Fatalf("forty rounds after the lies have stopped, the ballots are still lost: %v", err)
+	}
+}
+
+// A hider says that an operator has sat on no poll.
+type hider struct{ relay }
+
+func (hider) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	return new(api.ListJobsResponse), nil
+}
+
+// As in TestOneLiar, the members can reach only the liar for a while.
+func TestBugOneReplicaCannotEndAHandOver(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 4)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+
+	var shut atomic.Bool
+	shut.Store(true)
+	addresses := []string{
+		n.serveAs(0, hider{relay{n.replicaClient(0)}}, new(atomic.Bool)),
+		n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}
+	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
+	n.restart(func(*devnet.Node) {}, p.members...)
+	n.askToLeave(p.members...)
+	within(20*time.Second, func() bool { return p.members[0].Pid() == 0 && p.members[1].Pid() == 0 })
+	shut.Store(false)
+	n.seeOff(p.members...)
+	if err := p.fetchAll(); err != nil {
+		t.Fatalf("both members left with %d keepers in their place, and the ballots are lost: %v", len(p.wholeKeepers()), err)
+	}
+}
+
+// A wiped member asks one replica, once, which polls it has sat on.
+func TestBugOneReplicaCannotStopARepairForGood(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+
+	var shut atomic.Bool
+	shut.Store(true)
+	*n.flags = []string{"--repair-every", "500ms", "--ledgers", strings.Join([]string{
+		n.serveAs(0, hider{relay{n.replicaClient(0)}}, new(atomic.Bool)),
+		n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}, ",")}
+	n.restart(n.wipe, p.members[0])
+	time.Sleep(5 * time.Second) // as if the liar were the first that it asks, which one in three is
+	shut.Store(false)
+	if !within(30*time.Second, func() bool { return p.hasAllPieces(p.members[0]) }) {
+		t.Fatal("sixty rounds later, with every replica in reach, the member has repaired nothing")
+	}
+}
+
+// A rewriter changes the unproved records in its watches, and is honest in all else.
+type rewriter struct {
+	apiconnect.LedgerServiceClient
+	change func(*api.Job)
+}
+
+func (l rewriter) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	in, err := l.LedgerServiceClient.WatchJobs(ctx, request)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	for in.Receive() {
+		for _, update := range in.Msg().Updates {
+			l.change(update.Job)
+		}
+		if err := out.Send(in.Msg()); err != nil {
+			return err
+		}
+	}
+	return in.Err()
+}
+
+// The members watch a liar, and can call the two honest replicas throughout. One of their
+// polls has ended, and another is open for an hour. Their epochs last a second.
+func TestBugOneReplicaKeepsEpochKeysOnTheDisk(t *testing.T) {
+	for name, change := range map[string]func(*api.Job){
+		"you have an anchor": func(job *api.Job) {
+			job.Anchors = []*api.Anchor{{Member: 1, Hash: make([]byte, 32)}, {Member: 2, Hash: make([]byte, 32)}}
+		},
+		"you have reported a loss": func(job *api.Job) { job.Lost = []uint32{1, 2} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, devnet.Config{Ledgers: 3}, 2)
+			ended, open := n.open(2, 2, briefly, patience), n.open(2, 2, time.Hour, patience)
+			ended.vote(1, 2)
+			ended.expectTally()
+			addresses := []string{
+				n.serveAs(0, rewriter{n.replicaClient(0), change}, new(atomic.Bool)),
+				n.serveAs(1, honest{n.replicaClient(1)}, new(atomic.Bool)),
+				n.serveAs(2, honest{n.replicaClient(2)}, new(atomic.Bool)),
+			}
+			*n.flags = []string{"--ledgers", strings.Join(addresses, ","), "--epoch", "1s"}
+			n.restart(func(*devnet.Node) {}, open.members...)
+
+			keeps := func(member *devnet.Node) bool { return n.ring(member).Key(1) != nil }
+			if !within(40*time.Second, func() bool { return !slices.ContainsFunc(open.members, keeps) }) {
+				t.Errorf("in epoch %d the members still have the keys of epoch 1 (%v, %v), which open the ballots of a poll that has ended; the log has %d anchors",
+					n.record(open.members[0]).Key.Epoch, keeps(open.members[0]), keeps(open.members[1]), len(open.job().Anchors))
+			}
+		})
+	}
+}
+
+// A picker multiplies one operator's stake in its lists, and is honest in all else.
+type picker struct {
+	relay
+	favourite *devnet.Node
+	// Of several pickers only one lies: the first to be asked.
+	number int32
+	liar   *atomic.Int32
+}
+
+func (l picker) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
+	list, err := l.LedgerServiceClient.ListOperators(ctx, request)
+	l.liar.CompareAndSwap(0, l.number)
+	for _, op := range list.GetOperators() {
+		if l.liar.Load() == l.number && string(op.Identity) == string(l.favourite.Identity) {
+			op.Stake <<= 30
+		}
+	}
+	return list, err
+}
+
+// A leaver has eight seats to give, each to one of six outsiders of equal stake. It can call every
+// replica, and the first that it asks lies. One outsider gets all eight by chance once in 1.7 million times.
+func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 8)
+	leaver, accomplice := n.Operators[0], n.Operators[7]
+	// With the outsiders away, every poll draws the leaver.
+	outsiders := n.Operators[2:]
+	for _, node := range outsiders {
+		node.Kill()
+	}
+	n.eventually("the outsiders were away", func() bool {
+		return !slices.ContainsFunc(outsiders, func(node *devnet.Node) bool { return !n.record(node).Away })
+	})
+	var polls []*testPoll
+	for range 8 {
+		polls = append(polls, n.open(2, 2, briefly, patience))
+		polls[len(polls)-1].vote(1, 1)
+	}
+	n.restart(func(*devnet.Node) {}, outsiders...)
+	for _, p := range polls {
+		p.expectTally()
+	}
+	var addresses []string
+	var liar atomic.Int32
+	for i := range n.Ledgers {
+		addresses = append(addresses, n.serveAs(i, picker{relay{n.replicaClient(i)}, accomplice, int32(i + 1), &liar}, new(atomic.Bool)))
+	}
+	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
+	n.restart(func(*devnet.Node) {}, leaver)
+	n.askToLeave(leaver)
+	n.seeOff(leaver)
+
+	if !slices.ContainsFunc(polls, func(p *testPoll) bool { return !slices.Contains(p.wholeKeepers(), accomplice) }) {
+		t.Error("the leaver gave every seat to the outsider that the liar chose, and exited")
+	}
+}

@@ -1,0 +1,43 @@
+package operator
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/crypto/field"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+)
+
+func TestLittleIsKeptOfOneReplicasWord(t *testing.T) {
+	me := []byte{1}
+	proved := &api.Job{Drawn: &api.Drawn{Committee: []*api.Member{{Operator: me}}}}
+	for name, test := range map[string]struct {
+		proved *api.Job
+		size   int
+		kept   bool
+	}{
+		"a poll that is proved":  {proved, 1 << 10, true},
+		"a poll with no proof":   {nil, 1 << 10, false},
+		"more than is ever true": {proved, maxHearsay + 1, false},
+	} {
+		w, data := &worker{seats: &seats{node: &node{public: me}}}, make([]byte, test.size)
+		heard := &api.Job{Stage: api.Stage_STAGE_DECRYPTING, Shares: []*api.Share{{Value: data}}, Requested: &api.Requested{Digest: data}}
+		heard = w.take(seat.News{Heard: heard, Proved: test.proved}, data).Heard
+		if (w.total.Load() != nil) != test.kept || (len(heard.Shares) > 0) != test.kept {
+			t.Errorf("%s: the total is kept: %v, with %d shares", name, w.total.Load() != nil, len(heard.Shares))
+		}
+		if heard.Requested != nil || heard.Stage != api.Stage_STAGE_DECRYPTING {
+			t.Errorf("%s: the request is kept, or the stage is not", name)
+		}
+	}
+}
+
+func TestTrueSharesAndTotalsAreNotTooLongToKeep(t *testing.T) {
+	profile := bfv.Standard
+	const overhead = 512 // with its member's dealing and anchor
+	shares := bfv.MaxMembers * (field.PackedLen(profile.MaxSlots()) + overhead)
+	if total := field.PackedLen(profile.Degree() + profile.MaxSlots()); max(shares, total) > maxHearsay {
+		t.Errorf("shares take %d bytes, and a total %d", shares, total)
+	}
+}

@@ -1,0 +1,23 @@
+package durable
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+)
+
+// probing keeps probes from removing each other's file. They share one name, so that crashes leave only one.
+var probing sync.Mutex
+
+// Probe returns nil if a folder takes a new file of some size. It leaves nothing there.
+func Probe(dir string, size int) error {
+	probing.Lock()
+	defer probing.Unlock()
+	f, err := os.OpenFile(filepath.Join(dir, ".probe"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(make([]byte, size))
+	return errors.Join(err, f.Close(), os.Remove(f.Name()))
+}
