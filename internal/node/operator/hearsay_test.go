@@ -2,6 +2,8 @@ package operator_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A seatLiar tells one lie: that whoever asks is the keeper of seat 1.
@@ -217,4 +220,33 @@ func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
 	if !slices.ContainsFunc(polls, func(p *testPoll) bool { return !slices.Contains(p.wholeKeepers(), accomplice) }) {
 		t.Error("the leaver gave every seat to the outsider that the liar chose, and exited")
 	}
+}
+
+// A bouncer refuses every write.
+type bouncer struct {
+	relay
+	refused *atomic.Int64
+}
+
+func (b bouncer) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
+	b.refused.Add(1)
+	return nil, rpc.Error(api.Refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "no"))
+}
+
+// An operator that has lost its key must register another, and for a while reaches only the liar.
+func TestOneReplicaCannotStopARegistration(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 1)
+	node, liar := n.Operators[0], bouncer{relay{n.replicaClient(0)}, new(atomic.Int64)}
+	var shut atomic.Bool
+	shut.Store(true)
+	*n.flags = []string{"--ledgers", strings.Join([]string{
+		n.serveAs(0, liar, new(atomic.Bool)), n.serveAs(1, relay{n.replicaClient(1)}, &shut), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}, ",")}
+	n.restart(func(*devnet.Node) { n.check(os.Remove(filepath.Join(node.KeysDir, "epoch-1.key"))) }, node)
+	n.eventually("it was refused", func() bool { return liar.refused.Load() > 0 })
+	if within(5*time.Second, func() bool { return node.Pid() == 0 }) {
+		t.Fatal("it has stopped:", node.TakeCrash())
+	}
+	shut.Store(false)
+	n.eventually("it registered a new key", func() bool { return n.record(node).Key.Epoch > 1 })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"net"
-	"net/http"
 	"path/filepath"
 	"strings"
 	"sync"

@@ -1,0 +1,11 @@
+# An operator with a full disk said that it was ready
+
+**Showed.** It could sign no ballot and renew no key, and `/readyz` answered that it was ready.
+
+**Cause.** Readiness looked only at the registration and the watch.
+
+**Fix.** It also writes, and removes, a small file in each of the two folders, and names the one that fails.
+
+**Cost.** Up to 272 KiB written, unsynced, each time that readiness is asked for.
+
+**Test.** `go test ./internal/node/operator -run TestAnOperatorWithAFullDiskIsNotReady`.
