@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -151,5 +152,38 @@ func TestBugKeepersThatRejoinStillHandOver(t *testing.T) {
 	}
 	if err := p.fetchAll(); err != nil {
 		t.Fatalf("every leaver exited with status 0, and the ballots are lost: %v", err)
+	}
+}
+
+// Other leavers must not count on the empty disk with which an heir may come back.
+func TestAnHeirThatRejoinsCountsOnlyOnceItHasItsPiecesAgain(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 4)
+	p := n.open(3, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+	heir := n.Operators[slices.IndexFunc(n.Operators, func(node *devnet.Node) bool { return !slices.Contains(p.members, node) })]
+	// The first to leave needs no heir, and so can come back as a member. The second needs one.
+	for _, member := range p.members[:2] {
+		n.askToLeave(member)
+		n.seeOff(member)
+	}
+	n.check(p.members[0].Start())
+	n.eventually("the first leaver rejoined", func() bool { return !n.record(p.members[0]).Left })
+	n.askToLeave(heir)
+	n.seeOff(heir)
+
+	listed := func() *api.Keeper {
+		response, err := p.ledger.GetJob(p.ctx, &api.GetJobRequest{Id: p.id, WithKeepers: true})
+		p.check(err)
+		keepers := records.Keepers(response.Keepers)
+		return keepers.At(keepers.SeatOf(response.Job, heir.Identity))
+	}
+	if keeper := listed(); keeper == nil || keeper.Whole {
+		t.Fatalf("the heir has left and deleted its pieces, and is listed as %v", keeper)
+	}
+	n.check(heir.Start())
+	n.eventually("the heir said that it had its pieces again", func() bool { return listed().GetWhole() })
+	if !p.hasAllPieces(heir) {
+		t.Error("it does not have them")
 	}
 }

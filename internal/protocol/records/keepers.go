@@ -75,6 +75,17 @@ func (k Keepers) After(job *api.Job, custody *api.Custody) (Keepers, error) {
 	return k.with(&api.Keeper{Seat: uint32(seat), Operator: custody.Keeper}), nil
 }
 
+// AfterLeaving returns the list once an operator has left the network. If it was whole, the
+// seat stays its own, but should it rejoin it must say anew that it has every piece.
+func (k Keepers) AfterLeaving(operator []byte) Keepers {
+	for _, keeper := range k {
+		if keeper.Whole && bytes.Equal(keeper.Operator, operator) {
+			return k.with(&api.Keeper{Seat: keeper.Seat, Operator: keeper.Operator})
+		}
+	}
+	return k
+}
+
 func (k Keepers) confirm(keeper *api.Keeper) (Keepers, error) {
 	switch {
 	case keeper == nil:

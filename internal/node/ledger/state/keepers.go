@@ -16,6 +16,9 @@ func (w *writer) saveKeepers(results []rules.Result) {
 			if custody := event.GetCustody(); custody != nil {
 				w.saveCustody(custody)
 			}
+			if op := event.GetOperator(); op.GetLeft() && result.Edition >= rules.SecondEdition {
+				w.saveDeparture(op.Identity)
+			}
 		}
 	}
 }
@@ -31,6 +34,21 @@ func (w *writer) saveCustody(custody *api.Custody) {
 	}
 	w.set(keepers.at(custody.Job), w.encode(&api.GetJobResponse{Keepers: after}))
 	w.set(byKeeper.key(custody.Keeper, custody.Job), nil)
+}
+
+// saveDeparture takes back the word of a keeper that has left, since it may now delete its pieces.
+func (w *writer) saveDeparture(operator []byte) {
+	var entrusted []uint64
+	from, to := jobIndexRange(&api.ListJobsRequest{Operator: operator, Entrusted: true})
+	w.fail(scan(w.tx, from, to, func(key, _ []byte) error {
+		entrusted = append(entrusted, lastNumber(key))
+		return nil
+	}))
+	for _, job := range entrusted {
+		before, err := storedKeepers(w.tx, job)
+		w.fail(err)
+		w.set(keepers.at(job), w.encode(&api.GetJobResponse{Keepers: before.AfterLeaving(operator)}))
+	}
 }
 
 func keepersAfter(db pebble.Reader, custody *api.Custody) (records.Keepers, error) {
