@@ -190,14 +190,10 @@ func (l picker) ListOperators(ctx context.Context, request *api.ListOperatorsReq
 func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
 	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 8)
 	leaver, accomplice := n.Operators[0], n.Operators[7]
-	// With the outsiders away, every poll draws the leaver.
+	// The outsiders join only once the polls are drawn.
 	outsiders := n.Operators[2:]
-	for _, node := range outsiders {
-		node.Kill()
-	}
-	n.eventually("the outsiders were away", func() bool {
-		return !slices.ContainsFunc(outsiders, func(node *devnet.Node) bool { return !n.record(node).Away })
-	})
+	n.askToLeave(outsiders...)
+	n.seeOff(outsiders...)
 	var polls []*testPoll
 	for range 8 {
 		polls = append(polls, n.open(2, 2, briefly, patience))
@@ -206,6 +202,9 @@ func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
 	n.restart(func(*devnet.Node) {}, outsiders...)
 	for _, p := range polls {
 		p.expectTally()
+	}
+	for _, node := range outsiders {
+		n.eventually(node.Name+" joined", func() bool { return !n.record(node).Left })
 	}
 	var addresses []string
 	var liar atomic.Int32

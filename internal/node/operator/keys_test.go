@@ -222,9 +222,11 @@ func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
 	n.restart(func(*devnet.Node) { n.check(os.Rename(aside, path)) }, member)
 
 	erased := within(5*time.Second, func() bool { _, err := os.Stat(path); return errors.Is(err, os.ErrNotExist) })
-	if stage := p.job().Stage; erased && stage == api.Stage_STAGE_VOTING {
+	if stage := p.job().Stage; erased && stage == api.Stage_STAGE_VOTING && len(n.ring(member).Polls()) == 0 {
 		t.Errorf("the member has erased the only key that can still decrypt an open poll with %d ballots", p.votes)
 	}
+	// As at the end of any epoch, the poll's own secret may have taken the key's place. The disk alone must do.
+	n.restart(func(*devnet.Node) {}, member)
 	n.eventually("the poll ended", func() bool { return p.job().Stage.Final() })
 	if final := p.job().Final; !slices.Equal(final.Counts, []uint64{0, 2}) {
 		t.Fatalf("the poll ended as %v, with members %v absent", final.Failure, final.Absent)
