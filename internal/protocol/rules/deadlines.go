@@ -25,12 +25,22 @@ func (s *State) fireDeadlines() {
 	}
 }
 
-// timeOut blames nobody if outages took more than half of the window.
+// timeOut blames nobody if outages took more than half of the window, or a late draw did.
 func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
-	if from, until := j.window(); 2*j.lostMs > until-from {
+	if from, until := j.window(); 2*j.lostMs > until-from || s.drawnTooLate(j) {
 		failure, absent = api.Failure_FAILURE_LEDGER_UNAVAILABLE, nil
 	}
 	s.fail(j, failure, absent)
+}
+
+// drawnTooLate reports whether the ledger drew a job so near its close that its
+// members had less than half of the least window.
+func (s *State) drawnTooLate(j *openJob) bool {
+	if s.edition < SecondEdition || !j.squeezed() {
+		return false
+	}
+	had, waited := j.record.DeadlineMs-j.record.Drawn.TimeMs, j.record.Drawn.TimeMs-j.record.Requested.TimeMs
+	return 2*had < s.settings.MinWindowMs && waited > had
 }
 
 func absentFrom[M interface{ GetMember() uint32 }](messages []M, members int) []uint32 {

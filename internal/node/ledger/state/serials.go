@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // A map of serials is stored in chunks of this many bytes, so that a batch
@@ -108,5 +109,13 @@ func (s *State) NoteLeaves(job uint64) ([]uint64, error) {
 			return nil
 		})
 		return leaves, err
+	})
+}
+
+// AwaitsNotes reports whether a gateway may yet log a note for a job that is sealed.
+func (s *State) AwaitsNotes(job uint64) (bool, error) {
+	return read(s, func(db pebble.Reader) (bool, error) {
+		awaited, err := getMessage[rulespb.Unreleased](db, unreleased.at(job))
+		return slices.ContainsFunc(awaited.GetKeys(), func(key []byte) bool { return len(key) > 0 }), err
 	})
 }
