@@ -19,8 +19,6 @@ type liveness struct {
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
 	someGateway spans
-	// unaware is when the only replica was cut off. It could not tell that from the silence of all others.
-	unaware spans
 }
 
 func spanOf(fault history.Fault) Span {
@@ -45,9 +43,6 @@ func newLiveness(h *history.History) *liveness {
 	var ledgerFaults []spans
 	for _, replica := range byKind[history.Ledger] {
 		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
-	}
-	if replicas := byKind[history.Ledger]; len(replicas) == 1 {
-		l.unaware = l.struck(replicas[0], workload.Action.Cuts)
 	}
 	l.ledgerWhole = union(ledgerFaults...).complement()
 	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())
@@ -144,12 +139,13 @@ func responsive(set spans, window Span) bool {
 
 // members counts those that owed an answer to a task, and those that could possibly
 // have given one. One is owed after long enough from when the task could begin, or
-// after the whole of its window.
+// after the whole of its window, unless the close left next to none.
 func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
 		inReach := intersection(l.live[member], l.quorum)
 		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
-		if longEnough || inReach.within(t.window) >= t.window.length()-tolerance {
+		throughout := inReach.within(t.window) >= t.window.length()-tolerance
+		if longEnough || (throughout && !t.squeezed) {
 			owed++
 		}
 		if l.live[member].within(t.window) > 0 {

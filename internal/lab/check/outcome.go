@@ -27,11 +27,16 @@ type task struct {
 	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
+	// squeezed is set if the draw came less than leastKeyWindow before the close.
+	squeezed bool
 }
+
+// leastKeyWindow is in seconds. At 80 ms round trips a key takes about that long, with no fault.
+const leastKeyWindow = 1.0
 
 func (p *Poll) keyGen() task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings}
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, p.Closes-drawn < leastKeyWindow}
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -39,7 +44,7 @@ func (j *judge) decryption(p *Poll) task {
 	if p.Record.Sealed != nil {
 		begins = min(begins, *p.Record.Sealed)
 	}
-	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares}
+	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares, false}
 }
 
 // outcome checks promise 4: the poll went as far as its live members could take
@@ -99,7 +104,7 @@ func (j *judge) failedIn(p *Poll, t task) {
 	switch {
 	case r.Failure == t.timeout:
 		j.namesTheAbsent(p, t)
-		if union(j.quorum, j.unaware).within(t.window) == 0 && t.window.length() > failWithin {
+		if j.quorum.within(t.window) == 0 && t.window.length() > failWithin {
 			j.violateIn(p, Timeliness, "blames its members for a %s window in which the ledger had no quorum", t.name)
 		}
 	case r.Failure != ledgerUnavailable || j.ledgerWhole.covers(Span{t.window.From - failWithin, t.window.To}):

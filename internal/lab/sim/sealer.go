@@ -34,6 +34,7 @@ func (r *replica) listen() {
 	}
 	r.called = false
 	for _, job := range r.ledger.jobs {
+		view.Busy = view.Busy || !job.Stage.Final()
 		if job.Stage == api.Stage_STAGE_VOTING {
 			view.Voting = append(view.Voting, job)
 		}
@@ -42,6 +43,9 @@ func (r *replica) listen() {
 	r.listener.Told(r.now(), self, lapses)
 	if r.listener.Summon() {
 		r.endStreams()
+	}
+	if command := r.listener.Unheard(); command != nil {
+		r.propose(command, func(rules.Result) {})
 	}
 	if len(lapses) > 0 {
 		r.tellAll(func(peer *replica) {

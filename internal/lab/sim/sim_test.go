@@ -70,6 +70,23 @@ func TestALoneReplicaThatIsCutOffLosesNobody(t *testing.T) {
 	}
 }
 
+// docs/promises.md: LedgerUnavailable "is the only right reason for a window with no quorum in it".
+func TestBugALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
+	s := Quiet(1, 1, 1, 10, 10)
+	s.Faults = []Fault{{At: 5.9, For: 30, Do: Cut, Whom: Leader, Count: 1}}
+	if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || len(r.Absent) > 0 {
+		t.Errorf("the ledger was cut off for the whole window, and the poll failed as %s, naming %v", r.Failure, r.Absent)
+	}
+}
+
+func TestALoneReplicaWithNoGatewayLeftStillBlamesTheDead(t *testing.T) {
+	s := Quiet(1, 1, 1, 10, 10)
+	s.Faults = []Fault{{At: 5.9, For: 40, Do: PowerCut, Whom: Gateways, Count: 3}, {At: 5.9, For: 40, Do: PowerCut, Whom: Members, Count: 3}}
+	if r := passes(t, s).Polls[0].Record; r.Failure != "DecryptionTimeout" || len(r.Absent) != 3 {
+		t.Errorf("the poll failed as %s, naming %v", r.Failure, r.Absent)
+	}
+}
+
 func TestALoneReplicaSealsWithNoGatewayLeft(t *testing.T) {
 	s := Quiet(1, 1, 1, 10, 10)
 	s.Faults = []Fault{{At: 5.9, For: 20, Do: PowerCut, Whom: Gateways, Count: 3}}

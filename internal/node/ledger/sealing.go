@@ -194,6 +194,7 @@ func (s *sealer) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tick()
+			s.reportUnheard(ctx, &proposals)
 		case told := <-s.told:
 			s.hear(told)
 		case <-s.news:
@@ -217,6 +218,21 @@ func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
 	}
 }
 
+func (s *sealer) reportUnheard(ctx context.Context, proposals *errgroup.Group) {
+	s.mu.Lock()
+	command := s.listener.Unheard()
+	s.mu.Unlock()
+	if command == nil {
+		return
+	}
+	proposals.TryGo(func() error {
+		ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+		defer cancel()
+		s.propose(ctx, command) // or at the next tick
+		return nil
+	})
+}
+
 func (s *sealer) tick() {
 	status := s.replica.Status()
 	view := holds.View{InTouch: s.whyNotServing() == nil && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
@@ -224,6 +240,7 @@ func (s *sealer) tick() {
 		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
 	}
 	for _, record := range s.openJobs() {
+		view.Busy = true
 		if record.Stage == api.Stage_STAGE_VOTING {
 			view.Voting = append(view.Voting, record)
 		}

@@ -43,6 +43,11 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return c.demandsOfSeal(kind.Seal, jobs)
 	case *rulespb.Command_Away:
 		return c.demandsOfAway(kind.Away)
+	case *rulespb.Command_Unheard:
+		if len(c.genesis.Replicas) > 1 {
+			return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "a replica with peers knows when it is cut off")
+		}
+		return nil, nil
 	case *rulespb.Command_Edition:
 		statement := c.EditionStatement(kind.Edition.GetNumber())
 		return c.demandsOfReplicas(c.genesis.Signers, kind.Edition.GetAttestations(), func(int) Statement { return statement })

@@ -67,6 +67,18 @@ func (s *State) chargeOutage(ms int64) {
 	}
 }
 
+// chargeSilence books as an outage a time in which nobody reached the only replica. That is
+// reported again and again as it grows, so it does not add to what a window has lost.
+func (s *State) chargeSilence(since int64) {
+	for _, j := range s.agenda {
+		from, until := j.window()
+		if overlap := min(until, s.step.now) - max(from, since); overlap > j.lostMs {
+			j.lostMs = overlap
+			s.changed.counters = true
+		}
+	}
+}
+
 // window returns the span in which the job next needs the ledger to be there.
 // While voting that is already the decryption's, since an outage may hide the close.
 func (j *openJob) window() (from, until int64) {

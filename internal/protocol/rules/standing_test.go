@@ -169,3 +169,102 @@ func TestAPollThatItsCommitteeFailedSaysSo(t *testing.T) {
 	final = w.poll(nil, two, op4)
 	w.require(final.Failure == api.Failure_FAILURE_TOO_FEW_BALLOTS && final.Absent == nil, "with enough members in reach it ended as %v", final)
 }
+
+// The least window is 10 s. A close that comes sooner cuts the key window short all the same.
+func TestBugAKeyWindowOf100msIsAcceptedAndBlamesLiveMembers(t *testing.T) {
+	w := newWorkplace(t)
+	spec := w.spec()
+	spec.ClosesMs = w.now.Add(100 * time.Millisecond).UnixMilli()
+	result := w.submit(w.request("alice", spec), 0)
+	if result.Err != nil {
+		return
+	}
+	id := result.Outcome.Job
+	w.must(draw(id))
+	w.now = time.UnixMilli(spec.ClosesMs)
+	w.apply(nil, 0)
+	if final := w.disk.job(id).Final; len(final.GetAbsent()) > 0 {
+		t.Errorf("the least window is %d ms; a poll whose key window was 100 ms was taken, charged for, and failed as %s, naming members %v",
+			w.genesis.MinWindowMs, final.Failure.Name(), final.Absent)
+	}
+}
+
+// Two members of four keep their streams and sign nothing, so each poll fails with voters in
+// line. Both gateways name them each time. They must not go on being drawn for ever.
+func TestBugMembersThatSinkEveryPollAreNeverSetAside(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	const polls = 20
+	for range polls {
+		job := w.drawn(nil)
+		w.dealBy(job, "op1", "op2", "op3")
+		w.now = time.UnixMilli(job.Spec().ClosesMs + job.Spec().DecryptWindowMs/4)
+		reports := w.seal(job.Id, []string{"held", "held"})
+		for _, hold := range reports.GetSeal().Jobs[0].Holds {
+			hold.Report = &api.Release{Unreached: 1<<(job.MemberNumber(keyOf("op3"))-1) | 1<<(job.MemberNumber(keyOf("op4"))-1)}
+		}
+		w.must(reports)
+		w.now = w.now.Add(time.Minute)
+		w.apply(nil, 0)
+		if final := w.disk.job(job.Id).Final; final.GetFailure() != api.Failure_FAILURE_COMMITTEE_UNREACHABLE || len(final.Absent) != 2 {
+			t.Fatalf("the poll ended as %v", final)
+		}
+	}
+	if op := w.state.Operator(keyOf("op4")); op.AsideUntilMs == 0 {
+		t.Errorf("op4 was named in %d polls in a row that failed as CommitteeUnreachable; it has %d misses and is not set aside", polls, op.Misses)
+	}
+}
+
+// docs/jobs.md: a miss is counted only if the poll waited a minute or more for the member, "so no
+// organiser can make a miss with a short poll or window". Here the window is ten seconds, and the
+// ledger is out from its sixth second, for a minute. That minute is taken for waiting.
+func TestBugAnOutageMakesAMissOfAShortWindow(t *testing.T) {
+	w := newWorkplace(t)
+	for range 3 {
+		spec := w.spec() // its key window is ten seconds
+		spec.Committee, spec.Threshold, spec.Fee = 4, 3, 0
+		id := w.must(w.request("alice", spec)).Job
+		w.must(draw(id))
+		w.dealBy(w.state.Job(id), "op1", "op2")
+		w.now = w.now.Add(6 * time.Second)
+		w.apply(nil, 0)
+		w.now = w.now.Add(time.Minute)
+		w.apply(nil, time.Minute)
+		w.now = w.now.Add(24 * time.Hour)
+	}
+	if op := w.state.Operator(keyOf("op4")); op.Misses != 0 {
+		t.Errorf("an operator that had six seconds each time has %d misses; set aside: %v", op.Misses, op.AsideUntilMs != 0)
+	}
+}
+
+func TestALateDrawBlamesNobody(t *testing.T) {
+	w := newWorkplace(t)
+	spec := w.spec()
+	spec.ClosesMs = w.now.Add(20 * time.Second).UnixMilli()
+	id := w.must(w.request("alice", spec)).Job
+	w.now = time.UnixMilli(spec.ClosesMs - 100)
+	w.must(draw(id))
+	w.now = time.UnixMilli(spec.ClosesMs)
+	w.apply(nil, 0)
+	if final := w.disk.job(id).Final; final.GetFailure() != api.Failure_FAILURE_LEDGER_UNAVAILABLE || final.Absent != nil {
+		t.Errorf("a poll that was drawn 100 ms before its close ended as %v", final)
+	}
+}
+
+// A requester can swamp members with other polls, so that gateways report them as slow.
+func TestAReportIsNoMissForOneThatWorksElsewhere(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	job := w.drawn(nil)
+	w.dealBy(job, "op1", "op2", "op3")
+	w.now = time.UnixMilli(job.Spec().ClosesMs)
+	w.dealBy(w.drawn(nil), "op4")
+	reports := w.seal(job.Id, []string{"held", "held"})
+	for _, hold := range reports.GetSeal().Jobs[0].Holds {
+		hold.Report = &api.Release{Unreached: 1<<(job.MemberNumber(keyOf("op3"))-1) | 1<<(job.MemberNumber(keyOf("op4"))-1)}
+	}
+	w.must(reports)
+	w.now = time.UnixMilli(records.SealsBy(job.Spec()))
+	w.apply(nil, 0)
+	if idle, busy := w.state.Operator(keyOf("op3")).Misses, w.state.Operator(keyOf("op4")).Misses; idle != 1 || busy != 0 {
+		t.Errorf("the idle member has %d misses, and the busy one %d", idle, busy)
+	}
+}

@@ -169,6 +169,10 @@ func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) 
 		return s.planAway(kind.Away, now)
 	case *rulespb.Command_Edition:
 		return s.planEdition(kind.Edition)
+	case *rulespb.Command_Unheard:
+		if s.edition >= SecondEdition {
+			return will(0, func() { s.chargeSilence(kind.Unheard.GetSinceMs()) }), nil
+		}
 	}
 	return refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")
 }

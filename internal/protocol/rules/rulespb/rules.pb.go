@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Draw
 	//	*Command_Away
 	//	*Command_Edition
+	//	*Command_Unheard
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -133,6 +134,15 @@ func (x *Command) GetEdition() *Edition {
 	return nil
 }
 
+func (x *Command) GetUnheard() *Unheard {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Unheard); ok {
+			return x.Unheard
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -161,6 +171,10 @@ type Command_Edition struct {
 	Edition *Edition `protobuf:"bytes,50,opt,name=edition,proto3,oneof"`
 }
 
+type Command_Unheard struct {
+	Unheard *Unheard `protobuf:"bytes,51,opt,name=unheard,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -172,6 +186,8 @@ func (*Command_Draw) isCommand_Kind() {}
 func (*Command_Away) isCommand_Kind() {}
 
 func (*Command_Edition) isCommand_Kind() {}
+
+func (*Command_Unheard) isCommand_Kind() {}
 
 // Write carries a signed write. Checked: its signature and network and, if it has
 // an attachment, k replicas' attestations.
@@ -704,6 +720,52 @@ func (x *Silence) GetAttestation() *Attestation {
 	return nil
 }
 
+// Unheard is a replica's word that nobody at all has reached it since some time, so that
+// it may be cut off. Checked: that it is the network's only replica.
+type Unheard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unheard) Reset() {
+	*x = Unheard{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unheard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unheard) ProtoMessage() {}
+
+func (x *Unheard) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unheard.ProtoReflect.Descriptor instead.
+func (*Unheard) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Unheard) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
 // Edition begins the next edition of the rules. Checked: that Q replicas attest that they can run it.
 type Edition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -715,7 +777,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +789,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[10]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +802,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{10}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -769,7 +831,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +843,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +856,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -834,7 +896,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +908,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +921,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -919,7 +981,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetId() []byte {
@@ -993,7 +1055,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1067,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1107,7 @@ type Lapses_Entry struct {
 
 func (x *Lapses_Entry) Reset() {
 	*x = Lapses_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1119,7 @@ func (x *Lapses_Entry) String() string {
 func (*Lapses_Entry) ProtoMessage() {}
 
 func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1159,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1171,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1212,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1224,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1237,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1204,7 +1266,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1278,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1291,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -1257,14 +1319,15 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xcc\x02\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x87\x03\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x04seal\x18\t \x01(\v2\x1a.quorumglass.rules.v1.SealH\x00R\x04seal\x120\n" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x120\n" +
 	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04away\x129\n" +
-	"\aedition\x182 \x01(\v2\x1d.quorumglass.rules.v1.EditionH\x00R\aeditionB\x06\n" +
+	"\aedition\x182 \x01(\v2\x1d.quorumglass.rules.v1.EditionH\x00R\aedition\x129\n" +
+	"\aunheard\x183 \x01(\v2\x1d.quorumglass.rules.v1.UnheardH\x00R\aunheardB\x06\n" +
 	"\x04kind\"\x94\x02\n" +
 	"\x05Write\x123\n" +
 	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
@@ -1309,7 +1372,9 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\aSilence\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x03R\auntilMs\x12\x1c\n" +
 	"\toperators\x18\x02 \x03(\fR\toperators\x12C\n" +
-	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"h\n" +
+	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"$\n" +
+	"\aUnheard\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\"h\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12E\n" +
 	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"Q\n" +
@@ -1351,7 +1416,7 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
 	(*Write)(nil),            // 1: quorumglass.rules.v1.Write
@@ -1363,23 +1428,24 @@ var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Draw)(nil),             // 7: quorumglass.rules.v1.Draw
 	(*Away)(nil),             // 8: quorumglass.rules.v1.Away
 	(*Silence)(nil),          // 9: quorumglass.rules.v1.Silence
-	(*Edition)(nil),          // 10: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 11: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 12: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 13: quorumglass.rules.v1.Answer
-	(*Seal_Job)(nil),         // 14: quorumglass.rules.v1.Seal.Job
-	(*Lapses_Entry)(nil),     // 15: quorumglass.rules.v1.Lapses.Entry
-	(*Draw_Entry)(nil),       // 16: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),    // 17: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 18: quorumglass.rules.v1.Counters.Booking
-	(*api.SignedWrite)(nil),  // 19: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 20: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 21: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),      // 22: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 23: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 24: quorumglass.v1.Hold
-	(*api.Lapse)(nil),        // 25: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),       // 26: quorumglass.v1.Beacon
+	(*Unheard)(nil),          // 10: quorumglass.rules.v1.Unheard
+	(*Edition)(nil),          // 11: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 12: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 13: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 14: quorumglass.rules.v1.Answer
+	(*Seal_Job)(nil),         // 15: quorumglass.rules.v1.Seal.Job
+	(*Lapses_Entry)(nil),     // 16: quorumglass.rules.v1.Lapses.Entry
+	(*Draw_Entry)(nil),       // 17: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),    // 18: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 19: quorumglass.rules.v1.Counters.Booking
+	(*api.SignedWrite)(nil),  // 20: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 21: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 22: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),      // 23: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 24: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 25: quorumglass.v1.Hold
+	(*api.Lapse)(nil),        // 26: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),       // 27: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
@@ -1387,29 +1453,30 @@ var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	4,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
 	7,  // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
 	8,  // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	10, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
-	19, // 6: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	2,  // 7: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	20, // 8: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	21, // 9: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	14, // 10: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	15, // 11: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	16, // 12: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	9,  // 13: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	2,  // 14: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	2,  // 15: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	17, // 16: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	18, // 17: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	22, // 18: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	23, // 19: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	24, // 20: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	25, // 21: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	26, // 22: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	11, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	10, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
+	20, // 7: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	2,  // 8: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	21, // 9: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	22, // 10: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	15, // 11: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	16, // 12: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	17, // 13: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	9,  // 14: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	2,  // 15: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	2,  // 16: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	18, // 17: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	19, // 18: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	23, // 19: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	24, // 20: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	25, // 21: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	26, // 22: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	27, // 23: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -1424,6 +1491,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Draw)(nil),
 		(*Command_Away)(nil),
 		(*Command_Edition)(nil),
+		(*Command_Unheard)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1431,7 +1499,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

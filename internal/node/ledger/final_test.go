@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// docs/ledger.md: a refusal that could later turn into an acceptance goes through the log, so
+// that no late copy can succeed.
+func TestBugARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(g *genesis.Genesis) { g.MinCommittee = 4 })
+	c.register(4)
+	request := c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: c.spec(c.now().Add(time.Hour))}}, nil)
+	_, err := c.submit(request)
+	wantRefusal(t, "a committee of three", err, api.Reason_REASON_INVALID_JOB)
+	before := c.balance(c.treasury)
+
+	settings := c.genesis.Settings
+	settings.MinCommittee = 3
+	amendment := &api.Amendment{Number: 1, Settings: settings.Text()}
+	keeper := must(keyfile.Read(filepath.Join(c.replicas[0].dir, "keeper.key")))
+	amendment.Signatures = []*api.Amendment_Signature{{Replica: 1, Signature: ed25519.Sign(keeper, records.AmendmentMessage(c.network.ID, amendment))}}
+	c.accept(c.signed(newKey(), &api.Write{Action: &api.Write_Amend{Amend: amendment}}, nil))
+
+	if outcome, err := c.submit(request); err == nil {
+		t.Errorf("a copy of the refused request made poll %d, and took %d from its author", outcome.Job, before-c.balance(c.treasury))
+	}
+}
+
+// writes.proto: sending the same bytes again gets the first answer until the write expires.
+func TestBugAnAcceptedRevocationIsRefusedWhenSentAgain(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	spec := c.spec(c.now().Add(time.Minute))
+	spec.RollSize = 10
+	p := c.request(spec).makeKey()
+	writes := map[string]*api.SubmitRequest{
+		"revocation":  c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: p.job.Id, Serials: []uint32{7}}}}, nil),
+		"enlargement": c.signed(c.treasury, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: p.job.Id, RollSize: 11}}}, nil),
+	}
+	for _, write := range writes {
+		c.accept(write)
+	}
+	p.vote([]uint64{1, 0, 0, 0}, 0)
+	p.close()
+	c.accept(p.shareBy(1))
+	c.accept(p.shareBy(2))
+	roll := c.accept(p.publish(1, 0, 0, 0)).Final.Roll
+
+	for what, write := range writes {
+		if _, err := c.submit(write); err != nil {
+			t.Errorf("the %s is in the final record (roll of %d, %d revoked), and its unexpired copy is told: %v", what, roll.Size, roll.Revoked, err)
+		}
+	}
+}
+
+// settled offers a write to every replica, as a gateway does, until that gives an outcome or a final refusal.
+func (c *cluster) settled(request *api.SubmitRequest) (outcome *api.Outcome, err error) {
+	c.t.Helper()
+	eventually(c.t, "the write is settled", func() bool {
+		var response *api.SubmitResponse
+		response, err = c.client.SubmitToAll(c.ctx, request)
+		outcome = response.GetOutcome()
+		return !api.ReasonOf(err).Retryable()
+	})
+	if err != nil && !records.IsFinalRefusal(c.network.ID, c.genesis.Roster(), request.Write, err) {
+		c.t.Errorf("this refusal lacks Q signatures: %v", err)
+	}
+	return outcome, err
+}
+
+func (c *cluster) expiring(key ed25519.PrivateKey, in time.Duration, w *api.Write) *api.SubmitRequest {
+	return &api.SubmitRequest{Write: must(records.SignWrite(key, c.network.ID, c.now().Add(in), w))}
+}
+
+func cancellation(job uint64) *api.Write {
+	return &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: job}}}
+}
+
+func TestRefusalsThatLastAreSigned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	stranger := newKey()
+	unfunded, noPoll := c.signed(stranger, transfer(c.treasury, 1), nil), c.signed(c.treasury, cancellation(1), nil)
+	tests := []refusedWrite{
+		{"a stranger's transfer", unfunded, api.Reason_REASON_INSUFFICIENT_FUNDS},
+		{"cancelling no poll", noPoll, api.Reason_REASON_NOT_FOUND},
+		{"a transfer of nothing", c.signed(stranger, transfer(c.treasury, 0), nil), api.Reason_REASON_MALFORMED},
+		{"an empty request", c.signed(stranger, &api.Write{Action: &api.Write_Request{Request: new(api.JobSpec)}}, nil), api.Reason_REASON_INVALID_JOB},
+		{"an expired transfer", c.expiring(c.treasury, -time.Minute, transfer(stranger, 1)), api.Reason_REASON_EXPIRED},
+	}
+	refuseAll := func() {
+		for _, test := range tests {
+			_, err := c.settled(test.request)
+			wantRefusal(t, test.name, err, test.want)
+		}
+	}
+	refuseAll()
+	c.accept(c.signed(c.treasury, transfer(stranger, 5), nil))
+	c.register(3)
+	c.request(c.spec(c.now().Add(time.Hour)))
+	refuseAll()
+}
+
+func TestRefusalsThatMayNotLastAreNeverSigned(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	good := c.signed(c.treasury, transfer(newKey(), 1), nil)
+	for _, test := range []refusedWrite{
+		{"a spoilt signature", altered(good, func(r *api.SubmitRequest) { r.Write.Signature[0] ^= 1 }), api.Reason_REASON_BAD_SIGNATURE},
+		{"an added attachment", altered(good, func(r *api.SubmitRequest) { r.Attachment = []byte{1} }), api.Reason_REASON_MALFORMED},
+		{"a write that is good later", c.expiring(c.treasury, time.Hour, transfer(newKey(), 1)), api.Reason_REASON_MALFORMED},
+		{"an expired leave", c.expiring(c.treasury, -time.Minute, &api.Write{Action: &api.Write_Leave{Leave: new(api.Leave)}}), api.Reason_REASON_EXPIRED},
+	} {
+		_, err := c.submit(test.request)
+		wantRefusal(t, test.name, err, test.want)
+		if refusal, _ := errors.AsType[*api.Refusal](err); len(refusal.GetSignatures()) > 0 {
+			t.Errorf("the refusal of %s is signed", test.name)
+		}
+		_, err = c.client.SubmitToAll(c.ctx, test.request)
+		wantRefusal(t, test.name+", offered to all", err, api.Reason_REASON_UNAVAILABLE)
+	}
+}
+
+func TestStrangersShareOneRationOfTheLog(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.settle()
+	huge := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: 1, Serials: make([]uint32, 60_000)}}}
+	for range 2000 {
+		_, err := c.client.Submit(hedge.Pin(c.ctx, 0), c.signed(newKey(), huge, nil))
+		if refusal, _ := errors.AsType[*api.Refusal](err); refusal.GetReason() == api.Reason_REASON_NOT_FOUND && refusal.Signatures == nil {
+			return
+		}
+	}
+	t.Error("every stranger's write was logged")
+}
