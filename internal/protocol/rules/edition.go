@@ -44,6 +44,9 @@ func (s *State) planEdition(edition *rulespb.Edition) (plan, error) {
 	}
 	return will(0, func() {
 		s.edition = edition.Number
+		if s.edition == SecondEdition {
+			s.secondEditionMs = s.step.now
+		}
 		s.log(&api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{TimeMs: s.step.now, Number: s.edition}}})
 	}), nil
 }

@@ -272,7 +272,9 @@ func FuzzCommand(f *testing.F) {
 
 // jobsInEveryStage leaves jobs 1 to 4 drawing, making a key, voting and decrypting.
 func jobsInEveryStage(t *testing.T) *world {
-	w := newWorld(t, newGenesis(bfv.Toy, 4))
+	g := newGenesis(bfv.Toy, 4)
+	g.MinWindowMs = 1000
+	w := newWorld(t, g)
 	for _, name := range []string{"op1", "op2", "op3"} {
 		w.must(w.register(name, 10, 1))
 	}

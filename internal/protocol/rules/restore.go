@@ -54,6 +54,7 @@ func Restore(g *genesis.Genesis, saved Saved) (*State, error) {
 
 	s.jobCount, s.leafCount, s.burnt = saved.Counters.Jobs, saved.Counters.Leaves, saved.Counters.Burnt
 	s.edition, s.bookings, s.amended = saved.Counters.Edition, saved.Counters.Bookings, saved.Amended
+	s.secondEditionMs = saved.Counters.SecondEditionMs
 	if err := s.Halted(); err != nil {
 		return nil, err
 	}

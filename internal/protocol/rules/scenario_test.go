@@ -3,6 +3,7 @@ package rules_test
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -25,8 +27,23 @@ import (
 // as=NAME can be sent once more by "again as=NAME". "reach stage=STAGE" quietly
 // requests a job and takes it to that stage. "tick" is an entry with no command.
 func TestScenarios(t *testing.T) {
+	playScenarios(t, func(g *genesis.Genesis, name string) {
+		if slices.Contains([]string{"deadline_order.txt", "keygen_timeout.txt", "randomness_timeout.txt"}, name) {
+			g.MinWindowMs = 1000 // these have polls that close within seconds
+		}
+	})
+}
+
+// A network that has yet to be upgraded must make the same of its log as it always did.
+func TestScenariosInTheFirstEdition(t *testing.T) {
+	playScenarios(t, func(g *genesis.Genesis, _ string) { g.Edition = 0 })
+}
+
+func playScenarios(t *testing.T, adjust func(g *genesis.Genesis, name string)) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &scenario{world: newWorld(t, newGenesis(bfv.Toy, 6)), named: make(map[string]*rulespb.Command)}
+		g := newGenesis(bfv.Toy, 6)
+		adjust(g, filepath.Base(path))
+		s := &scenario{world: newWorld(t, g), named: make(map[string]*rulespb.Command)}
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			s.t, s.directive = t, d
 			return s.play()

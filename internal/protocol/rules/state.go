@@ -20,7 +20,10 @@ type State struct {
 	genesis *genesis.Genesis
 	network records.Network
 
-	edition  uint32
+	edition uint32
+	// secondEditionMs is when that began, or zero if the network did so in it.
+	secondEditionMs int64
+
 	settings genesis.Settings
 	amended  *rulespb.Amended // nil while the settings are those of the genesis
 

@@ -886,12 +886,14 @@ type Counters struct {
 	Jobs   uint64                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	Leaves uint64                 `protobuf:"varint,2,opt,name=leaves,proto3" json:"leaves,omitempty"`
 	// All the charges so far.
-	Burnt         uint64              `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
-	Losses        []*Counters_Loss    `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
-	Bookings      []*Counters_Booking `protobuf:"bytes,50,rep,name=bookings,proto3" json:"bookings,omitempty"`
-	Edition       uint32              `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Burnt    uint64              `protobuf:"varint,3,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Losses   []*Counters_Loss    `protobuf:"bytes,4,rep,name=losses,proto3" json:"losses,omitempty"`
+	Bookings []*Counters_Booking `protobuf:"bytes,50,rep,name=bookings,proto3" json:"bookings,omitempty"`
+	Edition  uint32              `protobuf:"varint,51,opt,name=edition,proto3" json:"edition,omitempty"`
+	// When the second edition began, unless the network did so in it.
+	SecondEditionMs int64 `protobuf:"varint,52,opt,name=second_edition_ms,json=secondEditionMs,proto3" json:"second_edition_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
@@ -962,6 +964,13 @@ func (x *Counters) GetBookings() []*Counters_Booking {
 func (x *Counters) GetEdition() uint32 {
 	if x != nil {
 		return x.Edition
+	}
+	return 0
+}
+
+func (x *Counters) GetSecondEditionMs() int64 {
+	if x != nil {
+		return x.SecondEditionMs
 	}
 	return 0
 }
@@ -1381,14 +1390,15 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\aAmended\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsettings\x18\x02 \x01(\tR\bsettings\x12\x12\n" +
-	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xf4\x02\n" +
+	"\x04leaf\x18\x03 \x01(\x04R\x04leaf\"\xa0\x03\n" +
 	"\bCounters\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x16\n" +
 	"\x06leaves\x18\x02 \x01(\x04R\x06leaves\x12\x14\n" +
 	"\x05burnt\x18\x03 \x01(\x04R\x05burnt\x12;\n" +
 	"\x06losses\x18\x04 \x03(\v2#.quorumglass.rules.v1.Counters.LossR\x06losses\x12B\n" +
 	"\bbookings\x182 \x03(\v2&.quorumglass.rules.v1.Counters.BookingR\bbookings\x12\x18\n" +
-	"\aedition\x183 \x01(\rR\aedition\x1a(\n" +
+	"\aedition\x183 \x01(\rR\aedition\x12*\n" +
+	"\x11second_edition_ms\x184 \x01(\x03R\x0fsecondEditionMs\x1a(\n" +
 	"\x04Loss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x03R\x02ms\x1aa\n" +

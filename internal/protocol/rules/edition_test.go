@@ -1,0 +1,123 @@
+package rules_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+)
+
+func TestANewNetworkBeginsInTheLatestEdition(t *testing.T) {
+	if got := newWorld(t, newGenesis(bfv.Toy, 0)).state.Stats().Edition; got != rules.LatestEdition {
+		t.Errorf("it begins in edition %d of %d; raise genesis.NewEdition", got, rules.LatestEdition)
+	}
+}
+
+// oldWorld is a network that version 2.0 founded.
+func oldWorld(t *testing.T) *world {
+	g := newGenesis(bfv.Toy, 4)
+	g.Edition = 0
+	return newWorld(t, g)
+}
+
+func (w *world) upgrade() {
+	w.must(&rulespb.Command{Kind: &rulespb.Command_Edition{Edition: &rulespb.Edition{Number: rules.SecondEdition}}})
+}
+
+func TestTheFirstEditionRemembersNoMoreThanItDid(t *testing.T) {
+	w := oldWorld(t)
+	refuse := func(wantRemembered int) {
+		t.Helper()
+		tooSoon := w.spec()
+		tooSoon.KeygenWindowMs = 1000
+		for _, command := range []*rulespb.Command{w.request("alice", tooSoon), w.cancel("alice", 9)} {
+			if err := w.submit(command, 0).Err; err == nil || rules.Lasts(err) != (wantRemembered > 0) {
+				t.Errorf("got %v, which lasts: %v", err, rules.Lasts(err))
+			}
+		}
+		if got := len(w.disk.saved().Answers); got != wantRemembered {
+			t.Errorf("%d answers are remembered, not %d", got, wantRemembered)
+		}
+	}
+	refuse(0)
+	w.upgrade()
+	refuse(2)
+}
+
+func TestAKeeperThatComesBackMustHandOverAgain(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		w := oldWorld(t)
+		for _, name := range []string{"op1", "op2", "op3"} {
+			w.must(w.register(name, 10, 1))
+		}
+		id := w.must(w.request("alice", w.spec())).Job
+		w.must(w.cancel("alice", id))
+		w.must(w.register("op4", 10, 1))
+		w.must(w.request("alice", w.spec()))
+		w.must(w.leave("op1")) // it stays while that poll may draw it
+		w.must(w.write(keyOf("op1"), &api.Write{Action: &api.Write_Entrust{Entrust: &api.Entrust{Job: id, Keeper: keyOf("op4")}}}))
+		w.must(w.leave("op4"))
+		handed := &api.HandedOver{KeepsUntilMs: w.state.Operator(keyOf("op4")).KeepsUntilMs}
+		w.must(w.write(keyOf("op4"), &api.Write{Action: &api.Write_HandedOver{HandedOver: handed}}))
+		w.now = w.now.Add(time.Hour)
+		w.apply(nil, 0)
+		if upgraded {
+			w.upgrade()
+		}
+		w.must(w.register("op4", 10, 2))
+		w.must(w.leave("op4"))
+		if held := w.state.Operator(keyOf("op4")) != nil; held != upgraded {
+			t.Errorf("with the second edition: %v; held back until it hands over: %v", upgraded, held)
+		}
+	}
+}
+
+// The first edition remembered no amendment, so just after it only the log can tell whether one was made.
+func TestAnAmendmentThatWasMadeIsNeverRefusedForGood(t *testing.T) {
+	w := oldWorld(t)
+	amend := func(number uint64) *rulespb.Command { return w.amend(number, genesis.Nominal()) }
+	first, second := amend(1), amend(2)
+	w.must(first)
+	w.upgrade()
+	w.must(second)
+	w.must(amend(3))
+	w.must(second)
+	if err := w.submit(first, 0).Err; rules.Lasts(err) {
+		t.Errorf("a write that was made is told for good: %v", err)
+	}
+	w.now = w.now.Add(records.MaxLifetime)
+	if err := w.submit(amend(2), 0).Err; api.ReasonOf(err) != api.Reason_REASON_TOO_LATE || !rules.Lasts(err) {
+		t.Errorf("another write of old settings gets %v, which lasts: %v", err, rules.Lasts(err))
+	}
+}
+
+func TestAnExpiredWriteForAJobIsSettledByItsEffect(t *testing.T) {
+	w := newWorkplace(t)
+	job := w.drawn(func(spec *api.JobSpec) { spec.RollSize = 10 })
+	w.dealBy(job, "op1", "op2", "op3")
+	enlarge := func(size uint32) *rulespb.Command {
+		return w.write(keyOf("registrar"), &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: job.Id, RollSize: size}}})
+	}
+	made := []*rulespb.Command{w.revoke("registrar", job.Id, []uint64{1}), enlarge(11)}
+	unsent := []*rulespb.Command{w.revoke("registrar", job.Id, []uint64{1, 2}), enlarge(12), w.cancel("alice", job.Id)}
+	for _, write := range made {
+		w.must(write)
+	}
+	for _, wait := range []time.Duration{2 * time.Minute, time.Hour} { // while the job is open, and once it has ended
+		w.now = w.now.Add(wait)
+		w.apply(nil, 0)
+		for _, write := range made {
+			w.must(write)
+		}
+		for _, write := range unsent {
+			if err := w.submit(write, 0).Err; !rules.Lasts(err) {
+				t.Errorf("after %v, a write that was never sent gets %v, which does not last", wait, err)
+			}
+		}
+	}
+}
