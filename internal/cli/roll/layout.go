@@ -48,6 +48,11 @@ func roleOf(heading string) string {
 	return ""
 }
 
+// HasUnclearTop reports whether the first row has neither an address nor a known heading, so that it could be a voter or a header.
+func (s *Sheet) HasUnclearTop() bool {
+	return len(s.Rows) > 0 && !slices.ContainsFunc(s.Rows[0].Cells, func(cell string) bool { return isAddress(cell) || roleOf(cell) != "" })
+}
+
 // Layout finds the columns by their headings, where choice does not name them.
 // Only a bare list of addresses can do without both.
 func (s *Sheet) Layout(choice Choice) (Layout, error) {

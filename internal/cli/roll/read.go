@@ -19,6 +19,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 		return nil, refuse(0, "list one voter in each row", "it has no voters")
 	}
 	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]Voter{}}
+	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
 	voters := make(Roll, len(rows))
 	for i, row := range rows {
 		voters[i] = r.voter(row)
@@ -32,6 +33,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 type reading struct {
 	sheet    *Sheet
 	layout   Layout
+	ragged   bool // the voters' rows differ in length
 	problems Problems
 	rowOf    map[string]int   // by a voter's key
 	groups   map[string]Voter // each group's first voter, by its folded name
@@ -40,7 +42,7 @@ type reading struct {
 func (r *reading) voter(row Row) Voter {
 	v := Voter{Row: row.Number, Name: row.Cell(r.layout.Name), Email: row.Cell(r.layout.Email), Weight: 1, Group: row.Cell(r.layout.Group)}
 	width := len(r.sheet.Rows[0].Cells)
-	if len(row.Cells) > width && slices.ContainsFunc(row.Cells[width:], isFilled) {
+	if len(row.Cells) > width && r.mayHaveShifted(row, width) {
 		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
 			"it has %d cells, and the first row has %d", len(row.Cells), width)
 		return v
@@ -55,6 +57,29 @@ func (r *reading) voter(row Row) Voter {
 		r.problems.add(v.Row, "write a group's name in one way", "the group is %q here, and %q in row %d", v.Group, earlier.Group, earlier.Row)
 	}
 	return v
+}
+
+var threeDigits = regexp.MustCompile(`^\d{3}$`)
+
+// mayHaveShifted reports whether a row that is too long may have been split within a cell. Some
+// programs end every row with a separator, and that moves nothing.
+func (r *reading) mayHaveShifted(row Row, width int) bool {
+	splitWeight := r.layout.Weight != 0 && r.sheet.Separator == "," && threeDigits.MatchString(row.Cell(r.layout.Weight+1))
+	// A cell that is split pushes the next ones along, so more than one must be filled.
+	first := slices.IndexFunc(row.Cells, isFilled)
+	several := slices.ContainsFunc(row.Cells[first+1:], isFilled)
+	return slices.ContainsFunc(row.Cells[width:], isFilled) || splitWeight || (r.ragged && several)
+}
+
+// Checked returns a voter as it would be read from a row of a roll, or its [Problems].
+func (v Voter) Checked() (Voter, error) {
+	sheet := NewSheet([][]string{{v.Email, v.Name, strconv.FormatUint(v.Weight, 10), v.Group}})
+	read, err := sheet.Read(Layout{Email: 1, Name: 2, Weight: 3, Group: 4})
+	if err != nil {
+		return v, err
+	}
+	read[0].Row = v.Row
+	return read[0], nil
 }
 
 var totalsRow = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)

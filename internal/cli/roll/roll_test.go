@@ -151,3 +151,12 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// The weight is 1,200, with no quotes.
+func TestBugAWeightWithACommaIsReadAsOne(t *testing.T) {
+	t.Parallel()
+	voters, err := read("email,weight,notes\nann@example.org,1,200,\nbob@example.org,800,\n", roll.Choice{})
+	if err == nil {
+		t.Errorf("a row of four cells under three headings is taken, with weight %d", voters[0].Weight)
+	}
+}

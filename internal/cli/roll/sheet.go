@@ -85,6 +85,13 @@ func (r *Row) Set(column int, text string) {
 	r.Cells[column-1] = tidy(text)
 }
 
+// DropEmptyBeyond shortens a row to so many cells, unless that would lose some text.
+func (r *Row) DropEmptyBeyond(width int) {
+	if len(r.Cells) > width && !slices.ContainsFunc(r.Cells[width:], isFilled) {
+		r.Cells = r.Cells[:width]
+	}
+}
+
 // Take removes the rows with these numbers, and returns them.
 func (s *Sheet) Take(numbers []int) (taken []Row) {
 	numbers = slices.Sorted(slices.Values(numbers))

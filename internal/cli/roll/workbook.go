@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -19,7 +20,12 @@ import (
 const (
 	maxPart    = 128 << 20
 	maxColumns = 256
-	maxCells   = 8 << 20
+	// maxItem bounds the bytes of one row, shared text or tag. A part that is read whole may have eight times as many.
+	maxItem  = 512 << 10
+	maxDepth = 32
+	// maxKept bounds the memory of all cells and texts. Each counts as its text and perText more.
+	maxKept = 80 << 20
+	perText = 24
 )
 
 var errWorkbook = errors.New("malformed workbook")
@@ -57,33 +63,98 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	if err != nil {
 		return nil, err
 	}
-	var shared struct {
-		Texts []richText `xml:"si"`
-	}
-	err = readPart(archive, "xl/sharedStrings.xml", &shared)
+	book := workbook{sheet: new(Sheet)}
+	err = eachElement(archive, "xl/sharedStrings.xml", "si", book.addShared)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	var content struct {
-		Rows []struct {
-			Number int            `xml:"r,attr"`
-			Cells  []workbookCell `xml:"c"`
-		} `xml:"sheetData>row"`
-	}
-	if err := readPart(archive, name, &content); err != nil {
+	if err := eachElement(archive, name, "row", book.addRow); err != nil {
 		return nil, err
 	}
-	sheet, number, total := new(Sheet), 0, 0
-	for _, row := range content.Rows {
-		cells, err := placeCells(row.Cells, shared.Texts)
-		number, total = max(row.Number, number+1), total+len(cells)
-		if err != nil || total > maxCells {
-			return nil, errWorkbook
-		}
-		sheet.add(number, cells)
+	book.sheet.widenFirst()
+	return book.sheet, nil
+}
+
+// A workbook is what has been read of one so far.
+type workbook struct {
+	sheet         *Sheet
+	shared        []string
+	lastRow, kept int
+}
+
+type workbookRow struct {
+	Number int            `xml:"r,attr"`
+	Cells  []workbookCell `xml:"c"`
+}
+
+func (w *workbook) keep(texts ...string) error {
+	for _, text := range texts {
+		w.kept += len(text) + perText
 	}
-	sheet.widenFirst()
-	return sheet, nil
+	if w.kept > maxKept {
+		return errWorkbook
+	}
+	return nil
+}
+
+func (w *workbook) addShared(stored richText) error {
+	text := stored.String()
+	w.shared = append(w.shared, text)
+	return w.keep(text, "") // the list is copied as it grows
+}
+
+func (w *workbook) addRow(row workbookRow) error {
+	cells, err := placeCells(row.Cells, w.shared)
+	if err != nil {
+		return err
+	}
+	w.lastRow = max(row.Number, w.lastRow+1)
+	if !slices.ContainsFunc(cells, isFilled) {
+		return nil
+	}
+	w.kept += 4 * perText // for the row itself
+	if err := w.keep(cells...); err != nil {
+		return err
+	}
+	w.sheet.add(w.lastRow, cells)
+	return nil
+}
+
+// eachElement decodes the elements of a part that have one name, one at a time.
+func eachElement[T any](archive *zip.Reader, name, element string, found func(T) error) error {
+	part, err := archive.Open(name)
+	if err != nil {
+		return err
+	}
+	defer part.Close()
+	item := &io.LimitedReader{R: part}
+	decoder := xml.NewDecoder(item)
+	for depth := 0; depth <= maxDepth && decoder.InputOffset() <= maxPart; {
+		item.N = maxItem
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		start, isStart := token.(xml.StartElement)
+		_, isEnd := token.(xml.EndElement)
+		switch {
+		case isStart && start.Name.Local == element:
+			var value T
+			if err := decoder.DecodeElement(&value, &start); err != nil {
+				return err
+			}
+			if err := found(value); err != nil {
+				return err
+			}
+		case isStart:
+			depth++
+		case isEnd && depth == 1:
+			return nil
+		case isEnd:
+			depth--
+		}
+	}
+	return errWorkbook
 }
 
 func firstSheet(archive *zip.Reader) (string, error) {
@@ -125,11 +196,11 @@ func readPart(archive *zip.Reader, name string, into any) error {
 		return err
 	}
 	defer part.Close()
-	return xml.NewDecoder(io.LimitReader(part, maxPart)).Decode(into)
+	return xml.NewDecoder(io.LimitReader(part, 8*maxItem)).Decode(into)
 }
 
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.
-func placeCells(stored []workbookCell, shared []richText) (cells []string, err error) {
+func placeCells(stored []workbookCell, shared []string) (cells []string, err error) {
 	for _, cell := range stored {
 		column := 0
 		for _, letter := range strings.TrimRight(cell.Place, "0123456789") {
@@ -144,7 +215,7 @@ func placeCells(stored []workbookCell, shared []richText) (cells []string, err e
 			if err != nil || index < 0 || index >= len(shared) {
 				return nil, errWorkbook
 			}
-			text = shared[index].String()
+			text = shared[index]
 		}
 		if column <= maxColumns && len(cells) < maxColumns {
 			cells = append(cells, make([]string, max(0, column-1-len(cells)))...)

@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"io"
 	"os"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
@@ -50,4 +52,46 @@ func FuzzWorkbook(f *testing.F) {
 		archive.Close()
 		read(data.String(), roll.Choice{})
 	})
+}
+
+func TestBugATinyWorkbookTakesGigabytes(t *testing.T) {
+	data := workbookOf("<s/>", "<w><sheetData><row>"+strings.Repeat("<c/>", 2<<20)+"</row></sheetData></w>")
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := read(string(data), roll.Choice{})
+	runtime.ReadMemStats(&after)
+	if took := (after.TotalAlloc - before.TotalAlloc) >> 20; took > 200 {
+		t.Errorf("a workbook of %d KB took %d MB, and the process grew by %d MB, before: %v", len(data)>>10, took, (after.Sys-before.Sys)>>20, err)
+	}
+}
+
+func TestHostileWorkbooks(t *testing.T) {
+	long := "<s><si><t>" + strings.Repeat("a ", 200_000) + "</t></si></s>"
+	for name, parts := range map[string][2]string{
+		"deep nesting":          {"<s/>", strings.Repeat("<w>", 1<<20)},
+		"one vast tag":          {"<s/>", "<w" + strings.Repeat(` a=""`, 1<<20) + "/>"},
+		"one text used often":   {long, "<w>" + strings.Repeat(`<row><c t="s"><v>0</v></c></row>`, 5000) + "</w>"},
+		"wide and sparse rows":  {"<s/>", "<w>" + strings.Repeat(`<row><c r="IV1"><v>1</v></c></row>`, 100_000) + "</w>"},
+		"countless empty texts": {"<s>" + strings.Repeat("<si/>", 2<<20) + "</s>", "<w/>"},
+	} {
+		if _, err := roll.Parse(workbookOf(parts[0], parts[1])); err == nil || !strings.Contains(err.Error(), "too large") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func workbookOf(shared, sheet string) []byte {
+	var data bytes.Buffer
+	archive := zip.NewWriter(&data)
+	for name, content := range map[string]string{
+		"xl/workbook.xml":            `<w><sheets><sheet id="1"/></sheets></w>`,
+		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="s.xml"/></r>`,
+		"xl/sharedStrings.xml":       shared,
+		"xl/s.xml":                   sheet,
+	} {
+		file, _ := archive.Create(name)
+		io.WriteString(file, content)
+	}
+	archive.Close()
+	return data.Bytes()
 }
