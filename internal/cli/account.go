@@ -104,6 +104,8 @@ func balanceCommand() *cobra.Command {
 type transferView struct {
 	To     hexBytes `json:"to"`
 	Amount uint64   `json:"amount"`
+	// Resumed says that an earlier run of the command had begun it.
+	Resumed bool `json:"resumed,omitempty"`
 }
 
 func (v transferView) writeText(w io.Writer) {
@@ -111,12 +113,19 @@ func (v transferView) writeText(w io.Writer) {
 }
 
 func transferCommand() *cobra.Command {
-	return networkCommand(&cobra.Command{
-		Use:               "transfer ACCOUNT AMOUNT",
-		Short:             "Pay an account from that of --key",
+	var paymentsDir string
+	cmd := &cobra.Command{
+		Use:   "transfer ACCOUNT AMOUNT",
+		Short: "Pay an account from that of --key",
+		Long: `Pay an account from that of --key.
+
+If the outcome is not known, it exits with 4. After that, or after a crash, run the
+same command again: it settles the first transfer, and does not make a second.`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
-	}, func(ctx context.Context, s *session, c *client.Client, args []string) error {
+	}
+	addPaymentFlag(cmd.Flags(), &paymentsDir)
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		to, err := s.publicKey(args)
 		if err != nil {
 			return err
@@ -125,15 +134,36 @@ func transferCommand() *cobra.Command {
 		if err != nil {
 			return usagef("%q is not an amount: want a whole number", args[1])
 		}
-		key, err := s.key()
-		if err != nil {
-			return err
-		}
-		if err := c.Transfer(ctx, key, to, amount); err != nil {
-			return hintIfUnanswered(err, "the transfer may yet be made within five minutes; check the balance before you repeat it")
-		}
-		return s.print(transferView{hexBytes(to), amount})
+		return transfer(ctx, s, paymentsDir, to, amount)
 	})
+}
+
+func transfer(ctx context.Context, s *session, paymentsDir string, to ed25519.PublicKey, amount uint64) error {
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	key, err := s.key()
+	if err != nil {
+		return err
+	}
+	payment, err := s.beginPayment(ctx, c, key, paymentsDir, "transfer", to, amount)
+	if err != nil {
+		return err
+	}
+	defer payment.unlock()
+	_, err = payment.pay(ctx, s, c, func() ([]byte, error) {
+		ctx, cancel := s.limit(ctx)
+		defer cancel()
+		return c.SignTransfer(ctx, key, to, amount)
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.print(transferView{hexBytes(to), amount, payment.resumed}); err != nil {
+		return err
+	}
+	return payment.forget()
 }
 
 type genesisView struct {

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
@@ -18,10 +22,11 @@ import (
 )
 
 type creation struct {
-	plan      pollFlags
-	issuer    issuer
-	noWait    bool
-	onlyQuote bool
+	plan        pollFlags
+	issuer      issuer
+	noWait      bool
+	onlyQuote   bool
+	paymentsDir string
 }
 
 func createCommand() *cobra.Command {
@@ -37,7 +42,10 @@ Flags describe a poll of one question. A YAML file can hold several, under
 max, score, labels, optional, variance and ties. Its other keys are named like the
 flags, which outrank them.
 
-If the roll has a group column, results are given for each group too.`,
+If the roll has a group column, results are given for each group too.
+
+If it exits with 4, or is cut short, run the same command again: it finishes the
+work, and does not pay twice.`,
 		Example: `  quorumglass poll create --title "Lunch?" --option Soup --option Salad --voters 30 --closes 20m
   quorumglass poll create budget.yaml --roll members.csv`,
 		Args: cobra.MaximumNArgs(1),
@@ -47,6 +55,7 @@ If the roll has a group column, results are given for each group too.`,
 	cr.issuer.addFlags(cmd.Flags())
 	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
 	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost, and the odds that its votes could be read")
+	addPaymentFlag(cmd.Flags(), &cr.paymentsDir)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
 		if len(args) == 1 {
 			err := underFlags(cmd.Flags(), func() error { return cr.plan.load(args[0]) })
@@ -71,46 +80,105 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 	if err != nil {
 		return err
 	}
-	if open := time.Until(time.UnixMilli(spec.GetClosesMs())); open <= 0 || open > records.MaxDuration {
-		return usagef("the poll would close at %s; --closes must be in the next %.0f days", localTime(ledgerTime(spec.GetClosesMs())), records.MaxDuration.Hours()/24)
-	}
-	needed := client.WithDefaults(c.Genesis(), spec).GetMinBallots()
-	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {
-		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, count(expected, "voter"))
-	}
-	s.warnIfToy(c.Genesis())
-	spec, err = cr.quote(ctx, s, c, spec)
-	if err != nil || cr.onlyQuote {
+	if cr.onlyQuote {
+		_, err := cr.quote(ctx, s, c, spec)
 		return err
 	}
+	payment, err := cr.beginPayment(ctx, s, c, key, spec, list)
+	if err != nil {
+		return err
+	}
+	defer payment.unlock()
+	id, err := payment.pay(ctx, s, c, func() ([]byte, error) { return cr.sign(ctx, s, c, key, spec, list) })
+	if err != nil {
+		return err
+	}
+	return cr.deliver(ctx, s, c, payment, id, list)
+}
+
+// beginPayment knows a poll by its closing time as that was written, since "3h" is another moment at each run.
+func (cr *creation) beginPayment(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) (*payment, error) {
+	timeless := proto.CloneOf(spec)
+	timeless.ClosesMs = 0
+	return s.beginPayment(ctx, c, key, cr.paymentsDir, "poll", timeless, cr.plan.Closes, list.Roll)
+}
+
+// sign makes the request, after the checks that are worth making only before it is paid for.
+func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key ed25519.PrivateKey, spec *api.JobSpec, list rollView) ([]byte, error) {
+	if err := cr.issuer.checkFile(); err != nil {
+		return nil, err
+	}
+	spec, err := cr.quote(ctx, s, c, spec)
+	if err != nil {
+		return nil, err
+	}
 	s.warnOfSmallGroups(spec, list.Roll)
-	requestCtx, cancel := s.limit(ctx)
-	id, err := c.Request(requestCtx, key, spec)
-	cancel()
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	return c.SignRequest(ctx, key, spec)
+}
+
+// deliver writes a paid poll's files, and waits until it is open. The payment
+// stays saved for as long as there is a reason to run the command again.
+func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, payment *payment, id uint64, list rollView) error {
+	write, _, err := c.ReadWrite(payment.write)
 	if err != nil {
-		return hintIfUnanswered(err, `the poll may exist all the same; look with "quorumglass poll list --mine" before you ask again`)
+		return err
 	}
-	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
-	register.Voters = list.Roll
-	issued, err := cr.issuer.issue(ctx, s, c, spec, register, 0, list)
+	spec := write.GetRequest()
+	issued, err := cr.issue(ctx, s, c, spec, id, list, payment.resumed)
 	if err != nil {
-		return withHint(err, `poll %d was requested; get its passes with "quorumglass poll issue %d --first 0" and the same --roll or --voters`, id, id)
+		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
 	}
-	created := createdView{issuedView: issued, Closes: ledgerTime(spec.GetClosesMs())}
+	created := createdView{issuedView: issued, Resumed: payment.resumed, Closes: ledgerTime(spec.GetClosesMs())}
 	if !cr.noWait {
 		openCtx, cancel := context.WithTimeout(ctx, time.Duration(spec.GetKeygenWindowMs())*time.Millisecond+s.timeout)
 		defer cancel()
 		_, err = c.Open(openCtx, id)
 		created.Open = err == nil
 	}
-	if printErr := s.print(created); err == nil {
-		return printErr
+	if printErr := s.print(created); printErr != nil {
+		return cmp.Or(err, printErr)
 	}
-	return err
+	if api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) {
+		return withHint(err, "poll %d is paid for; run this command again to see it open, which does not pay twice", id)
+	}
+	return cmp.Or(err, payment.forget())
+}
+
+// issue keeps a register that an earlier run wrote, since it may have grown.
+func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, id uint64, list rollView, resumed bool) (issuedView, error) {
+	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
+	unlock, err := register.open(ctx, "")
+	if err != nil {
+		return issuedView{}, err
+	}
+	defer unlock()
+	if !resumed || len(register.Voters) < len(list.Roll) {
+		register = newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
+		register.Voters = list.Roll
+	}
+	return cr.issuer.issue(ctx, s, c, spec, register, 0, list)
+}
+
+// check refuses a poll that could only fail.
+func (cr *creation) check(g *client.Genesis, spec *api.JobSpec) error {
+	if open := time.Until(time.UnixMilli(spec.GetClosesMs())); open <= 0 || open > records.MaxDuration {
+		return usagef("the poll would close at %s; --closes must be in the next %.0f days", localTime(ledgerTime(spec.GetClosesMs())), records.MaxDuration.Hours()/24)
+	}
+	needed := client.WithDefaults(g, spec).GetMinBallots()
+	if expected := spec.GetRollSize() + cr.plan.GivenSpare.Number; expected < needed {
+		return usagef("the poll could only fail: it needs %d ballots (--min-ballots), and has %s", needed, count(expected, "voter"))
+	}
+	return nil
 }
 
 // quote says what a poll will cost, and returns a spec that pays no more.
 func (cr *creation) quote(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec) (*api.JobSpec, error) {
+	if err := cr.check(c.Genesis(), spec); err != nil {
+		return nil, err
+	}
+	s.warnIfToy(c.Genesis())
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
 	quote, err := c.Quote(ctx, spec)
@@ -151,7 +219,7 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 	if err != nil {
 		return nil, rollView{}, err
 	}
-	if err := cr.issuer.prepare(s); err != nil {
+	if err := cr.issuer.readKey(s); err != nil {
 		return nil, rollView{}, err
 	}
 	spec, err := cr.plan.spec(questions, list.Roll, keyfile.Public(cr.issuer.registrar))
@@ -160,8 +228,10 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 
 type createdView struct {
 	issuedView
-	Open   bool      `json:"open"`
-	Closes time.Time `json:"closes"`
+	// Resumed says that an earlier run of the command had requested it.
+	Resumed bool      `json:"resumed,omitempty"`
+	Open    bool      `json:"open"`
+	Closes  time.Time `json:"closes"`
 }
 
 func (v createdView) writeText(w io.Writer) {

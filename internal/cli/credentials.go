@@ -6,10 +6,12 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/pflag"
@@ -35,11 +37,19 @@ func (i *issuer) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&i.sites, "link-to", nil, "the `URL` of a gateway whose page the links may open (default all of the poll's gateways)")
 }
 
-// prepare finds what would stop the issue, while that still costs nothing.
-func (i *issuer) prepare(s *session) (err error) {
+// checkFile finds what would stop the passes from being written, while that still costs nothing.
+func (i *issuer) checkFile() error {
 	if _, err := os.Lstat(i.path); err == nil {
 		return explainExisting(fs.ErrExist, i.path)
 	}
+	probe, err := os.CreateTemp(filepath.Dir(i.path), ".tmp-*")
+	if err != nil {
+		return withHint(fmt.Errorf("the passes could not be written: %w", err), "name a file in a folder that you can write to with --credentials")
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+func (i *issuer) readKey(s *session) (err error) {
 	if i.registrarPath == "" {
 		i.registrar, err = s.key()
 	} else {
@@ -96,6 +106,9 @@ func (i *issuer) issue(ctx context.Context, s *session, c *client.Client, spec *
 	}
 	rows.Flush()
 	issued.File = cmp.Or(i.path, fmt.Sprintf("poll-%d-credentials.csv", id))
+	if there, _ := os.ReadFile(issued.File); bytes.Equal(there, text.Bytes()) { // from a run that was cut short
+		return issued, nil
+	}
 	return issued, explainExisting(durable.CreateFile(issued.File, text.Bytes(), 0o600), issued.File)
 }
 

@@ -24,8 +24,8 @@ const (
 )
 
 const exitHelp = `Exit codes: 0 success; 1 an error on this machine; 2 a mistake in the command;
-3 refused; 4 unavailable, so try again; 5 the poll failed; 6 a check found
-something false.`
+3 refused; 4 unavailable or not known yet, so run the same command again;
+5 the poll failed; 6 a check found something false.`
 
 // A usageError is a mistake in the command line.
 type usageError struct{ error }
@@ -116,6 +116,8 @@ func judge(err error) verdict {
 		v.Error, v.Code = "interrupted", exitInterrupted
 	case is[usageError](err):
 		v.Code = exitUsage
+	case is[*client.UnsettledError](err) && !errors.Is(err, client.ErrFork):
+		v.Code, v.Reason, v.Hint = exitUnavailable, reason.Name(), "run this command again"
 	case errors.Is(err, client.ErrFork):
 		v.Code, v.Hint = exitCheckFailed, "keep both checkpoints, publish them, and tell the other replicas' keepers"
 	case is[checkError](err):

@@ -3,8 +3,10 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"strings"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
@@ -29,44 +32,83 @@ type outreach struct {
 	bodyPath     string
 }
 
-func (o *outreach) command(cmd *cobra.Command, run func(ctx context.Context, s *session, desk *organiser.Desk, id string) error) *cobra.Command {
+// A lentDesk is a desk that follows one poll, whose voters are those of a register.
+type lentDesk struct {
+	*organiser.Desk
+	id       string
+	register *register
+	// seen is the register's file as it was when it was last read.
+	seen fs.FileInfo
+}
+
+func (o *outreach) command(cmd *cobra.Command, run func(ctx context.Context, s *session, desk *lentDesk) error) *cobra.Command {
+	return o.bareCommand(cmd, func(ctx context.Context, s *session, poll string) error {
+		return o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return run(ctx, s, desk) })
+	})
+}
+
+// bareCommand is for one that opens the desk by itself.
+func (o *outreach) bareCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, poll string) error) *cobra.Command {
 	cmd.Args, cmd.ValidArgsFunction = cobra.ExactArgs(1), completePolls
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.registerPath, "register", "", "the poll's register `file` (default the one in this folder)")
 	cmd.Flags().StringVar(&o.issuer.registrarPath, "registrar", "", "the key `file` that signs passes (default that of --key)")
-	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {
-		c, err := s.connect()
-		if err != nil {
-			return err
-		}
-		number, err := s.findPoll(ctx, c, args[0])
-		if err != nil {
-			return err
-		}
-		register := newRegister(c.Genesis(), number, ".")
-		if err := register.load(o.registerPath); err != nil {
-			return err
-		}
-		if len(register.Voters) == 0 {
-			return withHint(usagef("%s is not here", register.path), `"poll create" wrote it beside the passes; name it with --register`)
-		}
-		if err := o.issuer.prepare(s); err != nil {
-			return err
-		}
-		o.mail.Tested = o.mail.Host != ""
-		desk, err := organiser.Open(organiser.Config{
-			Path: strings.TrimSuffix(register.path, ".json") + ".sqlite", Client: c, Registrar: o.issuer.registrar, Mail: &o.mail,
-		})
-		if err != nil {
-			return err
-		}
-		defer desk.Close()
-		id, err := desk.Adopt(ctx, number, register.current())
-		if err != nil {
-			return err
-		}
-		return run(ctx, s, desk, id)
+	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error { return run(ctx, s, args[0]) })
+}
+
+func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use func(*lentDesk) error) error {
+	c, err := s.connect()
+	if err != nil {
+		return err
+	}
+	number, err := s.findPoll(ctx, c, poll)
+	if err != nil {
+		return err
+	}
+	register := newRegister(c.Genesis(), number, ".")
+	if err := register.load(o.registerPath); err != nil {
+		return err
+	}
+	if len(register.Voters) == 0 {
+		return withHint(usagef("%s is not here", register.path), `"poll create" wrote it beside the passes; name it with --register`)
+	}
+	if err := o.issuer.readKey(s); err != nil {
+		return err
+	}
+	o.mail.Tested = o.mail.Host != ""
+	desk, err := organiser.Open(organiser.Config{
+		Path: strings.TrimSuffix(register.path, ".json") + ".sqlite", Client: c, Registrar: o.issuer.registrar, Mail: &o.mail,
 	})
+	if err != nil {
+		return err
+	}
+	defer desk.Close()
+	lent := &lentDesk{Desk: desk, register: register}
+	if err := lent.followRegister(); err != nil {
+		return err
+	}
+	// A reminder lasts only as long as its command, which may have been killed.
+	if err := desk.DropReminders(lent.id); err != nil {
+		return err
+	}
+	if err := desk.Refresh(ctx, lent.id); err != nil {
+		return err
+	}
+	return use(lent)
+}
+
+// followRegister takes in what "poll issue" has changed, so that a revoked link is not sent.
+func (d *lentDesk) followRegister() error {
+	now, err := os.Stat(d.register.path)
+	if err != nil || (d.seen != nil && now.Size() == d.seen.Size() && now.ModTime().Equal(d.seen.ModTime())) {
+		return err
+	}
+	if err := d.register.load(d.register.path); err != nil {
+		return err
+	}
+	d.seen = now
+	d.id, err = d.Adopt(d.register.Poll, d.register.current())
+	return err
 }
 
 func (o *outreach) addMailFlags(cmd *cobra.Command, flags *pflag.FlagSet) {
@@ -116,8 +158,9 @@ what has not been sent. "poll voters" shows what became of each message.`,
 	}
 	o.addMailFlags(cmd, cmd.Flags())
 	cmd.Flags().StringVar(&testTo, "test", "", "send only one message, with no real link, to this `address`")
-	return o.command(cmd, func(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
-		if err := o.reword(desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Invitation }); err != nil {
+	return o.command(cmd, func(ctx context.Context, s *session, desk *lentDesk) error {
+		id := desk.id
+		if err := o.reword(desk.Desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Invitation }); err != nil {
 			return err
 		}
 		if testTo != "" {
@@ -129,7 +172,7 @@ what has not been sent. "poll voters" shows what became of each message.`,
 		if err := desk.Invite(id); err != nil {
 			return err
 		}
-		return sendAll(ctx, s, desk, id)
+		return sendAll(ctx, s, desk)
 	})
 }
 
@@ -150,30 +193,65 @@ func remindCommand() *cobra.Command {
 	}
 	o.addMailFlags(cmd, cmd.Flags())
 	cmd.Flags().StringVar(&at, "at", "0s", "wait until this `time`, such as 2d or \"2030-05-01 09:00\"")
-	return o.command(cmd, func(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
+	return o.bareCommand(cmd, func(ctx context.Context, s *session, poll string) error {
 		due, err := plan.ParseTime(at, time.Now())
 		if err != nil {
 			return usageError{err}
 		}
-		if err := o.reword(desk, id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder }); err != nil {
+		remind := func(desk *lentDesk) error { return o.remind(ctx, s, desk, due) }
+		if time.Until(due) <= 0 {
+			return o.withDesk(ctx, s, poll, remind)
+		}
+		if err := o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return o.setReminder(desk, due) }); err != nil {
 			return err
 		}
-		if err := desk.Remind(id, due); err != nil {
-			return err
-		}
-		defer desk.DropReminder(id, due.UnixMilli()) // so that Ctrl-C calls it off
-		if err := desk.Pause(id, false); err != nil {
-			return err
-		}
-		if time.Until(due) > 0 && !s.json {
+		// The desk is shut meanwhile, so other commands can use it, and the register is read anew.
+		if !s.json {
 			s.note("Waiting until %s. Leave this running; Ctrl-C calls the reminder off.", localTime(due))
 		}
-		return sendAll(ctx, s, desk, id)
+		return whenDue(ctx, due, func() error { return o.withDesk(ctx, s, poll, remind) })
 	})
 }
 
+func (o *outreach) setReminder(desk *lentDesk, due time.Time) error {
+	if err := o.reword(desk.Desk, desk.id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder }); err != nil {
+		return err
+	}
+	return desk.Remind(desk.id, due)
+}
+
+func (o *outreach) remind(ctx context.Context, s *session, desk *lentDesk, due time.Time) error {
+	if err := o.setReminder(desk, due); err != nil {
+		return err
+	}
+	if err := desk.Pause(desk.id, false); err != nil {
+		return err
+	}
+	return sendAll(ctx, s, desk)
+}
+
+// whenDue calls do at a time by the wall clock, and again for as long as the desk is in use or the network is out of reach.
+func whenDue(ctx context.Context, due time.Time, do func() error) error {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-ticker.C:
+		}
+		if time.Now().Before(due.Round(0)) {
+			continue
+		}
+		err := do()
+		if !is[organiser.InUseError](err) && !api.ReasonOf(err).Retryable() && !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+}
+
 // sendAll runs the desk until it has nothing more to send, or the mail server gives trouble.
-func sendAll(ctx context.Context, s *session, desk *organiser.Desk, id string) error {
+func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -181,7 +259,10 @@ func sendAll(ctx context.Context, s *session, desk *organiser.Desk, id string) e
 	running.Go(func() { desk.Run(ctx) })
 	report, clear := s.progress("Sending")
 	for ctx.Err() == nil {
-		status, err := desk.Status(id)
+		if err := desk.followRegister(); err != nil {
+			return err
+		}
+		status, err := desk.Status(desk.id)
 		switch {
 		case err != nil:
 			return err
@@ -213,7 +294,8 @@ func votersCommand() *cobra.Command {
 	cmd.Flags().StringVar(&linksPath, "links", "", "write their links to this new CSV `file`, for a mail merge")
 	cmd.Flags().StringVar(&lettersPath, "letters", "", "write letters with QR codes to this new HTML `file`, to print")
 	cmd.MarkFlagsMutuallyExclusive("csv", "links", "letters")
-	return o.command(cmd, func(_ context.Context, s *session, desk *organiser.Desk, id string) error {
+	return o.command(cmd, func(_ context.Context, s *session, desk *lentDesk) error {
+		id := desk.id
 		voters, err := desk.Voters(id, selection, "")
 		write, path := desk.WriteLinks, linksPath
 		switch {

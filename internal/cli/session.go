@@ -107,7 +107,7 @@ func (s *session) connect() (*client.Client, error) {
 	if len(s.gateways) == 0 {
 		return nil, errNoGateway
 	}
-	c, err := client.New(client.Config{Genesis: g, Gateways: s.gateways})
+	c, err := client.New(client.Config{Genesis: g, Gateways: s.gateways, OnLoneWord: s.labelLoneWord})
 	if err != nil {
 		return nil, usageError{err}
 	}
@@ -148,6 +148,10 @@ func (s *session) warn(format string, args ...any) {
 	if !s.json {
 		s.note("quorumglass: warning: "+format, args...)
 	}
+}
+
+func (s *session) labelLoneWord(gateway string) {
+	s.warn("only %s could be reached, so some of this is its word alone", gateway)
 }
 
 func (s *session) warnIfToy(g *client.Genesis) {

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
 const errNotABackup = Problem("This file is not a backup of a Quorumglass console, or it is damaged. Nothing was changed.")
@@ -39,7 +41,7 @@ func (d *Desk) copyTo(pattern string) (string, error) {
 	return file.Name(), errors.Join(err, file.Sync())
 }
 
-// Restore replaces everything with a backup. What was here is first saved to a file, whose path it returns.
+// Restore replaces everything with a backup, but keeps the voters who were added to its polls since. What was here is first saved to a file, whose path it returns.
 func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 	file, err := os.CreateTemp(filepath.Dir(d.config.Path), "restore-*.tmp")
 	if err != nil {
@@ -71,6 +73,10 @@ func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 }
 
 func takeBackup(tx *sql.Tx) error {
+	additions, err := addedVoters(tx)
+	if err != nil {
+		return err
+	}
 	for _, table := range tables {
 		_, err := tx.Exec(fmt.Sprintf("DELETE FROM main.%[1]s; INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s", table))
 		if err != nil {
@@ -84,9 +90,41 @@ func takeBackup(tx *sql.Tx) error {
 		}
 		if p.Stage() == Voting {
 			p.Paused = true
-			p.MailTrouble = "This poll comes from a backup, which does not know what was sent, added or replaced after it was made. Going on may repeat some messages."
+			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
 		}
-		err = errors.Join(err, putPoll(tx, p))
+		err = errors.Join(err, keepAdded(tx, p, additions[p.passKey()]), putPoll(tx, p))
 	}
 	return err
+}
+
+// passKey is the same for two records of a poll if they make the same links.
+func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar) }
+
+// addedVoters returns those who were added after their poll's launch, by its passKey. A restore
+// keeps them: the network can tell whose link was replaced since a backup, but not who was added.
+func addedVoters(s source) (map[string][]Voter, error) {
+	polls, err := queryPolls(s, "")
+	added := map[string][]Voter{}
+	for _, p := range polls {
+		if err == nil && p.job.Spec() != nil {
+			added[p.passKey()], err = queryVoters(s, p.ID, "AND v.id >= ?", p.job.Spec().GetRollSize())
+		}
+	}
+	return added, err
+}
+
+func keepAdded(tx *sql.Tx, p *Poll, added []Voter) error {
+	if len(p.Recalled) > 0 { // they may be the same people, who would then count twice
+		return nil
+	}
+	for _, v := range added {
+		if err := insertVoters(tx, p.ID, v.ID, roll.Roll{v.Voter}, []uint32{v.Serial}); err != nil {
+			return err
+		}
+		p.Batches = 0 // who of them has voted is read again
+		if p.Adding != nil && p.Adding.Serial == v.ID {
+			p.Adding = nil
+		}
+	}
+	return nil
 }

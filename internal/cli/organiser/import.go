@@ -106,6 +106,9 @@ func readRoll(s source, p *Poll) (*Import, error) {
 		in.Faults = []Fault{{What: what}}
 		return in, nil
 	}
+	if sheet.HasUnclearTop() {
+		in.Warnings = append(in.Warnings, topWarning(sheet.Rows[0], layout))
+	}
 	p.Reading.mend(sheet)
 	in.LeftOut = sheet.Take(p.Reading.LeftOut)
 	in.roll, err = sheet.Read(layout)
@@ -118,6 +121,14 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	}
 	in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
 	return in, nil
+}
+
+func topWarning(top roll.Row, layout roll.Layout) string {
+	taken := "a voter"
+	if layout.Header {
+		taken = "headings, and gets no link"
+	}
+	return fmt.Sprintf("The first row, “%.100s”, is taken for %s. If that is wrong, change “The first row has headings”.", strings.Join(top.Cells, ", "), taken)
 }
 
 func faultOf(layout roll.Layout) string {
@@ -143,6 +154,9 @@ func (r Reading) mend(sheet *roll.Sheet) {
 			if column >= 1 && column <= width {
 				row.Set(column, text)
 			}
+		}
+		if len(r.Mended[row.Number]) > 0 { // the organiser has said what the row holds
+			row.DropEmptyBeyond(width)
 		}
 		group := row.Cell(r.Layout.Group)
 		if r.JoinGroups && group != "" && (i > 0 || !r.Layout.Header) {

@@ -32,3 +32,29 @@ func TestAnOfficesSpreadsheet(t *testing.T) {
 		t.Errorf("got %+v", in)
 	}
 }
+
+// A list with no headings loses its first voter, unlisted, unless that row has a good address.
+func TestBugOrganiserImportDropsTheFirstVoter(t *testing.T) {
+	t.Parallel()
+	for name, file := range map[string]string{
+		"a mistyped address": "ann at example.org\nbob@example.org\ncy@example.org\n",
+		"a pasted address":   "Ann Lee <ann@example.org>\nbob@example.org\ncy@example.org\n",
+		"no address":         "Ann Lee,\nBob Ray,bob@example.org\nCy Day,cy@example.org\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := &office{T: t}
+			var err error
+			o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "console.sqlite")})
+			o.must(err)
+			defer o.Close()
+			id, err := o.NewDraft(draft("1h"))
+			o.must(err)
+			o.must(o.Import(id, "list.csv", []byte(file)))
+			in, err := o.ReadRoll(id)
+			o.must(err)
+			if in.Voters < 3 && len(in.Faults)+len(in.LeftOut)+len(in.Warnings) == 0 {
+				t.Errorf("of 3 rows, %d are voters; there is no fault, warning or row left out: %v", in.Voters, in.roll)
+			}
+		})
+	}
+}

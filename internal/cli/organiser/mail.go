@@ -94,8 +94,8 @@ func (d *Desk) SendTest(ctx context.Context, id, to string) error {
 	return d.setTested(settings.Server, true)
 }
 
-// Invite queues an invitation for each voter whose link has had none, or whose last message failed.
-// It also ends a pause.
+// Invite queues an invitation for each voter whose link has had none, or whose last message failed
+// or was dropped by version 2.0 for a wrong clock. It also ends a pause.
 func (d *Desk) Invite(id string) error {
 	return d.changeIn(Voting, id, func(tx *sql.Tx, p *Poll) error {
 		settings, err := d.mail(tx)
@@ -107,7 +107,7 @@ func (d *Desk) Invite(id string) error {
 		}
 		p.Inviting, p.Paused, p.MailTrouble = true, false, ""
 		_, err = tx.Exec(`UPDATE messages SET state = 'waiting', tries = 0, time_ms = 0, detail = ''
-			WHERE state = 'failed' AND id IN (SELECT (`+latestMessage+`) FROM voters v WHERE poll = ?)`, id)
+			WHERE (state = 'failed' OR detail = ?) AND id IN (SELECT (`+latestMessage+`) FROM voters v WHERE poll = ?)`, closedFirst, id)
 		if err != nil {
 			return err
 		}

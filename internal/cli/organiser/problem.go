@@ -45,6 +45,8 @@ func Explain(err error) string {
 	mail, isMail := errors.AsType[*post.Error](err)
 	rows, isRoll := errors.AsType[roll.Problems](err)
 	refusal, isRefusal := errors.AsType[*api.Refusal](err)
+	clock, isClock := errors.AsType[*client.ClockError](err)
+	_, isUnsettled := errors.AsType[*client.UnsettledError](err)
 	switch {
 	case isProblem:
 		return string(problem)
@@ -52,6 +54,10 @@ func Explain(err error) string {
 		return mail.Text
 	case isRoll:
 		return sentence(rows[0].String()) + " " + sentence(rows[0].Fix)
+	case isClock:
+		return sentence(clock.Error())
+	case isUnsettled:
+		return "The network has not answered, so this may or may not have been done. Check your connection; nothing is paid twice."
 	case errors.Is(err, client.ErrFork), errors.Is(err, client.ErrFalseAnswer):
 		return "The network gave an answer that it cannot prove, so it was not believed. If this lasts, tell whoever runs the network."
 	case refusals[api.ReasonOf(err)] != "":

@@ -30,3 +30,12 @@ func Lock(ctx context.Context, path string) (unlock func(), err error) {
 		}
 	}
 }
+
+// IsHeld reports whether somebody has the lock on path just now.
+func IsHeld(path string) bool {
+	file, err := take(path + ".lock")
+	if err == nil {
+		release(file)
+	}
+	return err == errTaken
+}

@@ -1,7 +1,7 @@
 // A launched poll's voters: who has voted, what became of their mail, and mending a link.
 
 import { h, quoted } from "../common/dom.js";
-import { date, number } from "../explorer/format.js";
+import { count, date, number } from "../explorer/format.js";
 import { card, pager, searchBox, table } from "../explorer/parts.js";
 import { api, get, openTab, save } from "./api.js";
 import { button, closeDialog, copy, dialog, editing, form, live } from "./controls.js";
@@ -47,7 +47,7 @@ export function votersTab({ poll, path, latest, detail }) {
     h("div.actions",
       searchBox(poll.groups ? "Find a name or group" : "Find a voter", view, list.refresh),
       button("save-list", "", "Save this list", () => save(`${poll.id}/voters/list`, view)),
-      open && button("add-voter", ".primary", "Add a voter", () => addDialog(poll, path))),
+      open && button("add-voter", ".primary", "Add a voter", async () => addDialog(await latest(), path))),
     list,
   );
 }
@@ -62,9 +62,17 @@ function addDialog(poll, path) {
     closeDialog();
     return `${labelOf(voter)} is added. ${next(poll, voter.email)}`;
   };
-  dialog("Add a voter", form("add", "Add", add,
+  const recall = async () => {
+    await api("POST", `${path}/recall`, voter);
+    closeDialog();
+    return `${labelOf(voter)} is noted, and keeps the link that they have.`;
+  };
+  const unlisted = poll.unlisted_voters;
+  dialog(unlisted ? "Who was added before?" : "Add a voter", form("add", unlisted ? "They have a link" : "Add", unlisted ? recall : add,
+    unlisted && h("p.small", `The network has ${count(unlisted, "voter")} whom this console does not know of, as after a restore. ` +
+      "So that nobody gets two links, restore a later backup, or name each of them here. Then you can add others."),
     edit.text("name", "Name"),
-    edit.text("email", "Email address", "Leave it empty to send a letter."),
+    edit.text("email", "Email address", !unlisted && "Leave it empty to send a letter."),
     poll.groups && edit.choice("group", "Group", poll.groups.map(({ group }) => [group, group])),
     poll.weighted && edit.number("weight", "Weight"),
   ));

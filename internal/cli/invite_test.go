@@ -1,0 +1,101 @@
+//go:build unix
+
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// waitingReminder starts "poll remind --at", and returns once it waits.
+func (s *shell) waitingReminder(at string) *exec.Cmd {
+	remind := s.command(s.Context(), "poll remind 1 --at "+at)
+	notes, _ := remind.StderrPipe()
+	if err := remind.Start(); err != nil {
+		s.Fatal(err)
+	}
+	said := make([]byte, len("Waiting until"))
+	if io.ReadFull(notes, said); string(said) != "Waiting until" {
+		s.Fatalf("it says %q", said)
+	}
+	return remind
+}
+
+// The terminal of a waiting reminder is closed. A kill or a power cut does the same.
+func TestBugOrganiserInviteHangsAfterAKilledReminder(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	remind := s.waitingReminder("2h")
+	remind.Process.Signal(syscall.SIGHUP)
+	remind.Wait()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if output, err := s.command(ctx, "poll invite 1").CombinedOutput(); err != nil {
+		t.Errorf("\"poll invite\" had not ended after two minutes (%v), and had printed %q. Its work was done: %s", err, output, s.run("poll voters 1"))
+	}
+}
+
+// A voter is added, and votes, while "poll remind --at" or a long "poll invite" is running.
+func TestBugOrganiserVoteOfAnAddedVoterIsNeverMarked(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	remind := s.waitingReminder("2h")
+	s.write("late.csv", "name,email,group\nDee,dee@example.org,South\n")
+	s.run("poll issue 1 --roll late.csv --credentials dee.csv")
+	s.run("vote " + s.pass("dee.csv") + " For")
+	time.Sleep(6 * time.Second) // the running command looks at the poll every two
+	remind.Process.Signal(os.Interrupt)
+	remind.Wait()
+	if listed := s.run("poll voters 1 --only not-voted"); strings.Contains(listed, "Dee") {
+		t.Errorf("Dee has a receipt, and is listed as not having voted:\n%s", listed)
+	}
+}
+
+func TestBugAWaitingReminderSendsTheRevokedLinkToTheWrongAddress(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	s.run("poll invite 1")
+	reminder := s.waitingReminder("10s")
+	reminder.Process.Signal(syscall.SIGSTOP) // so that it is still waiting, however slow the machine
+	s.run("poll issue 1 --replace ann@example.org --address right@example.org")
+	invited, _ := s.try("poll invite 1")
+	reminder.Process.Signal(syscall.SIGCONT)
+	if err := reminder.Wait(); err != nil {
+		t.Error(err)
+	}
+	var to []string
+	for _, m := range s.box.Messages()[3:] {
+		to = append(to, m.To)
+	}
+	if sent := strings.Join(to, " "); strings.Contains(sent, "ann@") || !strings.Contains(sent, "right@") {
+		t.Errorf("after Ann's address was corrected, mail went to: %s. \"poll invite\" said: %s", sent, invited)
+	}
+}
+
+// The vote is in a batch that the desk has read before it has the voter.
+func TestAVoterWhoIsAdoptedLateIsMarked(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	before := s.backUpRegister()
+	s.write("late.csv", "name,email,group\nDee,dee@example.org,South\n")
+	s.run("poll issue 1 --roll late.csv --credentials dee.csv")
+	s.run("vote " + s.pass("dee.csv") + " For")
+	after := s.backUpRegister()
+	before()
+	s.run("poll voters 1")
+	after()
+	if listed := s.run("poll voters 1 --only voted"); !strings.Contains(listed, "Dee") {
+		t.Errorf("Dee has a receipt, and is not listed as having voted:\n%s", listed)
+	}
+}

@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// With the defaults, a roll of up to ten has one spare number.
+func TestBugOrganiserReplaceCannotBeFinishedAfterALostReply(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	const replace = "poll issue 1 --replace ann@example.org"
+	if first := s.losingReplies(replace); !strings.Contains(first, "run this command again") {
+		t.Fatal(first)
+	}
+	if again, err := s.try(replace); err != nil {
+		old, _ := s.try("vote " + s.pass("poll-1-credentials.csv") + " For")
+		t.Errorf("Ann has no pass. Running the command again gives:\n%s\nand her old pass gets:\n%s", again, old)
+	}
+}
+
+// Any poll with groups or weights will do.
+func TestBugOrganiserAddCannotBeFinishedAfterALostReply(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	s.write("late.csv", "name,email,group\nDee,dee@example.org,South\n")
+	const add = "poll issue 1 --roll late.csv"
+	if first := s.losingReplies(add); !strings.Contains(first, "try again, with --first 3") {
+		t.Fatal(first)
+	}
+	if hinted, err := s.try(add + " --first 3"); err != nil {
+		plain, _ := s.try(add)
+		t.Errorf("Dee has no pass. Doing as the hint says gives:\n%s\nand the same command again gives:\n%s", hinted, plain)
+	}
+}
+
+// A missing folder is found before paying. A poll that is paid for and has no files gets them from its roll.
+func TestBugOrganiserPaidPollWithGroupsGetsNoPasses(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	created, err := s.try(createPoll + "--credentials no-such-folder/all.csv")
+	if err == nil || !strings.Contains(created, "--credentials") || strings.Contains(s.run("poll list"), "0/3") {
+		t.Fatalf("a poll was paid for, whose passes could not be written: %s", created)
+	}
+	s.killedOnceSent(createPoll)
+	if hinted, err := s.try("poll issue 1 --first 0 --roll members.csv"); err != nil {
+		t.Errorf("the poll is paid for, and its roll gives no passes:\n%s", hinted)
+	}
+}
+
+// "poll create --credentials passes/all.csv" puts the register in passes/, where "poll issue" does not look.
+func TestBugOrganiserIssueWithoutTheRegisterGivesASecondPass(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	os.Mkdir(filepath.Join(s.dir, "passes"), 0o700)
+	s.run(createPoll + "--credentials passes/all.csv")
+	s.write("late.csv", "name,email,group\nAnn,ann@example.org,North\n")
+	output, err := s.try("poll issue 1 --roll late.csv")
+	if err != nil {
+		return // as it is when the register is found: "has voter number 0 already"
+	}
+	s.run("vote " + s.pass("passes/all.csv") + " For")
+	s.run("vote " + s.pass("poll-1-credentials-from-3.csv") + " For")
+	t.Errorf("Ann was given a second pass, and both were counted. The command said only:\n%s\nFrom then on \"poll voters\" knows only her:\n%s", output, s.run("poll voters 1"))
+}
+
+func TestBugOrganiserTwoIssuesAtOnceGiveOnePass(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	var both sync.WaitGroup
+	var errs [2]error
+	for i, who := range []string{"ann", "bob"} {
+		both.Go(func() {
+			_, errs[i] = s.try("poll issue 1 --replace " + who + "@example.org --credentials " + who + ".csv")
+		})
+	}
+	both.Wait()
+	if err := errors.Join(errs[:]...); err != nil {
+		t.Fatal(err)
+	}
+	if s.pass("ann.csv") == s.pass("bob.csv") {
+		t.Errorf("both commands succeeded, both old passes are revoked, and Ann and Bob now have the very same pass")
+	}
+}
+
+// The honest gateway is slow only to take luck out of the test: the first to be asked is drawn at random.
+func TestBugOneGatewayFalsifiesTheSignedTurnout(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 20 --closes " + closes)
+	liar := s.proxy(0, func(job *api.Job) { job.Roll = &api.Roll{Size: job.Spec().MaxVoters - 1} })
+	s.try("poll issue 1 --voters 1 --group North --gateway " + liar + "," + s.proxy(2*time.Second, nil)) // it may as well refuse
+	replaced, _ := s.try("poll issue 1 --replace ann@example.org")
+	text, _ := os.ReadFile(filepath.Join(s.dir, "poll-1-credentials.csv"))
+	rows, _ := csv.NewReader(bytes.NewReader(text)).ReadAll()
+	for _, row := range rows[2:] {
+		s.run("vote " + row[3] + " For")
+	}
+	for line := range strings.Lines(s.run("results 1 --wait")) {
+		if strings.Contains(line, " voted (") && !strings.HasPrefix(line, "2 of 4 ") && !strings.HasPrefix(line, "2 of 3 ") {
+			t.Errorf("four have passes, and the checked result says %q. Replacing a pass got: %s", strings.TrimSpace(line), replaced)
+		}
+	}
+}
+
+func TestBugReplaceGivesAPassToAnotherVotersAddress(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 20")
+	if _, err := s.try("poll issue 1 --replace cy@example.org --address cy@@example,org"); err == nil {
+		t.Error(`the old pass is revoked, and the new one is for "cy@@example,org"`)
+	}
+	if _, err := s.try("poll issue 1 --replace ann@example.org --address bob@example.org"); err != nil {
+		return
+	}
+	s.try("poll invite 1")
+	counted := 0
+	for _, m := range s.box.Messages() {
+		if m.To == "bob@example.org" {
+			if _, err := s.try("vote " + m.Link() + " For"); err == nil {
+				counted++
+			}
+		}
+	}
+	if counted > 1 {
+		t.Errorf("bob@example.org was sent %d links, and all were counted", counted)
+	}
+}
+
+func TestAnOldRegisterAddsNobodyUntilItIsToldWhoWasAdded(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	s.write("dee.csv", "email,group\ndee@example.org,South\n")
+	s.write("eve.csv", "email,group\neve@example.org,South\n")
+	restore := s.backUpRegister()
+	s.run("poll issue 1 --roll dee.csv --credentials dees.csv")
+	restore()
+	s.refused(exitUsage, "--recall", "poll issue 1 --roll dee.csv")
+	s.refused(exitUsage, "does not say to whom", "poll issue 1 --roll eve.csv --first 3")
+	s.refused(exitUsage, "--recall", "poll issue 1 --replace ann@example.org --address dee@example.org")
+	s.run("poll issue 1 --recall --roll dee.csv")
+	s.refused(exitUsage, "has a pass already", "poll issue 1 --roll dee.csv")
+	s.run("poll issue 1 --roll eve.csv --credentials eves.csv")
+	s.run("vote " + s.pass("dees.csv") + " For")
+	s.run("vote " + s.pass("eves.csv") + " For")
+}
+
+func TestAnotherIssueFinishesOneThatWasKilled(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 2")
+	s.killedOnceSent("poll issue 1 --replace ann@example.org --credentials ann.csv")
+	s.run("poll issue 1 --voters 1 --group South --credentials late.csv")
+	s.run("vote " + s.pass("ann.csv") + " For")
+	s.run("vote " + s.pass("late.csv") + " For")
+}

@@ -1,0 +1,73 @@
+//go:build unix
+
+package organiser
+
+import (
+	"archive/zip"
+	"context"
+	"fmt"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+// Nobody lies. One gateway of two stands still across the close with five voters in line, and says so when it wakes.
+func TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.config.Render = func(r *client.Result) (map[string][]byte, error) {
+		return map[string][]byte{"txt": fmt.Append(nil, r.Counts, r.ShutOut.Sentences())}, nil
+	}
+	o.must(o.SaveDraft(o.id, draft("25s")))
+	o.open()
+	o.must(o.vote(o.link(0)))
+	status, _ := o.Status(o.id)
+	poll, err := o.config.Client.Open(o.Context(), status.Number)
+	o.must(err)
+	signal := func(signal syscall.Signal, nodes ...*devnet.Node) {
+		for _, node := range nodes {
+			node.Signal(signal)
+		}
+	}
+	defer signal(syscall.SIGCONT, network.Nodes()...)
+	signal(syscall.SIGSTOP, network.Operators...) // which keeps the ballots in line
+	for voter := range uint32(5) {
+		_, text, _ := strings.Cut(o.link(voter+1), client.VotePath)
+		pass, _ := client.ParsePass(text)
+		ballot, err := poll.Make(pass, []client.Answer{{0}})
+		o.must(err)
+		inLine, hangUp := context.WithCancel(o.Context())
+		rpc.Cast(inLine, http.DefaultClient, network.GatewayURLs()[1], ballot.Data, false, func(rpc.Place) { hangUp() })
+	}
+	signal(syscall.SIGSTOP, network.Gateways[1])
+	signal(syscall.SIGCONT, network.Operators...)
+	o.await(func(s Status) bool { return s.Archive.Path != "" })
+	signal(syscall.SIGCONT, network.Gateways[1])
+	o.await(func(s Status) bool { return s.Notice != "" })
+
+	result, err := o.config.Client.Result(o.Context(), status.Number)
+	o.must(err)
+	report, err := o.Result(o.id, "txt")
+	o.must(err)
+	if !result.ShutOut.Possible() {
+		t.Fatalf("the setup went wrong: %+v", result.ShutOut)
+	}
+	if !strings.Contains(string(report), "shut out") {
+		t.Errorf("\"results\" says %q, and the console's report is still %q", result.ShutOut.Sentences(), report)
+	}
+	saved := o.await(func(s Status) bool { return s.Archive.Path != "" && !s.Archive.Stale }).Archive
+	file, err := zip.OpenReader(saved.Path)
+	o.must(err)
+	defer file.Close()
+	audited, err := audit.Archive(o.Context(), network.Genesis, file, audit.Options{})
+	o.must(err)
+	if len(audited.ShutOut.Unknown) > 0 || audited.ShutOut.LeftInLine != result.ShutOut.LeftInLine {
+		t.Errorf("the archive has %+v, and the network %+v", audited.ShutOut, result.ShutOut)
+	}
+}

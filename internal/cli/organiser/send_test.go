@@ -1,0 +1,74 @@
+package organiser
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/emersion/go-smtp"
+
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+)
+
+// Nobody lies. The poll closes in an hour, and the computer starts once with its clock two hours fast, as after a change of time zone.
+func TestBugAFastClockDropsAllInvitationsForGood(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	box := o.mailbox(func(mailbox.Message) error { return nil })
+	o.stop()
+	o.must(o.Invite(o.id))
+	o.must(o.Remind(o.id, time.Now().Add(30*time.Minute)))
+	withClockOff(t, o, network, 2*time.Hour)
+
+	o.run()
+	o.must(o.Invite(o.id))
+	status := o.await(func(s Status) bool { return s.Messages["waiting"] == 0 })
+	if sent := len(box.Messages()) - 1; sent != 30 || status.Reminders[0].Missed {
+		t.Errorf("the clock is right, the poll is %s and Invite was pressed again: %d of 30 invitations were sent; the messages are %v, and the reminder is %+v",
+			status.Stage, sent, status.Messages, status.Reminders[0])
+	}
+}
+
+// The mail server is well, but ends the session whenever it is given one message.
+func TestBugOneMessageHoldsUpAllTheMail(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	var tries atomic.Int32
+	box := o.mailbox(func(m mailbox.Message) error {
+		if m.To != address(5) {
+			return nil
+		}
+		tries.Add(1)
+		return &smtp.SMTPError{Code: 421, Message: "cannot verify this recipient, closing the connection"}
+	})
+	o.must(o.Invite(o.id))
+	status := o.await(func(s Status) bool { return s.Messages["sent"] == 29 || tries.Load() >= 5 })
+	if sent := len(box.Messages()) - 1; sent != 29 {
+		t.Errorf("one message has been tried %d times, and %d of the other 29 are sent. The console says %q", tries.Load(), sent, status.MailTrouble)
+	}
+}
+
+// The console was shut with reminders waiting. At its next start the mail server is in reach, and the network not yet.
+func TestBugThoseWhoHaveVotedAreToldThatTheyHaveNot(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	box := o.mailbox(func(mailbox.Message) error { return nil })
+	o.stop()
+	o.must(o.Remind(o.id, time.Now()))
+	o.must(o.catchUp(o.Context(), o.id))
+	for voter := range uint32(10) {
+		o.must(o.vote(o.link(voter)))
+	}
+	o.cut.Store(true)
+	o.restart()
+	time.Sleep(3 * time.Second)
+	o.cut.Store(false)
+	o.await(func(s Status) bool { return s.Messages["waiting"] == 0 })
+	if sent := box.Messages()[1:]; len(sent) != 20 {
+		t.Errorf("20 have not voted, and %d were sent %q", len(sent), strings.Split(sent[0].Body, "\n")[2])
+	}
+}

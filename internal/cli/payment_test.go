@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+func TestATransferThatIsRunAgainPaysOnce(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	transfer := "transfer " + payee + " 100"
+	wantBalance := func(want string) {
+		t.Helper()
+		if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":`+want+"}") {
+			t.Fatalf("want %s, got %s", want, got)
+		}
+	}
+	if said := s.losingReplies(transfer); !strings.Contains(said, "run this command again") {
+		t.Error(said)
+	}
+	s.run(transfer)
+	wantBalance("100")
+
+	s.killedOnceSent(transfer)
+	if said := s.run("transfer " + payee + " 1"); !strings.Contains(said, "is not settled") {
+		t.Errorf("another transfer does not mention the one that was killed: %s", said)
+	}
+	s.run(transfer)
+	wantBalance("201")
+
+	s.run(transfer) // the last one was settled, so this is meant as another
+	wantBalance("301")
+	if left, _ := filepath.Glob(filepath.Join(filepath.Dir(s.network.TreasuryPath), "unsettled-*")); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+}
+
+func TestACreateThatIsRunAgainPaysOnce(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.losingReplies(createPoll)
+	s.killedOnceSent(createPoll)
+	s.write("taken.csv", "")
+	s.refused(exitError, "poll 1 is paid for", createPoll+"--credentials taken.csv")
+	if said := s.run(createPoll); !strings.Contains(said, "Poll 1 is open") {
+		t.Error(said)
+	}
+	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
+	if said := s.run(createPoll); !strings.Contains(said, "Poll 2 is open") {
+		t.Errorf("the next poll is not the second: %s", said)
+	}
+}
+
+func TestASavedPaymentThatWasNeverMadeIsPaidAnew(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	payee := s.run("key new payee.key")
+	transfer := "transfer " + payee + " 100"
+	s.killedOnceSent(transfer)
+	saved, _ := filepath.Glob(filepath.Join(filepath.Dir(s.network.TreasuryPath), "unsettled-*"+paymentSuffix))
+	if len(saved) != 1 {
+		t.Fatalf("the saved payments are %v", saved)
+	}
+	os.WriteFile(saved[0], []byte("damaged"), 0o600)
+	s.refused(exitError, "is damaged", transfer)
+
+	to, _ := keyfile.ParsePublic(payee)
+	expired, _ := records.SignWrite(s.network.Treasury, s.network.Genesis.ID(), time.Now().Add(-time.Minute),
+		&api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: to, Amount: 100}}})
+	data, _ := proto.Marshal(expired)
+	os.WriteFile(saved[0], data, 0o600)
+	s.run(transfer)
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":200}`) {
+		t.Error(got)
+	}
+}

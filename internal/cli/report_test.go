@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// One option with a min of 0 is how plan.checkChoice says to ask for approval. All three voters withhold it.
+func TestBugOrganiserReportNamesAnOptionThatNobodyPicked(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run("poll create --title Chair --option Ada --min 0 --voters 3 --closes " + closes)
+	text, _ := os.ReadFile(filepath.Join(s.dir, "poll-1-credentials.csv"))
+	for _, row := range strings.Fields(string(text))[1:] {
+		s.run("vote " + row + " none")
+	}
+	if report := s.run("results 1 --wait --html"); !strings.Contains(report, "<dd>Ada: 0 votes</dd>") {
+		t.Errorf("the report's headline answer is not Ada with no votes, and the figures are:\n%.90s", s.run("results 1"))
+	}
+}

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+)
+
+// A shell is an organiser's terminal, in a folder that has members.csv.
+type shell struct {
+	*testing.T
+	network     *devnet.Network
+	box         *mailbox.Mailbox
+	binary, dir string
+	env         []string
+}
+
+func newShell(t *testing.T) *shell {
+	s := &shell{T: t, binary: devnettest.Binary(t), dir: t.TempDir()}
+	s.network, s.env = networkEnv(t, s.binary, 4)
+	box, err := mailbox.Start(func(mailbox.Message) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.box = box
+	t.Cleanup(func() { box.Close() })
+	s.env = append(s.env, "QUORUMGLASS_COMMITTEE=3", "QUORUMGLASS_SMTP_HOST=127.0.0.1", "QUORUMGLASS_SMTP_PORT="+strconv.Itoa(box.Port),
+		"QUORUMGLASS_SENDER=polls@example.org", "QUORUMGLASS_PER_MINUTE=6000")
+	s.write("members.csv", "name,email,group\nAnn,ann@example.org,North\nBob,bob@example.org,North\nCy,cy@example.org,South\n")
+	return s
+}
+
+func (s *shell) write(name, text string) {
+	if err := os.WriteFile(filepath.Join(s.dir, name), []byte(text), 0o600); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s *shell) command(ctx context.Context, line string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, s.binary, strings.Fields(line)...)
+	cmd.Dir, cmd.Env = s.dir, s.env
+	return cmd
+}
+
+func (s *shell) try(line string) (string, error) {
+	output, err := s.command(s.Context(), line).CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
+func (s *shell) run(line string) string {
+	s.Helper()
+	output, err := s.try(line)
+	if err != nil {
+		s.Fatalf("%s: %v\n%s", line, err, output)
+	}
+	return output
+}
+
+// pass returns the first one in a file of them.
+func (s *shell) pass(name string) string {
+	text, _ := os.ReadFile(filepath.Join(s.dir, name))
+	rows, err := csv.NewReader(strings.NewReader(string(text))).ReadAll()
+	if err != nil || len(rows) < 2 {
+		s.Fatalf("%s has no pass: %v", name, err)
+	}
+	return rows[1][3]
+}
+
+// refused runs a command that must exit with this code, and say these words.
+func (s *shell) refused(code int, words, line string) string {
+	s.Helper()
+	output, err := s.try(line)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != code || !strings.Contains(output, words) {
+		s.Fatalf("%s: got %v, want code %d and %q:\n%s", line, err, code, words, output)
+	}
+	return output
+}
+
+// deafGateway returns one that passes writes on, calls lost when the network has answered one, and loses the reply.
+func (s *shell) deafGateway(lost func()) *httptest.Server {
+	target, _ := url.Parse(s.network.GatewayURLs()[0])
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	return httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.HasSuffix(r.URL.Path, "/Submit") {
+			proxy.ServeHTTP(w, r)
+			return
+		}
+		proxy.ServeHTTP(httptest.NewRecorder(), r.WithContext(s.Context()))
+		lost()
+		panic(http.ErrAbortHandler)
+	}))
+}
+
+// losingReplies runs a command whose writes reach the network, but whose replies to them are lost.
+// It gets longer and longer, until it has had the time to send one.
+func (s *shell) losingReplies(line string) string {
+	s.Helper()
+	var sent atomic.Bool
+	for timeout := 4 * time.Second; ; timeout *= 2 {
+		gateway := s.deafGateway(func() { sent.Store(true) })
+		output := s.refused(exitUnavailable, "", fmt.Sprintf("%s --timeout %v --gateway %s", line, timeout, gateway.URL))
+		gateway.Close()
+		if sent.Load() || timeout > time.Minute {
+			return output
+		}
+	}
+}
+
+// killedOnceSent kills a command when the network has answered its write, and it has yet to hear that.
+func (s *shell) killedOnceSent(line string) {
+	s.Helper()
+	ctx, kill := context.WithCancel(s.Context())
+	defer kill()
+	gateway := s.deafGateway(kill)
+	defer gateway.Close()
+	output, _ := s.command(ctx, line+" --gateway "+gateway.URL).CombinedOutput()
+	if ctx.Err() == nil {
+		s.Fatalf("%s sent no write:\n%s", line, output)
+	}
+}
+
+// backUpRegister returns a function that puts poll 1's register back as it is now.
+func (s *shell) backUpRegister() (restore func()) {
+	paths, _ := filepath.Glob(filepath.Join(s.dir, "poll-1-register-*.json"))
+	text, err := os.ReadFile(paths[0])
+	if err != nil {
+		s.Fatal(err)
+	}
+	return func() { s.write(filepath.Base(paths[0]), string(text)) }
+}
+
+// proxy stands for the first gateway. It holds each call for a while, and can change the answers to GetJob.
+func (s *shell) proxy(delay time.Duration, change func(*api.Job)) string {
+	target, _ := url.Parse(s.network.GatewayURLs()[0])
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if change == nil || path.Base(r.Request.URL.Path) != "GetJob" || r.StatusCode != http.StatusOK {
+			return nil
+		}
+		body, _ := io.ReadAll(r.Body)
+		answer := new(api.GetJobResponse)
+		if err := proto.Unmarshal(body, answer); err != nil {
+			return err
+		}
+		change(answer.Job)
+		body, _ = proto.Marshal(answer)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		r.Header.Del("Content-Length")
+		return nil
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Set("Accept-Encoding", "identity"); r.Method == http.MethodPost {
+			time.Sleep(delay)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	s.Cleanup(server.Close)
+	return server.URL
+}
+
+const createPoll = "poll create --option For --option Against --roll members.csv --min-ballots 1 --closes 3h "

@@ -1,0 +1,17 @@
+# Two `poll issue` commands at once gave two members the same pass
+
+**Showed.** Two replacements at once both succeeded. Both old passes were revoked, and Ann and Bob had the very same new one.
+
+**Cause.** Nothing locked the register between reading and saving it, and a pass is made from its number.
+
+**Fix.** A command holds a lock beside the register from before it reads the register and the roll until it has written the passes. The new package
+`lockfile` uses `flock`, and on Windows a file that is opened unshared. After its write, a command also reads the roll again, and refuses if the
+network has counted further than its own numbers.
+
+**Cost.** Commands take turns, within `--timeout`. The Windows lock was compiled and not run. Two *copies* that add a voter in the same moment can
+still collide: see [two consoles at once](two-consoles-at-once.md).
+
+**Test.** The first now also wants both commands to succeed.
+
+    go test ./internal/cli -run 'TestBugOrganiserTwoIssuesAtOnceGiveOnePass'
+    go test ./internal/sys/lockfile -run 'TestOneHolderAtATime'
