@@ -44,6 +44,8 @@ type Allowance struct {
 	Waste *Rate
 	// Queue, if set, is where requests wait for a processor once they have been read.
 	Queue *Queue
+	// Lane, if set, is where they do the work that they give to [InTurn].
+	Lane *Lane
 
 	refused atomic.Uint64
 }

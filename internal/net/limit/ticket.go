@@ -15,6 +15,7 @@ type ticket struct {
 	conn       *Conn
 	allowance  *Allowance
 	caller     Caller
+	path       string
 	hold       *Hold
 	rate       *Rate
 	ctx        context.Context
@@ -40,7 +41,7 @@ type ticketKey struct{}
 
 func newTicket(w http.ResponseWriter, r *http.Request, a *Allowance, caller Caller) (*ticket, context.Context) {
 	ctx, cancel := context.WithCancel(r.Context())
-	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), conn: ConnOf(ctx), allowance: a, caller: caller, rate: a.Rate, ctx: ctx, cancel: cancel}
+	t := &ticket{ResponseWriter: w, controller: http.NewResponseController(w), conn: ConnOf(ctx), allowance: a, caller: caller, path: r.URL.Path, rate: a.Rate, ctx: ctx, cancel: cancel}
 	t.hold = a.Memory.Hold(caller, t.evict)
 	return t, context.WithValue(ctx, ticketKey{}, t)
 }

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	mib = 1 << 20
+	// costlyCalls is how many of those may be at the replicas at once, of calls and of downloads.
+	costlyCalls = 64
+	mib         = 1 << 20
 
 	// One connection to a replica carries 2,000 calls at once. A call or a watch is charged
 	// so much memory that their budgets are full before it is.
@@ -60,8 +62,8 @@ func newLimits(config Config) *limits {
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
 		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
-		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue},
-		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue},
+		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue, Lane: limit.NewLane(costlyCalls)},
+		downloads: &limit.Allowance{Name: "downloads from this gateway", Memory: forCalls, Rate: rate(1), Waste: rate(0.25), Queue: queue, Lane: limit.NewLane(costlyCalls)},
 		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.

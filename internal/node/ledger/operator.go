@@ -24,7 +24,9 @@ func (n *node) GetOperator(ctx context.Context, request *api.GetOperatorRequest)
 		case !request.WithProof:
 			return &api.GetOperatorResponse{Operator: operator}, nil
 		}
-		leaves, err := n.state.OperatorLeaves(request.Identity, request.Epochs)
+		leaves, err := costly(ctx, 2*perKey*len(request.Epochs), func() ([]uint64, error) {
+			return n.state.OperatorLeaves(request.Identity, request.Epochs)
+		})
 		if err != nil {
 			return nil, err
 		}

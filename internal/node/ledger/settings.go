@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 func (n *node) GetSettings(ctx context.Context, _ *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
@@ -22,7 +23,7 @@ func (n *node) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*api
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	quote, err := n.state.Quote(request.Spec, n.replica.Now())
+	quote, err := costly(ctx, n.quoteCost(), func() (rules.Quote, error) { return n.state.Quote(request.Spec, n.replica.Now()) })
 	if err != nil {
 		return nil, err
 	}

@@ -61,6 +61,19 @@ func (c *Cache[K, V]) Get(ctx context.Context, key K, load func() (value V, size
 	}
 }
 
+// Peek returns the key's value if it is kept, and neither loads it nor waits.
+func (c *Cache[K, V]) Peek(key K) (value V, kept bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil || e.place == nil {
+		return value, false
+	}
+	e.used = time.Now()
+	c.byUse.MoveToFront(e.place)
+	return e.value, true
+}
+
 func (c *Cache[K, V]) find(key K) (e *entry[K, V], isNew bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/merklelog"
@@ -68,17 +69,18 @@ func (s *State) Leaves(under Cosigned, from uint64, limit, maxBytes int) (*api.L
 	})
 }
 
-// ListBatches returns a page of a job's batches, and their leaves.
-func (s *State) ListBatches(request *api.ListBatchesRequest, limit int) (list *api.ListBatchesResponse, leaves []uint64, err error) {
+// ListBatches returns a page of a job's batches, and their leaves. It ends at limit, and once it exceeds maxBytes.
+func (s *State) ListBatches(request *api.ListBatchesRequest, limit, maxBytes int) (list *api.ListBatchesResponse, leaves []uint64, err error) {
 	from, to := batchLeaves.at(request.Job, uint64(request.From)), batchLeaves.at(request.Job, math.MaxUint64)
 	list, err = read(s, func(db pebble.Reader) (*api.ListBatchesResponse, error) {
 		list := new(api.ListBatchesResponse)
 		err := scan(db, from, to, func(_, value []byte) error {
-			if len(leaves) == limit {
+			if len(leaves) == limit || maxBytes <= 0 {
 				return errStop
 			}
 			batch, err := batchAt(db, lastNumber(value))
 			leaves, list.Batches = append(leaves, lastNumber(value)), append(list.Batches, batch)
+			maxBytes -= proto.Size(batch)
 			return err
 		})
 		return list, err

@@ -15,20 +15,8 @@ type dealt struct {
 }
 
 // DealtSlices returns a member's slice of each of a keyed job's dealings.
-func (v *Verifier) DealtSlices(ctx context.Context, job *api.Job, member int) ([]*api.DealtSlice, error) {
-	dealings, err := v.dealings.Get(ctx, job.Id, func() (dealings []dealt, size int, err error) {
-		ctx, cancel := detach(ctx)
-		defer cancel()
-		jobContext, err := v.context(ctx, job)
-		if err != nil {
-			return nil, 0, err
-		}
-		err = v.pool.Do(ctx, readingClass(job), func() (err error) {
-			dealings, err = v.splitDealings(ctx, job, jobContext.Params())
-			return err
-		})
-		return dealings, len(dealings) * jobContext.Params().MaxDealingSize(), err
-	})
+func (v *Verifier) DealtSlices(ctx context.Context, job *api.Job, member int, pay Payer) ([]*api.DealtSlice, error) {
+	dealings, err := paidFor(ctx, v, v.dealings, job, pay, v.splitDealings)
 	if err != nil {
 		return nil, err
 	}
@@ -39,18 +27,19 @@ func (v *Verifier) DealtSlices(ctx context.Context, job *api.Job, member int) ([
 	return slices, nil
 }
 
-func (v *Verifier) splitDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([]dealt, error) {
+func (v *Verifier) splitDealings(ctx context.Context, job *api.Job, jobContext *bfv.Job) ([]dealt, int, error) {
+	params := jobContext.Params()
 	whole, err := v.readDealings(ctx, job)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	dealings := make([]dealt, len(whole))
 	for i, dealing := range whole {
 		parts, err := params.SplitDealing(dealing)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		dealings[i] = dealt{slices: parts.Slices, hashes: records.SliceHashes(parts.Slices)}
 	}
-	return dealings, nil
+	return dealings, len(dealings) * params.MaxDealingSize(), nil
 }

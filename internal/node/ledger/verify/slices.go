@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/sys/cache"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
@@ -26,9 +27,36 @@ func (s *summed) size() int {
 	return size
 }
 
+// A Payer runs a reading of dealings in a client's turn, and charges that client for the bytes.
+// Such readings stay out of the pool, where they could keep every proof from being checked.
+type Payer func(ctx context.Context, read func() (bytes int, err error)) error
+
+// paidFor returns what a cache has for a job. To fill it is the payer's work. That begins only
+// when its turn has come, so nobody who needs the same waits for a client's turn.
+func paidFor[V any](ctx context.Context, v *Verifier, c *cache.Cache[uint64, V], job *api.Job, pay Payer, load func(context.Context, *api.Job, *bfv.Job) (V, int, error)) (V, error) {
+	value, kept := c.Peek(job.Id)
+	if kept {
+		return value, nil
+	}
+	err := pay(ctx, func() (bytes int, err error) {
+		value, err = c.Get(ctx, job.Id, func() (V, int, error) {
+			ctx, cancel := detach(ctx)
+			defer cancel()
+			jobContext, err := v.context(ctx, job)
+			if err != nil {
+				return value, 0, err
+			}
+			bytes = len(job.Keyed.Dealings) * jobContext.Params().MaxDealingSize()
+			return load(ctx, job, jobContext)
+		})
+		return bytes, err
+	})
+	return value, err
+}
+
 // Slices returns every member's part of a keyed job's summed dealings.
-func (v *Verifier) Slices(ctx context.Context, job *api.Job) ([][]byte, error) {
-	sum, err := v.summed(ctx, job)
+func (v *Verifier) Slices(ctx context.Context, job *api.Job, pay Payer) ([][]byte, error) {
+	sum, err := paidFor(ctx, v, v.slices, job, pay, v.sum)
 	if err != nil {
 		return nil, err
 	}
@@ -83,6 +111,7 @@ func (v *Verifier) anchoredVerifier(ctx context.Context, job *api.Job, member in
 	})
 }
 
+// summed is for the checking of a member's anchor or share.
 func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 	return v.slices.Get(ctx, job.Id, func() (*summed, int, error) {
 		ctx, cancel := detach(ctx)
@@ -92,32 +121,27 @@ func (v *Verifier) summed(ctx context.Context, job *api.Job) (*summed, error) {
 			return nil, 0, err
 		}
 		// The dealings are read in the pool too, which bounds how many are in memory.
-		sum := new(summed)
-		err = v.pool.Do(ctx, readingClass(job), func() (err error) {
-			sum.slices, err = v.sumDealings(ctx, job, jobContext.Params())
+		var sum *summed
+		var size int
+		err = v.pool.Do(ctx, sched.Urgent, func() (err error) {
+			sum, size, err = v.sum(ctx, job, jobContext)
 			return err
 		})
-		if err == nil && !job.Stage.Final() {
-			sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
-		}
-		return sum, sum.size(), err
+		return sum, size, err
 	})
 }
 
-// readingClass keeps those who read old jobs from delaying open ones.
-func readingClass(job *api.Job) sched.Class {
-	if job.Stage.Final() {
-		return sched.Bulk
-	}
-	return sched.Urgent
-}
-
-func (v *Verifier) sumDealings(ctx context.Context, job *api.Job, params *bfv.Params) ([][]byte, error) {
+func (v *Verifier) sum(ctx context.Context, job *api.Job, jobContext *bfv.Job) (sum *summed, size int, err error) {
 	dealings, err := v.readDealings(ctx, job)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return params.SumSlices(dealings)
+	sum = new(summed)
+	sum.slices, err = jobContext.Params().SumSlices(dealings)
+	if err == nil && !job.Stage.Final() {
+		sum.verifiers, err = v.shareVerifiers(ctx, job, jobContext, sum.slices)
+	}
+	return sum, sum.size(), err
 }
 
 func (v *Verifier) readDealings(ctx context.Context, job *api.Job) ([][]byte, error) {

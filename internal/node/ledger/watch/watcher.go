@@ -59,8 +59,10 @@ func (h *Hub) Watch(filter Filter) (*Watcher, Position, []Update, error) {
 	position, open := h.position, slices.Collect(maps.Values(h.open))
 	h.mu.Unlock()
 
+	ids := slices.Sorted(slices.Values(filter.IDs))
 	open = slices.DeleteFunc(open, func(update Update) bool {
-		picked := filter.All() || slices.Contains(filter.IDs, update.Job.Id) || update.Job.MemberNumber(filter.Operator) != 0
+		_, named := slices.BinarySearch(ids, update.Job.Id)
+		picked := filter.All() || named || update.Job.MemberNumber(filter.Operator) != 0
 		return !picked
 	})
 	sortByID(open)

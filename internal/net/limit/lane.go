@@ -1,0 +1,79 @@
+package limit
+
+import (
+	"context"
+	"sync"
+)
+
+// A Lane bounds how many of an allowance's requests do costly work at once. Callers take
+// turns, so one with a thousand requests delays another by one. So do the paths of each caller,
+// which may be a gateway that speaks for many. It is safe for concurrent use.
+//
+// A rate is not enough for that: it learns what a request costs only afterwards.
+type Lane struct {
+	mu      sync.Mutex
+	free    int
+	waiting turns
+}
+
+// NewLane returns a lane for so many requests at once.
+func NewLane(width int) *Lane { return &Lane{free: width} }
+
+// InTurn runs work in the lane of ctx's request, if it has one. It refuses instead if the
+// caller has meanwhile overdrawn its rate. Work must not call it again.
+func InTurn[T any](ctx context.Context, work func() (T, error)) (none T, err error) {
+	t := ticketOf(ctx)
+	if t == nil || t.allowance.Lane == nil {
+		return work()
+	}
+	if err := t.allowance.Lane.enter(ctx, t.caller, t.path); err != nil {
+		return none, err
+	}
+	defer t.allowance.Lane.leave()
+	if err := t.take(0); err != nil {
+		return none, err
+	}
+	return work()
+}
+
+func (l *Lane) enter(ctx context.Context, caller Caller, path string) error {
+	called := l.join(caller, path)
+	if called == nil {
+		return nil
+	}
+	select {
+	case <-called:
+		return nil
+	case <-ctx.Done():
+	}
+	l.mu.Lock()
+	waited := l.waiting.remove(caller, path, called)
+	l.mu.Unlock()
+	if !waited {
+		l.leave() // its turn came at the same moment
+	}
+	return ctx.Err()
+}
+
+// join returns nil if there is no need to wait.
+func (l *Lane) join(caller Caller, path string) chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.free > 0 {
+		l.free--
+		return nil
+	}
+	called := make(chan struct{})
+	l.waiting.push(caller, path, called)
+	return called
+}
+
+func (l *Lane) leave() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting.order.Len() == 0 {
+		l.free++
+		return
+	}
+	close(l.waiting.pop().(chan struct{}))
+}

@@ -1,0 +1,53 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+)
+
+// A rate is in bytes of reply. These put work that no reply shows in the same unit, at
+// about 64 MiB to a second of one processor.
+const (
+	// perKey is for a look-up in the database.
+	perKey = 256
+	// perOpenJob is for a pass over the open polls, in memory.
+	perOpenJob = 32
+	// perQuote is for working out a poll's parameters.
+	perQuote = 4 * limit.PerRequest
+	// A byte that is read in bulk costs a sixteenth, and one that is decoded a half.
+	readsPerByte, decodesPerByte = 16, 2
+)
+
+// costly charges a request for work whose cost is known beforehand. Unless that is no more
+// than any request pays for, the work waits for its caller's turn.
+func costly[T any](ctx context.Context, cost int, work func() (T, error)) (T, error) {
+	charged := func() (T, error) {
+		limit.Work(ctx, cost)
+		return work()
+	}
+	if cost <= limit.PerRequest {
+		return charged()
+	}
+	return limit.InTurn(ctx, charged)
+}
+
+// How many keys a scan may read: what any request pays for, and some tens of milliseconds' worth.
+const shortScan, longScan = limit.PerRequest / perKey, 4096
+
+// scanning charges a request for what a scan has passed over. A long one waits for its caller's turn.
+func scanning[T any](ctx context.Context, most int, scan func(*state.Effort) (T, error)) (T, error) {
+	charged := func() (T, error) {
+		effort := state.Effort{Most: most}
+		defer func() { limit.Work(ctx, perKey*effort.Keys+effort.Bytes/decodesPerByte) }()
+		return scan(&effort)
+	}
+	if most <= shortScan {
+		return charged()
+	}
+	return limit.InTurn(ctx, charged)
+}
+
+// quoteCost covers the pass that looks for room among the open polls.
+func (n *node) quoteCost() int { return perQuote + perKey*n.state.Summary().OpenJobs }

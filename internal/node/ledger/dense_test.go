@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// requestDense requests polls that the rules accept, and whose records take far more memory
+// than bytes: each has 256 questions with no words. Each closes before it can have a key.
+func requestDense(c *cluster, polls int) {
+	inParallel(c.t, polls, polls, func(int) error {
+		spec := c.spec(c.now().Add(2 * time.Second))
+		spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 11, 6, 1, 1
+		spec.Questions = slices.Repeat([]*api.Question{{Options: []string{""}, Max: 1}}, 256)
+		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
+		return err
+	})
+	eventually(c.t, "they have failed", func() bool { return int(c.status(0).GetOpenJobs()) == 0 })
+}
+
+// Package wire refused what an honest replica then sent. The watch is the one that every gateway keeps.
+func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
+	c.register(11)
+	var newest atomic.Uint64
+	var synced atomic.Bool
+	go c.client.Watch(c.ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+		synced.Store(true)
+		for _, update := range response.Updates {
+			newest.Store(max(newest.Load(), update.Job.Id))
+		}
+		return nil
+	})
+	eventually(t, "the watch has begun", synced.Load)
+
+	requestDense(c, 100)
+	honest := c.request(c.spec(c.now().Add(time.Hour))).makeKey().job.Id
+	for deadline := time.Now().Add(20 * time.Second); newest.Load() < honest; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			stream := must(c.client.WatchJobs(hedge.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: 1}))
+			defer stream.Close()
+			stream.Receive()
+			t.Fatalf("20 s after poll %d got its key, a watch of all polls has not heard of it; resuming gives: %v", honest, stream.Err())
+		}
+	}
+}
+
+// The same polls spoil the list from which a member learns what to repair and to hand over.
+func TestBugDensePollsMakeListsUnreadable(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
+	member := keyfile.Public(c.register(11)[0].key)
+	requestDense(c, 100)
+	for what, request := range map[string]*api.ListJobsRequest{
+		"an operator's own polls": {Operator: member, Limit: 100},
+		"all polls":               {},
+	} {
+		if _, err := c.client.ListJobs(hedge.Pin(c.ctx, 0), request); err != nil {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+// A page that is cut short must lead on to the rest.
+func TestPagesOfDensePollsLeaveNoneOut(t *testing.T) {
+	t.Parallel()
+	const polls = 100
+	c := newCluster(t, 1, func(g *genesis.Genesis) { g.Profile = "standard" })
+	c.register(11)
+	requestDense(c, polls)
+	request, next := new(api.ListJobsRequest), uint64(polls)
+	for more := true; more; more = request.Before != 0 {
+		page := must(c.client.ListJobs(hedge.Pin(c.ctx, 0), request))
+		for _, job := range page.Jobs {
+			if job.Id != next {
+				t.Fatalf("poll %d comes in place of %d", job.Id, next)
+			}
+			next--
+		}
+		request.Before = page.Next
+	}
+	if next != 0 {
+		t.Errorf("the list ends before poll %d", next)
+	}
+}
+
+// Operators ask for 500 batches with their proofs, which for full ones is more than a message may hold.
+func TestAPageOfBatchesEndsAtItsBytes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	p := c.request(c.spec(c.now().Add(time.Hour))).makeKey()
+	for serial := range uint32(3) {
+		p.vote([]uint64{1, 0, 0, 0}, serial)
+	}
+	n, _ := c.takeOver(0)
+	list, leaves, err := n.state.ListBatches(&api.ListBatchesRequest{Job: p.job.Id}, maxBatchesPage, 1)
+	if err != nil || len(list.Batches) != 1 || len(leaves) != 1 {
+		t.Errorf("a page of one byte has %d batches (%v)", len(leaves), err)
+	}
+}
