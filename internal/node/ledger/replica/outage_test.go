@@ -8,12 +8,14 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
@@ -108,38 +110,65 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 			c.check()
 			streams.Boot, streams.Connected = 1, func(int, uint64) {}
 			streams.Save, streams.NewClient = func([]string) {}, c.configs[2].NewClient
+			var stored [2]atomic.Uint64
+			streams.Disconnected = func(int) {}
+			streams.Receive = func(m core.Message) {
+				if m.Raft.GetType() == raftpb.MsgAppResp && !m.Raft.GetReject() {
+					stored[m.From].Store(m.Raft.GetIndex())
+				}
+			}
 			life, die := context.WithCancel(t.Context())
 			defer die()
 			liar, was := peer.New(life, streams), c.processes[0].Status().Term
 			go liar.Run(func(error) {})
+			server := transport.NewServer(liar, c.keys[2])
+			server.Addr = c.configs[2].Address
+			go server.ListenAndServeTLS("", "")
+			defer server.Close()
 
-			var ends [2]core.Position
+			// It takes the lead before it lies, so that it knows what has been committed.
+			var term atomic.Uint64
+			term.Store(was + 100)
 			tell := func(to int, m *raftpb.Message) {
-				m.From, m.To, m.Term = new(uint64(3)), new(uint64(to+1)), new(was+100+uint64(to))
+				m.From, m.To, m.Term = new(uint64(3)), new(uint64(to+1)), new(term.Load())
 				liar.Send(core.Message{From: 2, To: to, Raft: m})
 			}
-			reign := func(d time.Duration) {
-				for began := time.Now(); time.Since(began) < d; time.Sleep(20 * time.Millisecond) {
+			go func() {
+				for ; life.Err() == nil; time.Sleep(20 * time.Millisecond) {
 					tell(0, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()})
 					tell(1, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()})
 				}
+			}()
+			var agreed core.Position
+			for _, p := range c.processes[:2] {
+				c.eventually("taking the lead", func() error { return unless(p.Status().Leader == 2, "another has it") })
+				agreed.Index = max(agreed.Index, p.Status().Committed)
 			}
-			reign(time.Second)
-			agreed := max(c.processes[0].Status().Committed, c.processes[1].Status().Committed)
-			for to := range ends {
-				ends[to] = core.Position{Term: was, Index: agreed}
-				for range count / 10_000 {
-					m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(ends[to].Index), LogTerm: new(ends[to].Term)}
-					for range 10_000 {
-						ends[to] = core.Position{Term: was + 100 + uint64(to), Index: ends[to].Index + 1}
-						m.Entries = append(m.Entries, &raftpb.Entry{Term: new(ends[to].Term), Index: new(ends[to].Index)})
-					}
-					tell(to, m)
-					reign(50 * time.Millisecond)
+			for _, p := range c.processes[:2] {
+				if p.Status().Committed == agreed.Index {
+					c.eventually("applying", func() error { return unless(p.Status().Applied == agreed.Index, "it lags") })
+					agreed.Term = p.store.Entries(agreed.Index, agreed.Index+1, 0)[0].GetTerm()
 				}
 			}
-			reign(500 * time.Millisecond)
-			c.stop(0, 1)
+
+			ends := [2]core.Position{agreed, agreed}
+			for to := range ends {
+				for range count / 10_000 {
+					from := ends[to]
+					var entries []*raftpb.Entry
+					for range 10_000 {
+						ends[to] = core.Position{Term: term.Load(), Index: ends[to].Index + 1}
+						entries = append(entries, &raftpb.Entry{Term: new(ends[to].Term), Index: new(ends[to].Index)})
+					}
+					c.eventually("having the entries stored", func() error {
+						tell(to, &raftpb.Message{Type: raftpb.MsgApp.Enum(), Index: new(from.Index), LogTerm: new(from.Term), Entries: entries})
+						time.Sleep(100 * time.Millisecond)
+						return unless(stored[to].Load() == ends[to].Index, "they are not acknowledged")
+					})
+				}
+				c.stop(to)
+				term.Add(1)
+			}
 			die()
 
 			var restarts [2]Restart

@@ -1,6 +1,11 @@
 package replica
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"io"
+	"net/http"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -69,5 +74,46 @@ func TestBugALeaderThatLosesItsSnapshotNeverGetsAnother(t *testing.T) {
 			}
 			t.Logf("mended after %d drafts", drafts.Load())
 		})
+	}
+}
+
+// flakyLink breaks every transfer of a snapshot after so many bytes.
+type flakyLink struct {
+	http.RoundTripper
+	after   int64
+	carried *atomic.Int64
+}
+
+func (l flakyLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := l.RoundTripper.RoundTrip(r)
+	if err == nil && strings.HasSuffix(r.URL.Path, "/snapshot") {
+		part, _ := io.ReadAll(io.LimitReader(response.Body, l.after))
+		response.Body.Close()
+		l.carried.Add(int64(len(part)))
+		response.Body = io.NopCloser(bytes.NewReader(part))
+	}
+	return response, err
+}
+
+// The leaves of a snapshot resumed, but the state before them, which grows with every poll, did not.
+func TestBugTheStateOfASnapshotDoesNotResume(t *testing.T) {
+	c := newCluster(t, 3, quiet, smallLog)
+	c.outrun(0, 1)
+	c.stop(2)
+	c.wipe(2)
+	info, err := os.Stat(c.configs[0].Dir + "/SNAPSHOT")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var carried atomic.Int64
+	dial := c.configs[2].NewClient
+	c.configs[2].NewClient = func(key ed25519.PublicKey) *http.Client {
+		client := dial(key)
+		client.Transport = flakyLink{client.Transport, info.Size() * 3 / 4, &carried}
+		return client
+	}
+	c.start(2)
+	if err := c.allServe(15 * time.Second); err != nil {
+		t.Errorf("it has been sent %d times the snapshot's size, and %v", carried.Load()/info.Size(), err)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -97,16 +98,21 @@ func cutState(cfg Config, s *store.Store) (*store.Cut, error) {
 }
 
 func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {
-	from, _ := strconv.ParseUint(request.URL.Query().Get("from"), 10, 64)
+	query := request.URL.Query()
+	from, _ := strconv.ParseUint(query.Get("from"), 10, 64)
+	var has snapshot.Part
+	has.Size, _ = strconv.ParseUint(query.Get("has"), 10, 64)
+	digest, _ := hex.DecodeString(query.Get("of"))
+	copy(has.Digest[:], digest)
 	r.loop.snapshotsOut.Add(1)
 	defer r.loop.snapshotsOut.Add(-1)
 	// The peer refuses one that is cut short, and goes to another replica.
-	if err := r.sendSnapshot(w, from); err != nil {
+	if err := r.sendSnapshot(w, from, has); err != nil {
 		r.cfg.Logger.Warn("sending a snapshot failed", "error", err)
 	}
 }
 
-func (r *Replica) sendSnapshot(w io.Writer, from uint64) error {
+func (r *Replica) sendSnapshot(w io.Writer, from uint64, has snapshot.Part) error {
 	file, err := r.shelf.OpenKept()
 	if err != nil {
 		return err
@@ -117,7 +123,7 @@ func (r *Replica) sendSnapshot(w io.Writer, from uint64) error {
 		return err
 	}
 	buffered := bufio.NewWriterSize(w, streamBuffer)
-	if err := file.Send(buffered); err != nil {
+	if err := file.Send(buffered, has); err != nil {
 		return err
 	}
 	return errors.Join(r.cfg.History.Send(buffered, r.store.DB(), from, head), buffered.Flush())
@@ -143,7 +149,7 @@ func (l *loop) fetchSnapshot(fetch core.SnapshotFetch) event {
 	return func(n *core.Node) { n.SnapshotInstalled(at, deadline) }
 }
 
-// stageSnapshot readies a peer's snapshot for installing. If the transfer breaks, the history
+// stageSnapshot readies a peer's snapshot for installing. If the transfer breaks, all
 // that has come is kept. If it takes so long that the peers' logs have moved on, the next
 // snapshot needs only the history since. So a replica can return however much there is.
 func (r *Replica) stageSnapshot(fetch core.SnapshotFetch) (*snapshot.File, *store.Incoming, error) {
@@ -168,18 +174,21 @@ func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (
 		return nil, nil, err
 	}
 	// Until history comes, a failure says nothing against what is staged.
-	body, err := r.network.Do(r.ctx, fetch.From, "GET", fmt.Sprint("snapshot?from=", from), nil)
+	has := r.shelf.Part()
+	body, err := r.network.Do(r.ctx, fetch.From, "GET", fmt.Sprintf("snapshot?from=%d&has=%d&of=%x", from, has.Size, has.Digest), nil)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
 	defer body.Close()
 	stream := bufio.NewReaderSize(body, streamBuffer)
-	file, err := r.shelf.Receive(stream, fetch.AtLeast)
+	file, err := r.shelf.Receive(stream, fetch.AtLeast, has)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
 	incoming, err := r.completeSnapshot(file, stream, staged)
-	if err != nil {
+	if errors.Is(err, ErrCutShort) {
+		r.shelf.Postpone(file)
+	} else if err != nil {
 		r.shelf.Reject(file)
 	}
 	return file, incoming, err

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -38,21 +39,54 @@ func (f *File) Body() io.Reader {
 	return io.NewSectionReader(f.file, int64(proofSize), int64(f.proof.Size))
 }
 
-// Send writes what Receive reads.
-func (f *File) Send(w io.Writer) error {
+// A Part names the start of a snapshot's body, which an earlier transfer has left with a replica.
+type Part struct {
+	Digest [sha256.Size]byte // of the whole
+	Size   uint64
+}
+
+// spares returns how many bytes of a snapshot need not be sent to whoever has the part.
+func (p Part) spares(c Claim) int64 {
+	if p.Digest != c.Digest {
+		return 0
+	}
+	return int64(min(p.Size, c.Size))
+}
+
+// Send writes what Receive reads, for a replica that has the given part.
+func (f *File) Send(w io.Writer, has Part) error {
 	if _, err := w.Write(f.proof.encode()); err != nil {
 		return err
 	}
-	return f.proof.copyBody(w, f.Body())
+	skip := has.spares(f.proof.Claim)
+	_, err := io.Copy(w, io.NewSectionReader(f.file, int64(proofSize)+skip, int64(f.proof.Size)-skip))
+	return err
 }
+
+// check reads the body into w, and fails unless it has its digest.
+func (f *File) check(w io.Writer) error { return f.proof.copyBody(w, f.Body()) }
 
 // Close closes the file.
 func (f *File) Close() { f.file.Close() }
 
-// Receive takes a snapshot from a peer, which must reach index atLeast. It checks
-// the signatures before it stores anything, and the digest before it returns.
-// The caller must go on to call Adopt or Reject.
-func (s *Shelf) Receive(r io.Reader, atLeast uint64) (*File, error) {
+// Part returns what broken transfers have left, which may be nothing. It is not known to be true.
+func (s *Shelf) Part() Part {
+	f, err := s.open(partialName)
+	if err != nil {
+		return Part{}
+	}
+	defer f.Close()
+	info, err := f.file.Stat()
+	if err != nil {
+		return Part{}
+	}
+	return Part{Digest: f.proof.Digest, Size: uint64(info.Size()) - uint64(proofSize)}
+}
+
+// Receive takes a snapshot from a peer that was told of a Part, and which must reach index
+// atLeast. It checks the signatures before it stores anything, and the digest before it returns.
+// If r breaks, what has come is the next Part. The caller must go on to call Adopt, Reject or Postpone.
+func (s *Shelf) Receive(r io.Reader, atLeast uint64, told Part) (*File, error) {
 	p, err := s.cfg.readProved(r)
 	if err != nil {
 		return nil, err
@@ -60,16 +94,60 @@ func (s *Shelf) Receive(r io.Reader, atLeast uint64) (*File, error) {
 	if p.Index < atLeast {
 		return nil, fmt.Errorf("the snapshot is of entry %d, and %d is needed", p.Index, atLeast)
 	}
-	file := s.create(incomingName)
-	file.Write(p.encode()) // a failure stops the disk
-	err = p.copyBody(file, r)
-	file.Sync()
+	s.receiving.Lock()
+	defer s.receiving.Unlock()
+	skip := told.spares(p.Claim)
+	if skip == 0 {
+		s.remove(partialName)
+	}
+	file, _ := s.cfg.Disk.OpenReadWrite(s.path(partialName), vfs.WriteCategoryUnspecified)
+	file.WriteAt(p.encode(), 0) // a failure stops the disk
+	err = fill(file, r, int64(proofSize)+skip, int64(proofSize)+int64(p.Size))
 	file.Close()
 	if err != nil {
-		s.remove(incomingName)
 		return nil, err
 	}
-	return s.open(incomingName)
+	s.cfg.Disk.Check(s.cfg.Disk.Rename(s.path(partialName), s.path(incomingName)))
+	return s.openIncoming()
+}
+
+// fill writes a stretch of a file from r. It syncs as it goes, which keeps each fsync short.
+func fill(file vfs.File, r io.Reader, from, to int64) error {
+	const step = 4 << 20
+	for w := io.NewOffsetWriter(file, from); ; from += step {
+		_, err := io.CopyN(w, r, min(to-from, step))
+		file.Sync()
+		if err != nil || to-from <= step {
+			return err
+		}
+	}
+}
+
+// openIncoming deletes a snapshot that does not have its digest.
+func (s *Shelf) openIncoming() (*File, error) {
+	f, err := s.open(incomingName)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.check(io.Discard); err != nil {
+		s.Reject(f)
+		return nil, err
+	}
+	return f, nil
+}
+
+// Postpone keeps a received snapshot as the next Part, since what must follow it has not all come.
+func (s *Shelf) Postpone(f *File) {
+	f.Close()
+	s.cfg.Disk.Check(s.cfg.Disk.Rename(s.path(incomingName), s.path(partialName)))
+}
+
+// dropPart frees the room of a transfer that is not going on.
+func (s *Shelf) dropPart() {
+	if s.receiving.TryLock() {
+		defer s.receiving.Unlock()
+		s.remove(partialName)
+	}
 }
 
 // Adopt keeps a received snapshot, once the database has been replaced with it.
@@ -115,7 +193,7 @@ func (s *Shelf) readThrough(ctx context.Context, pace func(bytes int)) error {
 		return err
 	}
 	defer f.Close()
-	return f.Send(pacer{ctx, pace})
+	return f.check(pacer{ctx, pace})
 }
 
 type pacer struct {
