@@ -104,7 +104,12 @@ func (f folder) writeTo(archive *zip.Writer, dir string) error {
 
 type archiveSource struct{ fs.FS }
 
-func (a archiveSource) record(context.Context) (folder, error) { return a.read(".", maxFolderSize) }
+// record leaves out slices, which no export has and nothing in the log vouches for.
+func (a archiveSource) record(context.Context) (folder, error) {
+	files, err := a.read(".", maxFolderSize)
+	maps.DeleteFunc(files, func(name string, _ []byte) bool { return path.Ext(name) == path.Ext(sliceFile(0)) })
+	return files, err
+}
 
 func (a archiveSource) batches(ctx context.Context, found func(string, func() (folder, error))) error {
 	entries, err := fs.ReadDir(a, batchesDir)

@@ -54,8 +54,8 @@ type Options struct {
 	// Progress, if set, is told how many of the poll's ballots are done. Calls
 	// never overlap.
 	Progress func(done, total int)
-	// Timeout is how long the network has to produce any one part of the poll.
-	// The default is 45 seconds.
+	// Timeout is how long any one part of the poll may fail to come. One that is
+	// coming, however slow the link, is waited for. The default is 45 seconds.
 	Timeout time.Duration
 	// MemberWait is how long to wait, for all batches together, when too many of
 	// the members who keep the ballots are down. The default is Timeout.
@@ -71,9 +71,9 @@ func Live(ctx context.Context, network Network, id uint64, options Options) (*Re
 		return nil, err
 	}
 	report, err := examine(ctx, c.Genesis(), source, options)
-	if err == nil && options.Depth == Quick && report.Verdict == Faulty {
+	if err == nil && options.Depth == Quick && (report.Verdict == Faulty || source.lacksSlices) {
 		// The log does not name the slices, so gateways may have made them up.
-		// Blame nobody until they have been summed again from the dealings.
+		// Blame nobody, and miss nothing, until they have been summed again from the dealings.
 		source.depth = Full
 		report, err = examine(ctx, c.Genesis(), source, options)
 	}

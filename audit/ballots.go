@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -199,6 +200,9 @@ func (r *recount) add(count *batchCount) {
 		}
 		r.serials[entry.GetSerial()] = number
 		r.search.see(count.logged, entry)
+		if entry.GetWeight() > math.MaxUint64-r.turnout.Weight {
+			r.check.find(BrokenRule, "the ballots weigh more than any cap")
+		}
 		records.Count(r.turnout, r.record.Spec(), entry, count.logged.GetTimeMs())
 	}
 	r.turnout.Batches++

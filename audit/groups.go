@@ -6,19 +6,23 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// checkGroups compares the record's groups with the recount's, and works out
-// again which of them had to be withheld. It reports whether all is well.
+// checkGroups compares the record's groups with the recount's, and reports whether they are the same.
 func (r *recount) checkGroups() bool {
-	turnout, closed := r.record.GetFinal().GetTurnout(), r.record.GetClosed()
+	turnout := r.record.GetFinal().GetTurnout()
 	if !slices.Equal(r.turnout.Groups, turnout.GetGroups()) || !slices.Equal(r.turnout.GroupWeights, turnout.GetGroupWeights()) {
 		r.check.find(BallotAltered, "the groups have %v ballots weighing %v, and the record says %v weighing %v",
 			r.turnout.Groups, r.turnout.GroupWeights, turnout.GetGroups(), turnout.GetGroupWeights())
 		return false
 	}
-	due := records.Withheld(r.record.Spec(), r.turnout)
-	if closed != nil && !slices.Equal(due, closed.GetWithheld()) {
-		r.check.find(BrokenRule, "groups %v, counted from 0, had to be withheld, and the record withholds %v", due, closed.GetWithheld())
-		return false
-	}
 	return true
+}
+
+// checkWithheld works out again which groups had to be withheld.
+func (e *examination) checkWithheld(c *check) {
+	spec, turnout, withheld := e.record.Spec(), e.record.GetFinal().GetTurnout(), e.record.GetClosed().GetWithheld()
+	if len(turnout.GetGroups()) != len(spec.GetGroups()) {
+		c.find(BrokenRule, "the turnout is not of the poll's groups")
+	} else if due := records.Withheld(spec, turnout); !slices.Equal(due, withheld) {
+		c.find(BrokenRule, "groups %v, counted from 0, had to be withheld, and the record withholds %v", due, withheld)
+	}
 }

@@ -27,7 +27,10 @@ func TestGroupsAreWorkedOutAgain(t *testing.T) {
 		}
 		r := &recount{examination: &examination{record: record}, check: new(check), turnout: &api.Turnout{Groups: ballots, GroupWeights: weights}}
 		var got Fault
-		if !r.checkGroups() {
+		if r.checkGroups() {
+			r.checkWithheld(r.check)
+		}
+		if len(r.check.findings) > 0 {
 			got = r.check.findings[0].Fault
 		}
 		if got != test.want {

@@ -65,7 +65,7 @@ function describe(report) {
   lines.push(...report.findings.map(({ fault, detail }) => `${fault}: ${detail}`));
   if (report.unavailableSerials?.length > 0) lines.push(`These serials' ballots are missing: ${report.unavailableSerials.join(", ")}`);
   if (report.signers?.length > 0) lines.push(`These members signed for the poll's ballots: ${report.signers.map(({ member }) => member).join(", ")}`);
-  if (report.cutShort) lines.push("The poll was cut short: voters may have been shut out.");
+  lines.push(...(report.shutOut ?? []));
   // An archive's text is anybody's, and must not drive the terminal.
   return [...lines, conclusion(report)].map((line) => line.replace(/\p{Cc}/gu, "\ufffd")).join("\n");
 }

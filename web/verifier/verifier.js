@@ -9,7 +9,7 @@ import { checkReceipt } from "./audit/receipt.js";
 import { checkLog } from "./audit/record.js";
 import { Finding, Report } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
-import { checkSeal } from "./audit/seal.js";
+import { checkSeal, shutOut } from "./audit/seal.js";
 import { hex, need } from "./bytes.js";
 import { Log } from "./log/log.js";
 import { readGenesis } from "./log/network.js";
@@ -69,7 +69,8 @@ async function audit(network, log, record, source, { quick, receipt }) {
   }
   if (receipt) await run("receipt", () => checkReceipt(poll, receipt));
   if (!poll.failure) {
-    await run("shares", () => checkShares(poll, report, quick ? (members) => source.slices(members) : summedSlices));
+    const slicesOf = quick ? (members) => source.slices(members).catch(() => summedSlices(members)) : summedSlices;
+    await run("shares", () => checkShares(poll, report, slicesOf));
     await run("result", checkResult);
   }
   await run("fee", checkFee);
@@ -88,7 +89,8 @@ function wellShaped(poll) {
 }
 
 // Counts and weights are BigInts. `record` is the record that was audited, as log/schema.js lays it out.
-function summary(poll, { verdict, checks, findings }, quick) {
+async function summary(poll, { verdict, checks, findings }, quick) {
+  const notes = await poll.notes().catch(() => []); // the check of the authors has reported any that are false
   const { record, failure, turnout, count } = poll;
   const signers = record.final.batchesSigned.map((batches, i) => ({ member: i + 1, operator: hex(poll.operator(i + 1) ?? []), batches }));
   return {
@@ -101,6 +103,7 @@ function summary(poll, { verdict, checks, findings }, quick) {
     signers: quick || count?.unavailable.length > 0 ? signers.filter((signer) => signer.batches > 0) : [],
     unavailableSerials: count?.unavailable.sort((a, b) => a - b) ?? [],
     cutShort: record.sealed?.cutShort ?? false,
+    shutOut: shutOut(poll, notes),
     counts: record.final.counts,
     record,
   };

@@ -80,8 +80,12 @@ func invents(call string, message proto.Message) lie {
 }
 
 func refuses(call string, reason api.Reason) lie {
+	return answersWith(call, api.Refuse(reason, "so I say"))
+}
+
+func answersWith(call string, refusal *api.Refusal) lie {
 	return lie{call, func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
-		connect.NewErrorWriter().Write(w, r, rpc.Error(api.Refuse(reason, "so I say")))
+		connect.NewErrorWriter().Write(w, r, rpc.Error(refusal))
 	}}
 }
 

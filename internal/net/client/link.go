@@ -33,7 +33,11 @@ func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	m.keepLeast(&m.roundTrip, time.Since(sent))
-	response.Body = &timedBody{ReadCloser: response.Body, meter: m, began: time.Now()}
+	body := &timedBody{ReadCloser: response.Body, meter: m, began: time.Now()}
+	if response.StatusCode == http.StatusOK { // refusals are no progress
+		body.flow = flowOf(request.Context())
+	}
+	response.Body = body
 	return response, nil
 }
 
@@ -55,6 +59,7 @@ func (m *linkMeter) estimate(size int) voter.Link {
 type timedBody struct {
 	io.ReadCloser
 	meter *linkMeter
+	flow  *flow
 	began time.Time
 	size  int
 }
@@ -62,6 +67,7 @@ type timedBody struct {
 func (b *timedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	b.size += n
+	b.flow.add(n)
 	if err == io.EOF && b.size >= leastTimed {
 		b.meter.keepLeast(&b.meter.perKB, time.Since(b.began)/time.Duration(b.size/1000))
 	}

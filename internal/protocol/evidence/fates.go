@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -79,6 +80,10 @@ func (n *Network) Notes(id uint64, proof *api.LogProof) ([]*api.LeftInLine, erro
 	for _, event := range events {
 		if event.GetJob() != id || event.GetLeftInLine() == nil {
 			return nil, fmt.Errorf("%w: event %d is not a gateway's note on poll %d", ErrWrongJob, event.Index, id)
+		}
+		// Or one that is given twice could pass for another that is kept back.
+		if slices.ContainsFunc(notes, func(note *api.LeftInLine) bool { return note.Gateway == event.GetLeftInLine().Gateway }) {
+			return nil, fmt.Errorf("%w: event %d is a gateway's second note on poll %d", ErrWrongJob, event.Index, id)
 		}
 		notes = append(notes, event.GetLeftInLine())
 	}

@@ -100,7 +100,15 @@ function assemble(id, events) {
   if (!record.final) return record;
   const { failure } = record.final;
   if (passed.at(-1) !== (failure ? (endsAfter[failure] ?? passed.at(-1)) : "closed")) throw new Error(`a milestone of poll ${id} is missing`);
+  if (lacksMilestone(record)) throw new Error(`a milestone of poll ${id} is left out`);
   return { ...record, stage: failure ? "Failed" : "Complete" };
+}
+
+/** Whether a poll's end shows that it came further than its record does. */
+function lacksMilestone({ requested: { spec }, drawn, sealed, closed, final }) {
+  if (final.batchesSigned && !drawn) return true;
+  if (final.failure !== "LedgerUnavailable") return false;
+  return sealed ? !closed && Number(sealed.timeMs) < Number(spec.closesMs) + Number(spec.decryptWindowMs) : final.turnout?.ballots > 0;
 }
 
 function requestDigest(network, id, { timeMs, requester, registryHash, gateways, spec }) {

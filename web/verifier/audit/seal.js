@@ -47,3 +47,28 @@ export function checkSeal(poll) {
   sealing(cutShort === due, `the poll is ${due ? "not" : "wrongly"} marked as cut short`);
   return `${released} of ${holds.length} gateways released the poll; ballots counted after its close: ${poll.turnout.afterClose}`;
 }
+
+/** Says, by docs/sealing.md, why voters who came in time may have been shut out. It is empty if nothing shows that. */
+export function shutOut({ record, spec }, notes) {
+  if (!record.sealed) return [];
+  const holds = record.sealed.holds.map((hold, i) => {
+    const note = notes.find(({ leftInLine }) => leftInLine.gateway === i);
+    return { ...hold, url: record.requested.gateways[i]?.url, left: note?.leftInLine.ballots };
+  });
+  const neededSince = [spec.closesMs - 60_000n, spec.opensMs, (record.keyed?.timeMs ?? 0n) + 10_000n].reduce((a, b) => (a > b ? a : b));
+  const silent = holds.filter((hold) => !hold.release);
+  const restarted = holds.filter((hold) => hold.release?.servingSinceMs > neededSince);
+  const turnedAway = holds.reduce((sum, hold) => sum + (hold.release?.turnedAway ?? 0), 0);
+  if (!record.sealed.cutShort && silent.length + restarted.length + turnedAway === 0) return [];
+
+  const left = silent.reduce((sum, hold) => sum + (hold.left ?? 0), 0);
+  const naming = (text, some) => some.length > 0 && `${text} ${some.map((hold) => hold.url).join(", ")}.`;
+  return [
+    "Voters who came in time may have been shut out.",
+    naming("These gateways did not release the poll:", silent),
+    naming("These gateways began again near the close:", restarted),
+    left > 0 && `Ballots left in line, by the gateways' own counts: ${left}.`,
+    naming("It is not known how many were left in line at", silent.filter((hold) => hold.left === undefined)),
+    turnedAway > 0 && `Ballots turned away by a full line: ${turnedAway}.`,
+  ].filter(Boolean);
+}

@@ -11,6 +11,8 @@ import { readAtMost } from "./zip.js";
 const longestAnswer = 12 << 20;
 const patienceMs = 60_000;
 
+const trimmed = (url) => url.replace(/\/+$/, "");
+
 export class Gateways {
   #urls;
   #signal;
@@ -20,7 +22,7 @@ export class Gateways {
   falseAnswers = [];
 
   constructor(urls, signal) {
-    this.#urls = [...new Set(urls)];
+    this.#urls = [...new Set(urls.map(trimmed))];
     this.#signal = signal;
   }
 
@@ -31,7 +33,7 @@ export class Gateways {
     this.#signal?.addEventListener("abort", abort);
     try {
       const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: call.signal };
-      const response = await fetch(`${url.replace(/\/$/, "")}/quorumglass.v1.${method}`, options);
+      const response = await fetch(`${url}/quorumglass.v1.${method}`, options);
       const body = await readAtMost(response.body, longestAnswer);
       need(response.ok, `it answered with status ${response.status}`);
       return parse(`${method.split("/")[1]}Response`, body);
@@ -47,7 +49,7 @@ export class Gateways {
     for (const url of [...this.#urls]) {
       this.#signal?.throwIfAborted();
       try {
-        const taken = take(await this.#call(url, method, request));
+        const taken = take(await this.#call(url, method, request), url);
         if (taken !== undefined) return taken;
       } catch (error) {
         this.#signal?.throwIfAborted();
@@ -72,15 +74,31 @@ export class Gateways {
   /** Fetches a finished poll's record. This comes before the calls below. */
   async record(log, id) {
     this.#log = log;
-    this.#job = await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true }, ({ job, proof, notes }) => {
+    const answers = [];
+    const take = ({ job, proof, notes }, url) => {
       need(job?.final && proof, "the poll has not ended");
-      return blame("not in the log", "the record's proof", () => {
+      const answer = blame("not in the log", "the record's proof", () => {
         const { record } = provedRecord(log, id, proof);
         if (notes?.leaves.length > 0) eventsOfKind({ log, record }, "leftInLine", notes);
-        return { id: String(id), proof, notes, record };
+        return { id: String(id), proof, notes, record, noted: notes?.leaves.length ?? 0, url };
       });
+      answers.push(answer);
+      // No proof shows that a gateway has left no note, so a second is asked.
+      const silent = answer.record.sealed?.holds.filter((hold) => !hold.release).length ?? 0;
+      return answer.noted >= silent || this.#suffice(answers) || undefined;
+    };
+    await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true }, take).catch((error) => {
+      if (answers.length === 0 || !(error instanceof Unavailable)) throw error;
     });
+    this.#job = answers.reduce((a, b) => (b.noted > a.noted ? b : a));
     return this.#job.record;
+  }
+
+  // Says whether answers are from two gateways that the poll's record knows by different keys, or from all that there are to ask.
+  #suffice(answers, { requested } = answers[0].record) {
+    const network = requested.gateways.filter(({ key }) => !requested.spec.gateways.some((own) => equal(own.key, key)));
+    const known = network.filter((gateway) => answers.some(({ url }) => url === trimmed(gateway.url)));
+    return (known.length >= 2 && new Set(answers.map(({ url }) => url)).size >= 2) || answers.length === this.#urls.length;
   }
 
   proof = () => this.#job.proof;
@@ -112,11 +130,11 @@ export class Gateways {
   /** Nothing in the log names summed slices, so they are taken on the word of two gateways, or of the only one. */
   slices(members) {
     const answers = [];
-    return this.#ask("the members' slices", "LedgerService/GetSlices", { job: this.#job.id, members }, ({ slices }) => {
+    return this.#ask("the members' slices", "LedgerService/GetSlices", { job: this.#job.id, members }, ({ slices }, url) => {
       need(slices.length === members.length, "some are missing");
-      const agreeing = answers.filter((other) => other.every((slice, i) => equal(slice, slices[i])));
-      answers.push(slices);
-      return agreeing.length > 0 || this.#urls.length === 1 ? slices : undefined;
+      answers.push({ slices, url });
+      const agreeing = answers.filter((other) => other.slices.every((slice, i) => equal(slice, slices[i])));
+      return this.#suffice(agreeing, this.#job.record) ? slices : undefined;
     });
   }
 }

@@ -1,0 +1,217 @@
+package audit_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// auditors.md: "A gateway that lies can make a full audit unavailable, but not faulty."
+func TestBugAGatewayCanCutMilestonesOutOfAFailedPoll(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	request := spec(s.Network, 3, 10, voting)
+	request.DecryptWindowMs = 20_000
+	id, receipt := s.vote(request, 0, 0)
+
+	// The members are down at the close, and then the ledger is down for the rest of the window.
+	for _, node := range s.Operators {
+		node.Kill()
+	}
+	s.await(id, api.Stage_STAGE_DECRYPTING)
+	s.Ledgers[0].Kill()
+	time.Sleep(time.Until(time.UnixMilli(request.ClosesMs + request.DecryptWindowMs + 500)))
+	for _, node := range slices.Concat(s.Ledgers, s.Operators) {
+		must(0, node.Start())
+	}
+	if job := s.await(id, api.Stage_STAGE_COMPLETE); job.GetFinal().GetFailure() != api.Failure_FAILURE_LEDGER_UNAVAILABLE || job.GetClosed() == nil {
+		t.Fatalf("the setup went wrong: %v", job.GetFinal())
+	}
+	options := audit.Options{Receipt: receipt}
+	if report := must(audit.Live(t.Context(), s.honest, id, options)); report.Verdict != audit.OK {
+		t.Fatalf("the setup went wrong: through the honest gateway, got %s with %v", report.Verdict, report.Checks)
+	}
+
+	t.Run("it accuses the ledger of dropping a counted ballot", func(t *testing.T) {
+		liar := s.omitting(func(e *api.Event) bool { return e.GetKeyed() != nil || e.GetSealed() != nil || e.GetClosed() != nil })
+		// The honest gateway is named too. Either may be asked first.
+		for range 20 {
+			report, err := audit.Live(t.Context(), s.via(liar, s.GatewayURLs()[0]), id, options)
+			if err == nil && report.Verdict == audit.Faulty {
+				t.Fatalf("a gateway made the full audit of an honest poll faulty: %v", report.Findings)
+			}
+		}
+	})
+	t.Run("it hides that the total went to be decrypted", func(t *testing.T) {
+		liar := s.omitting(func(e *api.Event) bool { return e.GetClosed() != nil })
+		report, err := audit.Live(t.Context(), s.via(liar), id, audit.Options{})
+		if err == nil && report.Verdict == audit.OK && report.Job.GetClosed() == nil {
+			i := slices.IndexFunc(report.Checks, func(c audit.Check) bool { return c.Name == "ballots" })
+			t.Errorf("the poll failed while decrypting, and the audit is ok and says %q", report.Checks[i].Detail)
+		}
+	})
+}
+
+// web/verifier: what gateways say against the log "by themselves make no poll faulty".
+func TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)})
+	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
+	s.await(id, api.Stage_STAGE_COMPLETE)
+	quick := func(gateways ...string) secondReport {
+		return askSecondVerifier(t, s.GenesisPath, fmt.Sprint(id), "--quick", "--gateway", strings.Join(gateways, ","))
+	}
+	if report := quick(s.GatewayURLs()...); report.Verdict != "ok" {
+		t.Fatalf("the setup went wrong: %+v", report)
+	}
+	liar := s.omitting(func(e *api.Event) bool { return e.GetSealed() != nil })
+	gateways := append([]string{liar}, s.GatewayURLs()...)
+	if report := must(audit.Live(t.Context(), s.via(gateways...), id, audit.Options{Depth: audit.Quick})); report.Verdict != audit.OK {
+		t.Errorf("Go: %s with %v", report.Verdict, report.Findings)
+	}
+	if report := quick(gateways...); report.Verdict != "ok" {
+		t.Errorf("with one lying gateway and two honest ones, an honest poll is %s: %v", report.Verdict, report.Findings)
+	}
+
+	// The log does not name the slices, but it names the dealings that they are summed from.
+	liar = startLiar(t, s.GatewayURLs()[0], "GetSlices", func(r *api.GetSlicesResponse) { slices.Reverse(r.Slices) })
+	if report := must(audit.Live(t.Context(), s.via(liar, s.GatewayURLs()[1]), id, audit.Options{Depth: audit.Quick})); report.Verdict != audit.OK {
+		t.Errorf("with false slices, Go: %s with %v", report.Verdict, report.Checks)
+	}
+	if report := quick(liar, s.GatewayURLs()[1]); report.Verdict != "ok" {
+		t.Errorf("with false slices, web/verifier: %s with %v", report.Verdict, report.Checks)
+	}
+}
+
+// An export holds only what was compared with the log, so no gateway can plant a finding in it.
+func TestBugAGatewayCanPlantAFindingInAnExport(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	ctx := t.Context()
+	id, _ := s.vote(spec(s.Network, 3, 10, voting), 0, 0)
+	s.await(id, api.Stage_STAGE_COMPLETE)
+	// The liar keeps today's true proof of the poll. Then the log grows.
+	proof := must(s.honest.Record(ctx, id)).Proof
+	must(0, s.honest.Transfer(ctx, s.Treasury, []byte(s.Operators[0].Identity), 1))
+	stale := startLiar(t, s.GatewayURLs()[0], "GetJob", func(r *api.GetJobResponse) { r.Proof = proof })
+	if report := askSecondVerifier(t, s.GenesisPath, s.export(s.via(stale), id)); report.Verdict != "ok" {
+		t.Fatalf("the setup went wrong: %+v", report)
+	}
+
+	liar := startLiar(t, stale, "GetCheckpoint", func(r *api.GetCheckpointResponse) { r.SinceRoot = make([]byte, 32) })
+	archive := s.export(s.via(liar), id)
+	first := must(audit.Archive(ctx, s.Genesis, openZip(must(os.ReadFile(archive))), audit.Options{}))
+	if second := askSecondVerifier(t, s.GenesisPath, archive); second.Verdict == "faulty" {
+		t.Errorf("the export of an honest poll is %s to Go, and %s to web/verifier: %v", first.Verdict, second.Verdict, second.Findings)
+	}
+}
+
+// Request "returns the poll's number once the log shows the request".
+func TestBugAGatewayCanPassOffAnOlderPollAsTheNewOne(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	// Two branches are asked the same question, each in a poll of its own.
+	request := spec(s.Network, 3, 10, time.Hour)
+	first := must(s.honest.Request(ctx, s.Treasury, request))
+	before := must(s.honest.Balance(ctx, keyfile.Public(s.Treasury)))
+
+	liar := startLiar(t, s.GatewayURLs()[0], "Submit", func(r *api.SubmitResponse) { r.Outcome.Job = first })
+	second, err := s.via(liar).Request(ctx, s.Treasury, request)
+	if err == nil && second == first {
+		paid := before - must(s.honest.Balance(ctx, keyfile.Public(s.Treasury)))
+		t.Errorf("the second request cost %d and made poll %d, and Request says that it made poll %d", paid, first+1, second)
+	}
+}
+
+// sealing.md: "results and audit say that voters may have been shut out ... if a gateway left somebody in line".
+func TestBugTheWarningOfVotersLeftInLineIsLost(t *testing.T) {
+	t.Parallel()
+	s := startSite(t, devnet.Config{Gateways: 3, Stakes: devnet.EqualStakes(3)})
+	ctx, running := t.Context(), s.GatewayURLs()[:2]
+	s.honest = s.via(running...)
+	request := spec(s.Network, 3, 10, voting)
+	id, _ := s.vote(request, 0, 0)
+	observer := s.honest.NewObserver()
+	defer observer.Close()
+	awaited := make(chan *client.Result, 1)
+	go func() {
+		result, _ := observer.Await(ctx, id)
+		awaited <- result
+	}()
+
+	// The third gateway lapses, and then logs that it left 7 voters in line. The members are a little late.
+	for _, node := range append([]*devnet.Node{s.Gateways[2]}, s.Operators...) {
+		node.Kill()
+	}
+	s.await(id, api.Stage_STAGE_DECRYPTING)
+	key := must(keyfile.Read(filepath.Join(s.Gateways[2].KeysDir, "identity.key")))
+	count := &api.Write{Action: &api.Write_CountLine{CountLine: &api.CountLine{Job: id, Ballots: 7}}}
+	signed := must(records.SignWrite(key, s.Genesis.ID(), time.Now().Add(time.Minute), count))
+	ledger := ledgerclient.New(s.Genesis, ledgerclient.Options{})
+	defer ledger.Close()
+	must(ledger.Submit(ctx, &api.SubmitRequest{Write: signed}))
+	for _, node := range s.Operators {
+		must(0, node.Start())
+	}
+	s.await(id, api.Stage_STAGE_COMPLETE)
+	if signs := must(s.honest.Result(ctx, id)).ShutOut; signs.LeftInLine != 7 || signs.CutShort || len(signs.Sentences()) == 0 {
+		t.Fatalf("the setup went wrong: %+v", signs)
+	}
+
+	warns := func(signs client.ShutOut) bool { return len(signs.Sentences()) > 0 && signs.LeftInLine == 7 }
+	t.Run("by whoever waited for the result", func(t *testing.T) {
+		if signs := (<-awaited).ShutOut; !warns(signs) {
+			t.Errorf("the note was in the log before the result, and Await gives no warning: %+v", signs)
+		}
+	})
+	liar := startLiar(t, running[0], "GetJob", func(r *api.GetJobResponse) { r.Notes = nil })
+	gateways := append([]string{liar}, running...)
+	t.Run("on one gateway's word, by results", func(t *testing.T) {
+		for range 30 {
+			if signs := must(s.via(gateways...).Result(ctx, id)).ShutOut; !warns(signs) {
+				t.Fatalf("one gateway of three hid the warning: %+v", signs)
+			}
+		}
+	})
+	t.Run("on one gateway's word, by audit", func(t *testing.T) {
+		for range 30 {
+			if report := must(audit.Live(ctx, s.via(gateways...), id, audit.Options{})); !warns(report.ShutOut) {
+				t.Fatalf("one gateway of three hid the warning, and the audit is %s: %+v", report.Verdict, report.ShutOut)
+			}
+		}
+	})
+	t.Run("on one gateway's word, by an export", func(t *testing.T) {
+		for range 10 {
+			archive := openZip(must(os.ReadFile(s.export(s.via(liar, running[0]), id))))
+			if report := must(audit.Archive(ctx, s.Genesis, archive, audit.Options{})); !warns(report.ShutOut) {
+				t.Fatalf("one gateway of two hid the warning: %+v", report.ShutOut)
+			}
+		}
+	})
+	t.Run("by the second verifier", func(t *testing.T) {
+		for _, args := range [][]string{
+			{s.export(s.honest, id)},
+			{fmt.Sprint(id), "--quick", "--gateway", liar + "," + running[0]},
+			{fmt.Sprint(id), "--quick", "--gateway", running[0] + "," + liar},
+		} {
+			if report := askSecondVerifier(t, s.GenesisPath, args...); !strings.Contains(fmt.Sprint(report.ShutOut), "own counts: 7.") {
+				t.Errorf("with %v it says %+v", args, report)
+			}
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A download is given up for being slow, and never for being long. And since all
+// gateways are behind the same link, a second is asked for the same bytes only on
+// trial: if it is no faster than the first, it is the link that is slow.
+
+const (
+	// leastRate is in bytes a second.
+	leastRate = 1000
+	// maxPeriods bounds a download that keeps just above the least rate.
+	maxPeriods = 40
+	// beat is how often an attempt is compared with those that began before it.
+	beat = 2 * time.Second
+	// trialGap is the time between trials, while bytes are coming.
+	trialGap = 15 * time.Second
+)
+
+var errNoFaster = errors.New("this gateway is no faster than another")
+
+// A flow counts the bytes that have come for the calls made with one context.
+type flow struct {
+	bytes atomic.Int64
+	outer *flow
+}
+
+type flowKey struct{}
+
+func flowOf(ctx context.Context) *flow {
+	f, _ := ctx.Value(flowKey{}).(*flow)
+	return f
+}
+
+func withFlow(ctx context.Context) (context.Context, *flow) {
+	f := &flow{outer: flowOf(ctx)}
+	return context.WithValue(ctx, flowKey{}, f), f
+}
+
+func (f *flow) add(n int) {
+	for ; f != nil; f = f.outer {
+		f.bytes.Add(int64(n))
+	}
+}
+
+func isFlowing(bytes int64, period time.Duration) bool {
+	return float64(bytes) >= leastRate*period.Seconds()
+}
+
+// WithStallTimeout is [context.WithTimeout] for calls of a [Client] that download
+// much. The time is given again for as long as bytes keep coming.
+func WithStallTimeout(ctx context.Context, period time.Duration) (context.Context, context.CancelFunc) {
+	ctx, f := withFlow(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
+	var periods, before int64
+	every(ctx, period, func() {
+		now := f.bytes.Load()
+		periods++
+		if !isFlowing(now-before, period) || periods == maxPeriods {
+			cancel(context.DeadlineExceeded)
+		}
+		before = now
+	})
+	return ctx, func() { cancel(nil) }
+}
+
+// every calls do at each period until ctx ends. Most calls are over before the first.
+func every(ctx context.Context, period time.Duration, do func()) {
+	timer := time.AfterFunc(period, func() {
+		for ctx.Err() == nil {
+			do()
+			select {
+			case <-time.After(period):
+			case <-ctx.Done():
+			}
+		}
+	})
+	context.AfterFunc(ctx, func() { timer.Stop() })
+}
+
+// turns shares the link among the attempts at one question. An attempt gives way
+// only to older ones, so a gateway cannot keep the link by starting afresh.
+type turns struct {
+	mu        sync.Mutex
+	attempts  []*turn // oldest first
+	nextTrial time.Time
+}
+
+// A turn is one attempt. turns.mu guards it.
+type turn struct {
+	// bytes is what its present try has got, and lastBeat the part of that in the last beat.
+	bytes, lastBeat int64
+}
+
+// inTurn makes one attempt, which may take several tries.
+func inTurn[T any](ctx context.Context, all *turns, try func(context.Context) (T, error)) (value T, err error) {
+	t := all.enter()
+	defer all.leave(t)
+	for notBefore := time.Now(); ctx.Err() == nil; notBefore = time.Now().Add(2 * trialGap) {
+		all.await(ctx, t, notBefore)
+		trying, cancel := all.watch(ctx, t)
+		value, err = try(trying)
+		cause := context.Cause(trying)
+		cancel()
+		if err == nil || cause != errNoFaster {
+			return value, err
+		}
+	}
+	return value, fmt.Errorf("%w: %w", api.Refuse(api.Reason_REASON_UNAVAILABLE, "it was not its turn"), ctx.Err())
+}
+
+func (all *turns) enter() *turn {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	t := new(turn)
+	all.attempts = append(all.attempts, t)
+	return t
+}
+
+func (all *turns) leave(t *turn) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.attempts = slices.DeleteFunc(all.attempts, func(other *turn) bool { return other == t })
+}
+
+func (all *turns) olderThan(t *turn) []*turn {
+	return all.attempts[:max(slices.Index(all.attempts, t), 0)]
+}
+
+// await returns once no older attempt is getting bytes, or a trial is due.
+func (all *turns) await(ctx context.Context, t *turn, notBefore time.Time) {
+	for !all.mayTry(t, notBefore) {
+		select {
+		case <-time.After(beat / 10):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	*t = turn{}
+	if !slices.ContainsFunc(all.olderThan(t), func(older *turn) bool { return isFlowing(older.lastBeat, beat) }) {
+		return true
+	}
+	now := time.Now()
+	if now.Before(notBefore) || now.Before(all.nextTrial) {
+		return false
+	}
+	all.nextTrial = now.Add(trialGap)
+	return true
+}
+
+// watch returns the context of one try, which ends if it stalls or fails its trial.
+func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.CancelFunc) {
+	ctx, stop := WithStallTimeout(ctx, attemptTimeout)
+	ctx, cancel := context.WithCancelCause(ctx)
+	every(ctx, beat, func() {
+		if all.isOutdone(ctx, t) {
+			cancel(errNoFaster)
+		}
+	})
+	return ctx, func() {
+		cancel(nil)
+		stop()
+	}
+}
+
+// isOutdone notes a beat, and reports whether an older attempt is further on, and at least half as fast.
+func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if ctx.Err() != nil {
+		return false
+	}
+	wholeBeat, bytes := t.bytes > 0, flowOf(ctx).bytes.Load()
+	t.bytes, t.lastBeat = bytes, bytes-t.bytes
+	return wholeBeat && isFlowing(t.lastBeat, beat) && slices.ContainsFunc(all.olderThan(t), func(older *turn) bool {
+		return older.bytes >= t.bytes && 2*older.lastBeat >= t.lastBeat
+	})
+}

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
+)
+
+const resultSize = 1_544_000
+
+// A sender is how one gateway sends a result. Its zero value is an honest one.
+type sender struct {
+	// rate, if set, is its bytes a second.
+	rate int
+	// breaksOff has it hang up just before the end.
+	breaksOff bool
+}
+
+type senders []sender
+
+func (s senders) RoundTrip(r *http.Request) (*http.Response, error) {
+	i, _ := strconv.Atoi(r.URL.Host)
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(&sending{s[i], r.Context(), resultSize})}, nil
+}
+
+type sending struct {
+	sender
+	ctx  context.Context
+	left int
+}
+
+func (s *sending) Read(p []byte) (int, error) {
+	n := min(len(p), s.left)
+	if s.rate > 0 {
+		n = min(n, s.rate)
+		time.Sleep(time.Duration(n) * time.Second / time.Duration(s.rate))
+	}
+	s.left -= n
+	switch {
+	case s.ctx.Err() != nil:
+		return 0, s.ctx.Err()
+	case s.left > 0:
+		return n, nil
+	case s.breaksOff:
+		return n, errors.New("connection reset")
+	}
+	return n, io.EOF
+}
+
+// download asks for a result over a link of so many bytes a second.
+func download(ctx context.Context, gateways senders, rate int) error {
+	c := connectTo(new(Client), slices.Repeat([]conduct{honest}, len(gateways))...)
+	c.link.client = &http.Client{Transport: slowlink.New(rate, gateways)}
+	_, err := ask(ctx, c, question[int64]{patience: bulkPatience, put: func(ctx context.Context, g *gateway) (int64, error) {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, g.url, nil)
+		response, err := c.link.Do(request)
+		if err != nil {
+			return 0, err
+		}
+		n, err := io.Copy(io.Discard, response.Body)
+		if err != nil {
+			return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+		}
+		return n, nil
+	}})
+	return err
+}
+
+func TestASlowLinkCostsOnlyTime(t *testing.T) {
+	const kbit = 1000 / 8
+	trickles := sender{rate: 2 * leastRate}
+	for _, test := range []struct {
+		name     string
+		gateways senders
+		rate     int
+		within   time.Duration
+	}{
+		{"one gateway", make(senders, 1), 400 * kbit, 32 * time.Second},
+		{"four do not starve one another", make(senders, 4), 400 * kbit, 40 * time.Second},
+		{"nor do sixteen", make(senders, 16), 400 * kbit, 45 * time.Second},
+		{"at 64 kbit/s", make(senders, 8), 64 * kbit, 4 * time.Minute},
+		{"past one that trickles", senders{trickles, {}}, 400 * kbit, 40 * time.Second},
+		{"past one that trickles, on a good link", senders{trickles, {}}, 100_000 * kbit, 6 * time.Second},
+		{"past two that trickle", senders{trickles, trickles, {}}, 400 * kbit, time.Minute},
+		{"past one that drips", senders{{rate: 1}, {}}, 400 * kbit, 40 * time.Second},
+		{"past one that always breaks off", senders{{breaksOff: true}, {}}, 400 * kbit, 80 * time.Second},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), test.within)
+				defer cancel()
+				if err := download(ctx, test.gateways, test.rate); err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Minute) // for the attempts to end
+			})
+		})
+	}
+}
+
+func TestAStallTimeoutWaitsOnlyForWhatIsComing(t *testing.T) {
+	for rate, arrives := range map[int]bool{10 * leastRate: true, leastRate / 2: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := WithStallTimeout(t.Context(), 45*time.Second)
+			defer cancel()
+			began := time.Now()
+			err := download(ctx, make(senders, 1), rate)
+			if (err == nil) != arrives || (err != nil && time.Since(began) > time.Minute) {
+				t.Errorf("at %d bytes a second: got %v after %v", rate, err, time.Since(began))
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+)
+
+func TestWitnessesAreCountedByKey(t *testing.T) {
+	at := func(hosts string) (gateways []*gateway) {
+		for host := range strings.FieldsSeq(hosts) {
+			gateways = append(gateways, &gateway{url: "https://" + host})
+		}
+		return gateways
+	}
+	for _, test := range []struct {
+		// Each of settings lists the hosts of one, from the genesis on.
+		settings    []string
+		named, some string
+		want        bool
+	}{
+		{[]string{"a b c"}, "a b c", "a b", true},
+		{[]string{"a b c"}, "a b c", "a", false},
+		{[]string{"a b c"}, "a", "a", true},
+		{[]string{"a b"}, "a A www.a a:443 b", "a A www.a a:443", false},
+		{[]string{"a b"}, "a b alias", "a alias", false},
+		{[]string{"a b"}, "a b alias other", "a alias other", false},
+		{[]string{"a b"}, "a alias", "a alias", true},
+		{[]string{"a b"}, "x y z", "x y", true},
+		{[]string{"a b"}, "x www.x z", "x www.x", false},
+		{[]string{"a b", "a b c"}, "a b c", "a c", true},
+		{[]string{"a b c", "a b"}, "a b c", "a c", false},
+		{[]string{"a b", "c"}, "a b c", "c", true},
+		{[]string{"a b", "c"}, "a b c", "a b", false},
+	} {
+		var w witnesses
+		for number, hosts := range test.settings {
+			var listed []genesis.Gateway
+			for _, g := range at(hosts) {
+				listed = append(listed, genesis.Gateway{URL: g.url, Key: []byte(g.url)})
+			}
+			w.note(uint64(number), listed)
+			w.note(0, nil) // older settings change nothing
+		}
+		named := at(test.named)
+		some := slices.DeleteFunc(slices.Clone(named), func(g *gateway) bool {
+			return !slices.ContainsFunc(at(test.some), func(other *gateway) bool { return other.url == g.url })
+		})
+		if got := w.suffice(some, named); got != test.want {
+			t.Errorf("%+v: got %v", test, got)
+		}
+	}
+}
+
+// put asks gateways of the given conducts a question, none of whose answers has a proof.
+func put(c *Client, q question[string], conducts ...conduct) (string, error) {
+	connectTo(c, slices.Repeat([]conduct{honest}, len(conducts))...)
+	q.doubt = always[string]
+	q.put = func(ctx context.Context, g *gateway) (string, error) {
+		return conducts[slices.Index(c.gateways, g)](ctx)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	return ask(ctx, c, q)
+}
+
+func TestOneGatewaysWordIsOnlyShown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var labelled string
+		got, err := put(&Client{onLoneWord: func(url string) { labelled = url }}, question[string]{}, down, answers("x"))
+		if got != "x" || err != nil || labelled != "http://1" {
+			t.Errorf("got %q, %v, on the word of %q", got, err, labelled)
+		}
+		if _, err := put(new(Client), question[string]{}, down, tooLate); !strings.Contains(err.Error(), "http://1 alone") {
+			t.Errorf("got %v", err)
+		}
+
+		grave := question[string]{grave: true}
+		for _, others := range []conduct{down, stalls, lies, noQuorum} {
+			for _, word := range []conduct{answers("x"), tooLate} {
+				if got, err := put(new(Client), grave, word, others); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+					t.Errorf("a grave question got %q, %v", got, err)
+				}
+			}
+		}
+		for _, gateways := range [][]conduct{{answers("x")}, {answers("x"), until(10*time.Second, down, answers("x"))}} {
+			if got, err := put(new(Client), grave, gateways...); got != "x" {
+				t.Errorf("%d gateways of %[1]d gave %v", len(gateways), err)
+			}
+		}
+	})
+}
+
+func TestNoGatewayWithholdsWhatAnotherShows(t *testing.T) {
+	longer := question[string]{merge: func(a, b string) string { return max(a, b) }}
+	for _, other := range []conduct{answers("x"), tooLate, noQuorum, stalls, down, lies} {
+		synctest.Test(t, func(t *testing.T) {
+			for _, gateways := range [][]conduct{{answers("xy"), other}, {other, answers("xy")}} {
+				if got, err := put(new(Client), longer, gateways...); got != "xy" {
+					t.Errorf("got %q, %v", got, err)
+				}
+			}
+		})
+	}
+}
+
+func TestGatewaysThatDisagreeOnWhatChangesAreAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		changed := until(time.Millisecond, after(time.Millisecond, answers("old")), answers("new"))
+		if got, err := put(new(Client), question[string]{changes: true, same: equal[string]}, changed, answers("new")); got != "new" {
+			t.Errorf("got %q, %v", got, err)
+		}
+	})
+}

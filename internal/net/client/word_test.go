@@ -1,0 +1,78 @@
+package client_test
+
+import (
+	"context"
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// The client has only the liar, or also a gateway that is down.
+func TestBugOneGatewaysQuoteEmptiesTheAccount(t *testing.T) {
+	t.Parallel()
+	const funds = 1_000_000
+	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true})
+	liar, _ := w.liar(t, alters("GetQuote", func(r *api.GetQuoteResponse) { r.LeastFee = funds - r.Charge }))
+	for _, gateways := range [][]string{{liar}, {liar, deadGateway()}} {
+		_, key, _ := ed25519.GenerateKey(nil)
+		must(0, w.client.Transfer(t.Context(), w.Treasury, keyfile.Public(key), funds))
+		spec := w.spec(time.Hour)
+		spec.Fee, spec.Committee, spec.Threshold = 0, uint32(max(3, w.Genesis.MinCommittee)), uint32(max(3, w.Genesis.MinCommittee))/2+1
+		fair := must(w.client.Quote(t.Context(), spec))
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		w.via(gateways...).Request(ctx, key, spec) // as client.Create and "poll create" do; it may as well refuse
+		cancel()
+		if paid := funds - must(w.client.Balance(t.Context(), keyfile.Public(key))); paid > fair.Total() {
+			t.Errorf("with %d gateways named: the poll costs %d, and the account paid %d of its %d", len(gateways), fair.Total(), paid, funds)
+		}
+	}
+}
+
+// README.md: "The CLI and the Go client trust none."
+func TestBugOneGatewayOfTwoIsBelievedAboutABalance(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Ledgers: 3, Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	empty := keyfile.Public(newKey())
+	w.despite(t, invents("GetAccount", &api.GetAccountResponse{Balance: 1_000_000}), func(c *client.Client) {
+		if balance, err := c.Balance(t.Context(), empty); err == nil && balance != 0 {
+			t.Errorf("an empty account is shown to hold %d, with an honest gateway at hand", balance)
+		}
+	})
+}
+
+func TestOneGatewayDecidesNoRollAndNoLaunch(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.Context()
+	requester, registrar := keyfile.Public(w.Treasury), keyfile.Public(newKey())
+	other := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	spec := w.spec(time.Hour)
+	spec.Registrar, spec.RollSize = registrar, 30
+	id := must(w.client.Request(ctx, w.Treasury, spec))
+
+	lookAlike := &api.Job{Id: other, Requested: &api.Requested{Requester: requester, Spec: spec}}
+	for _, list := range []*api.ListJobsResponse{{}, {Jobs: []*api.Job{lookAlike}}} {
+		w.despite(t, invents("ListJobs", list), func(c *client.Client) {
+			if job := must(c.FindRequest(ctx, requester, registrar)); job.GetId() != id {
+				t.Errorf("found poll %d, want %d", job.GetId(), id)
+			}
+		})
+	}
+	if job := must(w.client.FindRequest(ctx, registrar, registrar)); job != nil {
+		t.Errorf("found poll %d of one who has requested none", job.GetId())
+	}
+
+	if roll := must(w.client.Roll(ctx, id)); roll.Size != 30 {
+		t.Errorf("the roll is %+v", roll)
+	}
+	liar, _ := w.liar(t, alters("GetJob", func(r *api.GetJobResponse) { r.Job.Roll.Size = 99 }))
+	for _, second := range []string{w.honest, deadGateway()} {
+		if roll, err := w.via(liar, liar+"/", second).Roll(ctx, id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+			t.Errorf("one gateway's word gave %+v, %v", roll, err)
+		}
+	}
+}
