@@ -7,6 +7,7 @@
 package client
 
 import (
+	"context"
 	"crypto/ed25519"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -38,6 +39,17 @@ func (n *Network) Close() { n.client().Close() }
 
 // LoadKey reads a key file made by "quorumglass key new".
 func LoadKey(path string) (ed25519.PrivateKey, error) { return inner.LoadKey(path) }
+
+// An UnsettledError says that it is not known yet whether a call took effect. Its [Reason] is
+// Unavailable. To call again could pay twice: keep its Write, and give that to [Network.Settle].
+// Any other error of a write is final.
+type UnsettledError = inner.UnsettledError
+
+// Settle finds out what became of the Write of an [UnsettledError], and makes it if it still can be
+// made. It may be called at any time, and returns the number of the poll that was made or changed.
+func (n *Network) Settle(ctx context.Context, write []byte) (uint64, error) {
+	return n.client().Settle(ctx, write)
+}
 
 // Reason names why the network refused a call, such as "AlreadyVoted" or "TooLate". It is empty for any other error.
 func Reason(err error) string {

@@ -113,7 +113,8 @@ func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) 
 // Create pays the network's price from key's account, and returns the poll's number and a link for
 // each voter, whose voter number is their index. Whoever has a link can vote with it.
 //
-// After an error whose [Reason] is Unavailable, the poll may exist all the same.
+// After an [*UnsettledError] the poll may exist all the same. After an error that comes
+// with a number, it does. Either way [Network.Roll] makes its links.
 func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll) (number uint64, links []string, err error) {
 	spec := poll.spec(key)
 	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {

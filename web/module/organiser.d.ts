@@ -1,20 +1,32 @@
 /** Creates Quorumglass polls and issues their passes. Whoever runs this holds the organiser's key, so keep it off voters' pages. */
 
-import type { ConnectOptions, Question, Retrying } from "./quorumglass.js";
+import type { ConnectOptions, Question, Refusal, Retrying } from "./quorumglass.js";
 
 /** key is the text of a key file. Its account pays for polls, and it signs their passes. */
 export function connectOrganiser(options: ConnectOptions & { key: string }): Promise<Organiser>;
 
 export interface Organiser {
   /**
-   * Returns once the signed log shows the request. The poll has its key a moment later. If this
-   * call fails, the poll may exist all the same: look at "quorumglass poll list" before you ask again.
+   * Returns once the signed log shows the request. The poll has its key a moment later. If the error
+   * is `Unsettled`, the poll may exist all the same. After any other, it does not and never will.
    */
   createPoll(plan: Plan, options?: Retrying): Promise<Issuer>;
-  /** The least fee and the present charge, on one gateway's word. Look at them, and then add them to the plan. */
+  /** The first half of createPoll, which sends nothing. A program that must survive a crash saves the text, and then submits it. */
+  signPoll(plan: Plan, options?: Retrying): Promise<string>;
+  /** The second half. It may be called again at any time: one request makes at most one poll. */
+  submitPoll(request: string, options?: Retrying): Promise<Issuer>;
+  /** The least fee, which is held to the settings that two gateways prove, and the present charge. Look at them, and then add them to the plan. */
   quote(plan: Omit<Plan, "fee">, options?: Retrying): Promise<{ fee: number; maxCharge: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
+}
+
+/** It is not known yet whether a request has made a poll. Do not sign another: give this one to submitPoll. */
+export interface Unsettled extends Refusal {
+  readonly reason: "Unavailable";
+  readonly request: string;
+  /** When it can no longer make one. */
+  readonly expiresMs: number;
 }
 
 /** The fields of the API's JobSpec. docs/requesters.md says how to choose them. */

@@ -1,17 +1,18 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
-import { concat, equal, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
+import { equal, fromHex, toHex } from "./bytes.js";
 import { issuePass } from "./crypto/ballot.js";
 import { kinds } from "./crypto/question.js";
-import { getPublicKey, sign } from "./crypto/signature.js";
+import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
+import { settingsFrom, witnessedSettings } from "./net/witnesses.js";
+import { checkClock, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { checked, Refusal } from "./refusal.js";
 
 const minuteMs = 60_000;
-/** The ledger takes a write that expires within ten minutes, so this device's clock may be wrong by five. */
-const writeLifetimeMs = 5 * minuteMs;
+const dayMs = 24 * 60 * minuteMs;
 const mostVoters = 2 ** 20;
 
 const between = (least, value, most) => Math.min(Math.max(least, value), most);
@@ -32,27 +33,47 @@ class Organiser {
   }
 
   async quote(plan, options) {
-    const spec = await this.#specOf(plan, options);
+    const { gateways, link } = this.#network;
+    await checkClock(this.#network, options);
+    const settings = await witnessedSettings(this.#network, options);
+    const spec = this.#specOf(plan, settings);
+    const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
-    const { leastFee = 0, charge = 0 } = await read(this.#network.gateways, this.#network.link, (call) => call("GetQuote", { spec }), options);
-    return { fee: Number(leastFee), maxCharge: Math.max(Number(charge), 1) };
+    return read(gateways, link, async (call) => {
+      const { leastFee = 0, charge = 0 } = (await call("GetQuote", { spec })) ?? {};
+      // The ledger takes whatever fee it is offered, but only the true charge.
+      if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
+      return { fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
+    }, options);
   }
 
   async createPoll(plan, options) {
-    const { gateways, link } = this.#network;
-    const spec = await this.#specOf(plan, options);
-    // It is signed once, so that sending it again makes no second poll.
-    const write = this.#signed({ request: spec });
-    return read(gateways, link, async (call) => {
-      const id = Number((await call("Submit", { write }))?.outcome?.job);
-      const record = await this.#record(call, id).catch((error) => {
-        throw error.retryable ? error : new Refusal("FalseAnswer", error.message);
-      });
-      if (record.requested.requester !== this.#key || !equal(encode("JobSpec", record.requested.spec), encode("JobSpec", spec))) {
-        throw new Refusal("FalseAnswer", `poll ${id} is not the one that was asked for`);
-      }
-      return this.#issuerOf(record);
+    return this.submitPoll(await this.signPoll(plan, options), options);
+  }
+
+  async signPoll(plan, options) {
+    const { evidence, gateways, link } = this.#network;
+    await checkClock(this.#network, options);
+    const { settings } = await read(gateways, link, (call) => settingsFrom(call, evidence), options);
+    return JSON.stringify(signWrite(this.#secret, evidence.id, { request: this.#specOf(plan, settings) }));
+  }
+
+  async submitPoll(request, options) {
+    const { evidence } = this.#network;
+    const signed = JSON.parse(request);
+    const write = openWrite(signed);
+    if (signed.signer !== this.#key || write.network !== evidence.id || !write.request) throw new TypeError("this is not a request of this key, on this network");
+    const record = await settleWrite(this.#network, signed, async (call, outcome) => {
+      const id = Number(outcome?.job);
+      const response = await call("GetJob", { id, withProof: true });
+      const record = checked(() => evidence.record(id, response));
+      // An earlier poll may have the same requester and the same spec.
+      const { nonce, expiresMs } = evidence.requestWrite(response) ?? {};
+      const isSame = record.requested.requester === this.#key && equal(encode("JobSpec", record.requested.spec), encode("JobSpec", write.request));
+      if (!isSame || nonce !== write.nonce || expiresMs !== write.expiresMs) throw new Refusal("FalseAnswer", `poll ${id} is not the one that was asked for`);
+      return record;
     }, options);
+    return this.#issuerOf(record);
   }
 
   async poll(id, options) {
@@ -61,19 +82,8 @@ class Organiser {
     return this.#issuerOf(record);
   }
 
-  async #specOf(plan, options) {
-    const { evidence, gateways, link } = this.#network;
-    const settings = await read(gateways, link, async (call) => {
-      const response = await call("GetSettings");
-      return checked(() => evidence.settings(response));
-    }, options);
+  #specOf(plan, settings) {
     return { ...withDefaults(plan, settings), questions: plan.questions.map(withApiKind), registrar: this.#key };
-  }
-
-  #signed(action) {
-    const nonce = toBase64(crypto.getRandomValues(new Uint8Array(16)));
-    const write = encode("Write", { network: this.#network.evidence.id, nonce, expiresMs: Date.now() + writeLifetimeMs, ...action });
-    return { signer: this.#key, write: toBase64(write), signature: toBase64(sign(concat(utf8("quorumglass write v1\n"), write), this.#secret)) };
   }
 
   async #record(call, id) {
@@ -101,6 +111,12 @@ function linksOf(sites, { poll, serial }, pass) {
   const [n, first] = [sites.length, poll + serial];
   const linkAt = (i) => `${sites[i % n]}/vote#${pass}`;
   return { link: linkAt(first), secondLink: n > 1 ? linkAt(first + 1 + (Math.floor(serial / n) % (n - 1))) : undefined };
+}
+
+/** The sum of docs/settings.md. */
+function leastFeeOf({ seat_fee: seatFee, voter_fee: voterFee }, { committee, maxVoters, closesMs, decryptWindowMs }, nowMs) {
+  const days = Math.max(Math.ceil((closesMs + decryptWindowMs - nowMs) / dayMs), 1);
+  return committee * (seatFee * days + voterFee * Math.ceil(maxVoters / 1000));
 }
 
 function withApiKind({ kind = "pick", ...question }) {

@@ -245,7 +245,8 @@ export type Reason =
   | "Ineligible"
   | "AlreadyVoted"
   | "OverWeight"
-  /** These four are for an organiser. */
+  /** These five are for an organiser. The first means that this device's clock is minutes off, and that nothing was sent. */
+  | "WrongClock"
   | "InvalidJob"
   | "InsufficientFunds"
   | "NotAllowed"

@@ -178,7 +178,7 @@ func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.
 	}
 }
 
-// isOutdone notes a beat, and reports whether an older attempt is further on, and at least half as fast.
+// isOutdone notes a beat, and reports whether an older attempt is at least half as far on, and half as fast.
 func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -188,6 +188,6 @@ func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
 	wholeBeat, bytes := t.bytes > 0, flowOf(ctx).bytes.Load()
 	t.bytes, t.lastBeat = bytes, bytes-t.bytes
 	return wholeBeat && isFlowing(t.lastBeat, beat) && slices.ContainsFunc(all.olderThan(t), func(older *turn) bool {
-		return older.bytes >= t.bytes && 2*older.lastBeat >= t.lastBeat
+		return 2*older.bytes >= t.bytes && 2*older.lastBeat >= t.lastBeat
 	})
 }

@@ -110,9 +110,6 @@ func (c *Client) Settle(ctx context.Context, data []byte) (uint64, error) {
 		put:    func(ctx context.Context, g *gateway) (settlement, error) { return c.settleAt(ctx, g, w) },
 		doubt:  func(s settlement) bool { return s.unproved },
 	})
-	if reason := api.ReasonOf(err); reason != api.Reason_REASON_UNSPECIFIED && !reason.Retryable() {
-		return 0, err // until the ledger signs its refusals
-	}
 	if err != nil {
 		return 0, &UnsettledError{Write: data, Expires: time.UnixMilli(w.GetExpiresMs()), cause: err}
 	}

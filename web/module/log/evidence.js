@@ -38,6 +38,11 @@ export class Evidence {
     return record;
   }
 
+  /** Returns the nonce and the expiry of the write that requested a poll, from an answer that gave its record. */
+  requestWrite({ proof }) {
+    return this.#log.events(proof)[0].signed?.[0];
+  }
+
   /** Returns the network's settings as an answer to GetSettings proves them. */
   settings({ proof }) {
     return proof ? JSON.parse(this.#log.events(proof)[0].amended.settings) : this.genesis;

@@ -111,7 +111,7 @@ async function refusalIn(response) {
   const body = JSON.parse(new TextDecoder().decode(await bodyOf(response, largestVerdict)));
   const message = String(body.message ?? body.code);
   const reason = body.details?.length > 0 ? /^(\w+): /.exec(message)?.[1] : reasonOfCode[body.code];
-  return reason ? new Refusal(reason, message) : new Error(message);
+  return reason ? Object.assign(new Refusal(reason, message), { encoded: body.details?.[0]?.value }) : new Error(message);
 }
 
 /** Waits, but no longer than until the signal aborts or a browser is back online. */

@@ -1,0 +1,104 @@
+// Signs a write, and finds out what became of it. It is made, or refused for good, or not known yet.
+
+import { concat, fromBase64, fromHex, toBase64, toHex, utf8 } from "../bytes.js";
+import { sha256 } from "../crypto/chain.js";
+import { getPublicKey, isSignedBy, sign } from "../crypto/signature.js";
+import { encode } from "../log/encode.js";
+import { enums } from "../log/schema.js";
+import { decode } from "../log/wire.js";
+import { isRetryable, Refusal } from "../refusal.js";
+import { read } from "./read.js";
+
+/** The ledger takes a write that expires within ten minutes. Half of that forgives a clock that is wrong either way. */
+export const writeLifetimeMs = 5 * 60_000;
+/** Leaves a write a minute to be made in, at the least. */
+const mostClockErrorMs = writeLifetimeMs - 60_000;
+const dateTimeoutMs = 5000;
+const largestWrite = 64 << 10;
+
+/**
+ * Keeps a wrong clock from dating a write. One that expires too far ahead is not taken
+ * now, and yet anybody who has seen it could have it made later.
+ */
+export async function checkClock({ gateways, link }, options) {
+  try {
+    await read(gateways, link, async (call) => needNear(Number((await call("GetStatus"))?.timeMs)), options);
+  } catch (error) {
+    if (error.reason !== "WrongClock") throw error;
+    // All gateways may have ledger time from the same replica, so their own clocks have the last word.
+    await Promise.any(gateways.map(async (gateway) => needNear(await dateAt(gateway)))).catch(() => Promise.reject(error));
+  }
+}
+
+function needNear(timeMs) {
+  const fast = Date.now() - timeMs;
+  if (Number.isNaN(fast)) throw new Refusal("FalseAnswer", "it does not tell the time");
+  if (Math.abs(fast) <= mostClockErrorMs) return;
+  const error = `${Math.round(Math.abs(fast) / 60_000)} minutes ${fast > 0 ? "fast" : "slow"}`;
+  throw new Refusal("WrongClock", `this device's clock is ${error}, so nothing was sent; set its time and time zone, and try again`);
+}
+
+async function dateAt(gateway) {
+  const response = await fetch(`${gateway}/cast`, { method: "OPTIONS", credentials: "omit", signal: AbortSignal.timeout(dateTimeoutMs) });
+  return Date.parse(response.headers.get("Date"));
+}
+
+/** Returns a SignedWrite, as the API's JSON has it. */
+export function signWrite(secret, network, action) {
+  const nonce = toBase64(crypto.getRandomValues(new Uint8Array(16)));
+  const write = encode("Write", { network, nonce, expiresMs: Date.now() + writeLifetimeMs, ...action });
+  if (write.length > largestWrite) throw new Refusal("TooLarge", `the write has ${write.length} bytes; the limit is ${largestWrite}`);
+  return { signer: toHex(getPublicKey(secret)), write: toBase64(write), signature: toBase64(sign(concat(utf8("quorumglass write v1\n"), write), secret)) };
+}
+
+export function openWrite(signed) {
+  return decode("Write", fromBase64(signed.write));
+}
+
+/**
+ * Sends a write until prove(call, outcome) returns something, having checked it against the log.
+ * It throws a refusal that Q replicas have signed, or else Unavailable with the write and its expiry.
+ */
+export async function settleWrite({ evidence, gateways, link }, signed, prove, options) {
+  const attempt = async (call) => {
+    let outcome;
+    try {
+      outcome = (await call("Submit", { write: signed }))?.outcome;
+    } catch (error) {
+      const refusal = finalRefusal(evidence, signed, error);
+      if (refusal) return { refusal };
+      throw error.retryable ? error : new Refusal("FalseAnswer", `no replicas signed this refusal: ${error.message}`);
+    }
+    try {
+      return { made: await prove(call, outcome) };
+    } catch (error) {
+      // It was a read that was refused, perhaps by one replica, and not the write.
+      throw error.retryable || error.reason === "FalseAnswer" ? error : new Refusal("Unavailable", error.message);
+    }
+  };
+  const { made, refusal } = await read(gateways, link, attempt, options).catch((cause) => Promise.reject(unsettled(signed, cause)));
+  if (refusal) throw refusal;
+  return made;
+}
+
+function unsettled(signed, cause) {
+  const expiresMs = Number(openWrite(signed).expiresMs);
+  const detail = `it is not known yet whether this was done, and it may be until ${new Date(expiresMs).toISOString()} (${cause?.message ?? cause})`;
+  return Object.assign(new Refusal("Unavailable", detail), { request: JSON.stringify(signed), expiresMs, cause });
+}
+
+/** Returns the refusal in a gateway's error, if Q replicas have signed it for this write. docs/formats.md has the format. */
+function finalRefusal({ id, genesis: { replicas, signers } }, signed, { encoded }) {
+  try {
+    const { reason, message = "", signatures = [] } = decode("Refusal", fromBase64(encoded));
+    const number = enums.Reason.split(/\s+/).indexOf(reason) + 1;
+    const writeId = sha256(concat(fromHex(signed.signer), fromBase64(signed.write)));
+    const said = concat(utf8("quorumglass/v2/refusal\n"), fromHex(id), writeId, Uint8Array.of(0, 0, 0, number));
+    const holds = ({ replica, signature }, i) =>
+      replica > (signatures[i - 1]?.replica ?? 0) && isSignedBy(fromHex(replicas[replica - 1].key), said, fromBase64(signature));
+    const isFinal = number > 0 && !isRetryable(reason) && signatures.length >= Math.max(signers, 1) && signatures.every(holds);
+    return isFinal ? new Refusal(reason, message) : undefined;
+  } catch {
+    return undefined; // what cannot be read is not signed
+  }
+}
