@@ -1,0 +1,13 @@
+# One gateway of two was believed about a balance
+
+**Showed.** An empty account was shown to hold 1,000,000, with an honest gateway at hand.
+
+**Cause.** A balance has no proof, and the client took the first answer.
+
+**Fix.** It wants the same balance from two gateways. If they differ it asks again, five times in all, and then says that they
+disagree. If it reaches only one, it tells its caller whose word that is.
+
+**Cost.** A second call, or five seconds if no second gateway is up. An account that changes many times a second may get no
+answer.
+
+**Test.** `go test ./internal/net/client -run TestBugOneGatewayOfTwoIsBelievedAboutABalance`

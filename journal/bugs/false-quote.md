@@ -1,0 +1,16 @@
+# One gateway's quote emptied the organiser's account
+
+**Showed.** A poll cost 157, and the account paid all of its 1,000,000. The liar was the only gateway named, or the other was
+down.
+
+**Cause.** The least fee was the gateway's word, and the ledger takes any fee above the least.
+
+**Fix.** Go and JavaScript work out the least fee from the proved settings, and take a higher one for a false answer. Since a
+gateway can prove old settings, they want two gateways where they have several. A false charge costs nothing: the ledger takes the
+true one.
+
+**Cost.** One more round trip or two. A client that has only one gateway can still be shown settings that were once in force. If
+the poll's end is within nine minutes of a whole number of days away, such a gateway can add one day's fee.
+
+**Test.** `go test ./internal/net/client -run TestBugOneGatewaysQuoteEmptiesTheAccount`, and `TestTheModulePaysOnNobodysWord` in
+`web/browsertest`.

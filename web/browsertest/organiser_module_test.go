@@ -1,0 +1,104 @@
+package browsertest
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// organise runs a script that has an organiser and a plan, and returns what it prints. The
+// organiser is given one gateway, and can reach those of the genesis unless it is alone.
+func (n *network) organise(t *testing.T, gateway string, alone bool, script string) string {
+	dead := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(dead.Close)
+	script = fmt.Sprintf(`import { connectOrganiser } from "../module/organiser.js";
+		const [trueFetch, given] = [fetch, %q];
+		let alone = %t;
+		globalThis.fetch = (url, options) => trueFetch(alone && !url.startsWith(given) ? %q : url, options);
+		const organiser = await connectOrganiser({ gateways: [given], networkId: "%x", key: %q });
+		const plan = { questions: [{ options: ["For", "Against"], min: 1, max: 1 }], rollSize: 10, closesMs: Date.now() + 3600_000, committee: 3, threshold: 2, fee: 100, decryptWindowMs: 600_000 };
+		%s`, gateway, alone, dead.URL, n.Genesis.ID(), n.treasuryFile(t), script)
+	output, err := exec.CommandContext(t.Context(), needNode(t), "--input-type=module", "--eval", script).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return strings.TrimSpace(string(output))
+}
+
+func TestBugAGatewayPassesOffAnOlderPollToTheModule(t *testing.T) {
+	n := startNetwork(t, "toy", 5, 1)
+	liar := newWire(t, n.gateway)
+	var first []byte
+	liar.set("Submit", func(forward func() []byte) []byte {
+		if answer := forward(); first == nil {
+			first = answer
+		}
+		return first
+	})
+	if got := n.organise(t, liar.address, false, `console.log((await organiser.createPoll(plan)).id, (await organiser.createPoll(plan)).id);`); got != "1 2" {
+		_, second := n.client.Job(t.Context(), 2)
+		t.Errorf("poll 2 was made and paid for: %t. The two calls of createPoll returned polls %s", second == nil, got)
+	}
+}
+
+func TestTheModulePaysOnNobodysWord(t *testing.T) {
+	n := startNetwork(t, "toy", 3, 1)
+	want := func(t *testing.T, got, want string) {
+		t.Helper()
+		if got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+
+	t.Run("a refusal that no replica signed", func(t *testing.T) {
+		want(t, n.organise(t, n.gateway, false, `
+			const honest = fetch;
+			globalThis.fetch = async (url, options) => {
+				const response = await honest(url, options);
+				return url.endsWith("/Submit") ? Response.json({ message: "InsufficientFunds: no", details: [{ value: "CAs" }] }, { status: 400 }) : response;
+			};
+			const error = await organiser.createPoll(plan).catch((error) => error);
+			globalThis.fetch = honest;
+			console.log(error.reason, error.expiresMs > Date.now(), (await organiser.submitPoll(error.request)).id);`), "Unavailable true 1")
+	})
+	t.Run("one that they signed for another write", func(t *testing.T) {
+		want(t, n.organise(t, n.gateway, false, `
+			const honest = fetch;
+			let kept;
+			globalThis.fetch = async (url, options) => {
+				const response = kept && url.endsWith("/Submit") ? kept : await honest(url, options);
+				if (response.status === 400) kept = response;
+				return response.clone();
+			};
+			const reasonOf = (plan) => organiser.createPoll(plan).catch((error) => error.reason);
+			console.log(await reasonOf({ ...plan, threshold: 9 }), await reasonOf(plan));`), "InvalidJob Unavailable")
+	})
+	t.Run("a wrong clock", func(t *testing.T) {
+		before, err := n.client.Balance(t.Context(), keyfile.Public(n.Treasury))
+		must(t, err)
+		want(t, n.organise(t, n.gateway, false, `
+			const now = Date.now;
+			for (const off of [6, -6]) {
+				Date.now = () => now() + off * 60_000;
+				console.log(await organiser.createPoll(plan).catch((error) => error.reason));
+			}`), "WrongClock\nWrongClock")
+		if after, err := n.client.Balance(t.Context(), keyfile.Public(n.Treasury)); err != nil || after < before {
+			t.Errorf("the account went from %d to %d: %v", before, after, err)
+		}
+	})
+
+	liar := newWire(t, n.gateway)
+	liar.set("GetQuote", func(func() []byte) []byte { return []byte(`{"leastFee": "1000000"}`) })
+	const quote = `console.log(await organiser.quote(plan).then(({ fee }) => fee, (error) => error.reason));`
+	t.Run("a false quote", func(t *testing.T) {
+		want(t, n.organise(t, liar.address, false, quote), n.organise(t, n.gateway, false, quote))
+	})
+	t.Run("a quote with no second gateway", func(t *testing.T) {
+		want(t, n.organise(t, liar.address, true, quote), "Unavailable")
+	})
+}
