@@ -203,7 +203,7 @@ func (s *site) holdPolls() {
 	s.create(5, plain+"--voters 5 --committee 5 --no-wait")
 }
 
-// A gateway that lies can hold up a quick check, but cannot make it find a fault.
+// A gateway that lies can hold up a quick check that has no other, but cannot make it find a fault.
 func (s *site) checkThroughALiar() {
 	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.HasSuffix(r.URL.Path, "/GetBlobs") {
@@ -215,7 +215,7 @@ func (s *site) checkThroughALiar() {
 		}
 	}))
 	defer liar.Close()
-	for honest, want := range []int{4, 4, 0} {
+	for honest, want := range []int{4, 0, 0} {
 		gateways := strings.Join(append([]string{liar.URL}, s.GatewayURLs()[:honest]...), ",")
 		output, code := s.run("node", must(filepath.Abs("../verifier/audit.mjs")), "1", "--quick", "--gateway", gateways)
 		if code != want {
