@@ -60,7 +60,7 @@ func fetchResult(ctx context.Context, s *session, c *client.Client, id uint64, w
 		defer observer.Close()
 		return observer.Await(ctx, id)
 	}
-	ctx, cancel := s.limit(ctx)
+	ctx, cancel := s.limitStall(ctx)
 	defer cancel()
 	result, err := c.Result(ctx, id)
 	if api.ReasonOf(err) == api.Reason_REASON_TOO_EARLY {

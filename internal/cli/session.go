@@ -82,7 +82,15 @@ func group(name, short string, commands ...*cobra.Command) *cobra.Command {
 // limit applies the timeout. A mistyped gateway looks just like one that is
 // restarting, so the person is told early what the wait is for.
 func (s *session) limit(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	return s.withNotice(context.WithTimeout(ctx, s.timeout))
+}
+
+// limitStall is limit for a download, which has longer while its bytes keep coming.
+func (s *session) limitStall(ctx context.Context) (context.Context, context.CancelFunc) {
+	return s.withNotice(client.WithStallTimeout(ctx, s.timeout))
+}
+
+func (s *session) withNotice(ctx context.Context, cancel context.CancelFunc) (context.Context, context.CancelFunc) {
 	notice := time.AfterFunc(quietFor, func() {
 		s.warn("still waiting for %s, for up to %v (--timeout)", strings.Join(s.gateways, ", "), s.timeout)
 	})

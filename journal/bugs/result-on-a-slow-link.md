@@ -8,6 +8,7 @@ link.
 **Fix.** An attempt ends when it brings less than 1 KB a second for 30 s. While one is bringing bytes, another gateway is asked
 only on trial, once in 15 s, and is hung up on unless it is twice as fast. An attempt gives way only to older ones, so a gateway
 cannot keep the link by starting afresh.
+Since the oldest may be sending junk, one other's second try runs to its end. `results` and the console wait while bytes come.
 
 **Cost.** In simulated time that result takes under 40 s with four gateways, and under 45 s with sixteen. A gateway itself gives
 each reply about a minute.

@@ -14,7 +14,8 @@ import (
 
 // A download is given up for being slow, and never for being long. And since all
 // gateways are behind the same link, a second is asked for the same bytes only on
-// trial: if it is no faster than the first, it is the link that is slow.
+// trial: if it is no faster than the first, it is the link that is slow. But the first
+// may be sending junk, so one other is in the end let run beside it.
 
 const (
 	// leastRate is in bytes a second.
@@ -100,6 +101,8 @@ type turns struct {
 type turn struct {
 	// bytes is what its present try has got, and lastBeat the part of that in the last beat.
 	bytes, lastBeat int64
+	// outdone is set once it has failed a trial.
+	outdone bool
 }
 
 // inTurn makes one attempt, which may take several tries.
@@ -151,7 +154,7 @@ func (all *turns) await(ctx context.Context, t *turn, notBefore time.Time) {
 func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	*t = turn{}
+	t.bytes, t.lastBeat = 0, 0
 	if !slices.ContainsFunc(all.olderThan(t), func(older *turn) bool { return isFlowing(older.lastBeat, beat) }) {
 		return true
 	}
@@ -178,7 +181,8 @@ func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.
 	}
 }
 
-// isOutdone notes a beat, and reports whether an older attempt is at least half as far on, and half as fast.
+// isOutdone notes a beat, and reports whether t should give way to older attempts
+// that are at least half as far on and half as fast: to one the first time, and then to two.
 func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -187,7 +191,15 @@ func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
 	}
 	wholeBeat, bytes := t.bytes > 0, flowOf(ctx).bytes.Load()
 	t.bytes, t.lastBeat = bytes, bytes-t.bytes
-	return wholeBeat && isFlowing(t.lastBeat, beat) && slices.ContainsFunc(all.olderThan(t), func(older *turn) bool {
-		return 2*older.bytes >= t.bytes && 2*older.lastBeat >= t.lastBeat
-	})
+	rivals := 0
+	for _, older := range all.olderThan(t) {
+		if 2*older.bytes >= t.bytes && 2*older.lastBeat >= t.lastBeat {
+			rivals++
+		}
+	}
+	if !wholeBeat || !isFlowing(t.lastBeat, beat) || rivals == 0 || (t.outdone && rivals == 1) {
+		return false
+	}
+	t.outdone = true
+	return true
 }

@@ -23,6 +23,8 @@ type sender struct {
 	rate int
 	// breaksOff has it hang up just before the end.
 	breaksOff bool
+	// floods has it never come to an end.
+	floods bool
 }
 
 type senders []sender
@@ -44,7 +46,9 @@ func (s *sending) Read(p []byte) (int, error) {
 		n = min(n, s.rate)
 		time.Sleep(time.Duration(n) * time.Second / time.Duration(s.rate))
 	}
-	s.left -= n
+	if !s.floods {
+		s.left -= n
+	}
 	switch {
 	case s.ctx.Err() != nil:
 		return 0, s.ctx.Err()
@@ -87,12 +91,13 @@ func TestASlowLinkCostsOnlyTime(t *testing.T) {
 		{"one gateway", make(senders, 1), 400 * kbit, 32 * time.Second},
 		{"four do not starve one another", make(senders, 4), 400 * kbit, 40 * time.Second},
 		{"nor do sixteen", make(senders, 16), 400 * kbit, 45 * time.Second},
-		{"at 64 kbit/s", make(senders, 8), 64 * kbit, 4 * time.Minute},
+		{"at 64 kbit/s", make(senders, 8), 64 * kbit, 7 * time.Minute},
 		{"past one that trickles", senders{trickles, {}}, 400 * kbit, 40 * time.Second},
 		{"past one that trickles, on a good link", senders{trickles, {}}, 100_000 * kbit, 6 * time.Second},
 		{"past two that trickle", senders{trickles, trickles, {}}, 400 * kbit, time.Minute},
 		{"past one that drips", senders{{rate: 1}, {}}, 400 * kbit, 40 * time.Second},
-		{"past one that always breaks off", senders{{breaksOff: true}, {}}, 400 * kbit, 80 * time.Second},
+		{"past one that floods", senders{{floods: true}, {}}, 400 * kbit, 2 * time.Minute},
+		{"past one that always breaks off", senders{{breaksOff: true}, {}}, 400 * kbit, 100 * time.Second},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

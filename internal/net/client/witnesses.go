@@ -98,17 +98,18 @@ func (w *witnesses) due() bool {
 	return true
 }
 
-// relist looks, in the background, for gateways that the keepers have added or
-// dropped. It asks all, since any one may show old settings.
-func (c *Client) relist(ctx context.Context) {
+// relist looks for gateways that the keepers have added or dropped, unless it has
+// lately. It asks all, since any one may show old settings.
+func (c *Client) relist(ctx context.Context) (looked bool) {
 	if c.network == nil || !c.witnesses.due() {
-		return
+		return false
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
+	defer cancel()
+	var asking sync.WaitGroup
 	for _, g := range c.gateways {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
-			defer cancel()
-			c.settingsFrom(ctx, g) // it notes what is proved
-		}()
+		asking.Go(func() { c.settingsFrom(ctx, g) }) // it notes what is proved
 	}
+	asking.Wait()
+	return true
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -74,5 +75,19 @@ func TestOneGatewayDecidesNoRollAndNoLaunch(t *testing.T) {
 		if roll, err := w.via(liar, liar+"/", second).Roll(ctx, id); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 			t.Errorf("one gateway's word gave %+v, %v", roll, err)
 		}
+	}
+}
+
+// The console keeps the addresses of the genesis for good.
+func TestADroppedGatewayIsNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)}), t.Context()
+	id := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	settings := w.Genesis.Settings
+	settings.Gateways = settings.Gateways[:1]
+	must(0, w.client.Amend(ctx, devnettest.FirstAmendment(t, w.Network, settings)))
+	w.Gateways[1].Kill()
+	if _, err := w.via(w.GatewayURLs()...).Roll(ctx, id); err != nil {
+		t.Error(err)
 	}
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -137,7 +138,15 @@ func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlem
 		// It was a read that was refused, perhaps by one replica, and not the write.
 		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it says that this was done, but gives no proof: %v", err)
 	}
-	return settlement{job: response.GetOutcome().GetJob(), unproved: !proved}, err
+	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved}, err
+}
+
+// jobOf takes a gateway's word only for a request, whose proof shows the number.
+func jobOf(w openWrite, outcome *api.Outcome) uint64 {
+	if w.GetRequest() != nil {
+		return outcome.GetJob()
+	}
+	return cmp.Or(w.GetCancel().GetJob(), w.GetRevoke().GetJob(), w.GetEnlarge().GetJob())
 }
 
 var errNotLogged = falseAnswer(errors.New("the log does not show the write that it claims to have made"))
