@@ -47,6 +47,10 @@ func FetchGenesis(ctx context.Context, gatewayURL string) (*Genesis, error) {
 	if err != nil {
 		return nil, err
 	}
+	return g.genesis(ctx)
+}
+
+func (g *gateway) genesis(ctx context.Context) (*Genesis, error) {
 	response, err := g.ballots.GetGenesis(ctx, &api.GetGenesisRequest{})
 	if err != nil {
 		return nil, err

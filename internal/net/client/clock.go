@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -60,6 +61,12 @@ func (c *Client) checkClock(ctx context.Context) error {
 // gateway's own must agree.
 func (c *Client) clockErrorFrom(ctx context.Context, g *gateway) (time.Duration, error) {
 	status, err := g.ledger.GetStatus(ctx, new(api.GetStatusRequest))
+	if err == nil && !bytes.Equal(status.GetNetwork(), c.network.ID[:]) {
+		err = c.checkNetwork(ctx, g)
+	}
+	if api.ReasonOf(err) == api.Reason_REASON_WRONG_NETWORK {
+		return 0, err
+	}
 	fast := time.Since(time.UnixMilli(status.GetTimeMs()))
 	if err == nil && fast.Abs() <= maxClockError {
 		return fast, nil
@@ -70,4 +77,14 @@ func (c *Client) clockErrorFrom(ctx context.Context, g *gateway) (time.Duration,
 		return time.Since(date), nil
 	}
 	return fast, err
+}
+
+// checkNetwork tells a wrong genesis file before a write is sent, since no replica
+// can sign that it refuses another network's.
+func (c *Client) checkNetwork(ctx context.Context, g *gateway) error {
+	theirs, err := g.genesis(ctx)
+	if err != nil || theirs.ID() == c.network.ID {
+		return err
+	}
+	return api.Refuse(api.Reason_REASON_WRONG_NETWORK, "this is network %x; check your genesis file", theirs.ID())
 }
