@@ -3,6 +3,7 @@ package liar
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -186,4 +187,40 @@ func TestBugOneFollowerIsBothOfTheTwoGateways(t *testing.T) {
 	if failed > 0 || denied > 0 {
 		t.Errorf("through honest gateways, %d of %d full audits of an honest poll end as %q, and a counted voter is told NotFound %d times of %d", failed, audits, audit.Unavailable, denied, lookUps)
 	}
+}
+
+// A gateway checks the proof and the key in a replica's answer, and serves voters the whole of it.
+func TestBugOneAnswerOfAFollowerKeepsAPollShutAfterTheLiarHasGone(t *testing.T) {
+	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, false}, 3)
+	var lies atomic.Int64
+	stop := tell(&town.lies.toCallers, func(_ context.Context, request any, truth func() (any, error)) error {
+		if r, ok := request.(*api.GetJobRequest); !ok || !r.WithKey {
+			return nil
+		}
+		answer, err := truth()
+		if response, ok := answer.(*api.GetJobResponse); ok {
+			response.Job.Stage = api.Stage_STAGE_DECRYPTING               // for the Go client
+			response.Notes = &api.LogProof{Leaves: response.Proof.Leaves} // for the page
+			lies.Add(1)
+		}
+		return err
+	})
+	liarTakesTurn(ctx, t, town, 1)
+	spec := town.spec(longPoll)
+	spec.Fee = 1000
+	outcome, err := town.ledger.Write(town.truthfully(ctx), town.Treasury, &api.Write{Action: &api.Write_Request{Request: client.WithDefaults(town.Genesis, spec)}}, nil)
+	staged(t, err)
+	_, err = town.job(ctx, outcome.Job, api.Stage_STAGE_VOTING)
+	staged(t, err)
+	time.Sleep(2 * time.Second)
+
+	stop()
+	town.Ledgers[0].Stop()
+	for range 9 {
+		time.Sleep(5 * time.Second)
+		if _, err = town.client.Open(ctx, outcome.Job); err == nil {
+			return
+		}
+	}
+	t.Errorf("45 s after the liar was stopped, its %d answers still keep every voter from opening the poll (false answer: %v): %v", lies.Load(), errors.Is(err, client.ErrFalseAnswer), err)
 }

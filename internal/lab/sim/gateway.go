@@ -183,7 +183,7 @@ func (g *gateway) fetch(p *heldPoll, first int) {
 			reply(news.Proved, err)
 		})
 	}
-	askBy(g.pool, route{first: first, agreeing: g.w.genesis.Attesters()}, keyed, func(record *api.Job, err error) {
+	askBy(g.pool, route{first: first, agreeing: g.w.genesis.Signers}, keyed, func(record *api.Job, err error) {
 		if err == nil {
 			g.step(func(now time.Time) { g.open(now, p, record) })
 		} else {

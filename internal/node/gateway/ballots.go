@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/stream"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/members"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -24,17 +25,21 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 		if records.GatewayIndex(g.reader.Network(), key) >= 0 {
 			return true, nil
 		}
-		response, err := g.relayed.GetOperator(ctx, &api.GetOperatorRequest{Identity: key})
+		ask := func(ctx context.Context) (*api.GetOperatorResponse, error) {
+			return g.relayed.GetOperator(ctx, &api.GetOperatorRequest{Identity: key})
+		}
+		left := func(response *api.GetOperatorResponse) bool { return response.GetOperator().GetLeft() }
+		response, err := ledgerclient.Agreed(ctx, g.relayed, ask, left)
 		if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
 			return false, nil
 		}
-		return err == nil && !response.GetOperator().GetLeft(), err
+		return err == nil && !left(response), err
 	}
 	g.members = members.New(members.Config{
 		Identity: config.Identity, Address: address, Known: known, Changed: changed,
 		Strangers: g.limits.dialling, Members: g.limits.members,
 	})
-	g.reader = members.NewReader(g.members, g.relayed, network, stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate))
+	g.reader = members.NewReader(g.members, agreedLedger{g}, network, stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate))
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorumglass_gateway_streams", Help: "Streams that operators and other gateways have open to this one.",
 	}, func() float64 { return float64(g.members.Len()) })
@@ -42,6 +47,23 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 	go g.members.Serve(g.ctx, config.Members, g.reader.Handlers())
 	go g.reader.Run(g.ctx)
 	go g.followSettings()
+}
+
+// agreedLedger tells a reader only what Q replicas say. One alone could deny a batch, or
+// name the wrong keepers, and so fail every audit and repair at the gateways that ask it.
+type agreedLedger struct{ *gateway }
+
+func (l agreedLedger) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	return passAgreed(ctx, l.gateway, l.relayed.GetJob, request, func(r *api.GetJobResponse) string {
+		job := &api.Job{Id: r.Job.GetId(), Requested: r.Job.GetRequested(), Drawn: r.Job.GetDrawn(), Keyed: r.Job.GetKeyed()}
+		return keyOf(&api.GetJobResponse{Job: job, Keepers: r.Keepers})
+	})
+}
+
+func (l agreedLedger) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	return passAgreed(ctx, l.gateway, l.relayed.ListBatches, request, func(r *api.ListBatchesResponse) string {
+		return keyOf(&api.ListBatchesResponse{Batches: r.Batches})
+	})
 }
 
 // GetBallots implements GatewayService.

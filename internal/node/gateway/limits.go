@@ -27,6 +27,8 @@ const (
 
 	// lookupsPerSecond bounds the polls that are asked of the ledger because a ballot names them.
 	lookupsPerSecond = 200
+	// maxSearches bounds those that are under way.
+	maxSearches = 256
 )
 
 // limits is what the public may use of a gateway. docs/limits.md explains the sizes.
@@ -41,8 +43,9 @@ type limits struct {
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
 	// inLine holds the requests of voters whose passes have been checked.
-	inLine  *limit.Budget
-	lookups *limit.Rate
+	inLine   *limit.Budget
+	lookups  *limit.Rate
+	searches *limit.Budget
 
 	// These count connections. The first two are at the public port, the rest at that for members.
 	public, voters, dialling, members *limit.Budget
@@ -67,8 +70,9 @@ func newLimits(config Config) *limits {
 		polls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Queue: queue},
 		watches:   &limit.Allowance{Name: "watches at this gateway", Memory: whole(watchMemory), Rate: rate(1), Queue: queue},
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
-		inLine:  whole((config.Line + 1024) * perWaiting),
-		lookups: limit.NewRate(lookupsPerSecond, lookupsPerSecond),
+		inLine:   whole((config.Line + 1024) * perWaiting),
+		lookups:  limit.NewRate(lookupsPerSecond, lookupsPerSecond),
+		searches: whole(maxSearches),
 
 		public: whole(8192), voters: whole(16384),
 	}

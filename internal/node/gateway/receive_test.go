@@ -64,7 +64,7 @@ func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
 func TestBallotsThatWaitForAPollAreSharedByCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flood = 3000
-		unknown := &poll{id: 1, fetched: make(chan struct{}), err: api.Refuse(api.Reason_REASON_NOT_FOUND, "no")}
+		unknown := &poll{id: 1, search: search{paid: make(chan struct{})}, fetched: make(chan struct{}), err: api.Refuse(api.Reason_REASON_NOT_FOUND, "no")}
 		g := &gateway{limits: newLimits(Config{}), lines: line.New(line.Config{}), polls: map[uint64]*poll{1: unknown}}
 		g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
 		route := limit.Route{MaxBody: maxBallot, Serve: receiveBallots((&visit{gateway: g}).cast, newMetrics(prometheus.NewRegistry(), nil, nil))}

@@ -140,6 +140,16 @@ func (n *Network) Checkpoint(signed string) (tlog.Tree, error) {
 	return c.Head, err
 }
 
+// Tidy returns a checkpoint without the lines that are no replica's true signature.
+// One that does not hold is returned as it is.
+func (n *Network) Tidy(signed string) string {
+	c, err := n.open(signed)
+	if err != nil {
+		return signed
+	}
+	return n.format.Encode(c.Checkpoint)
+}
+
 // Signers returns the replicas, numbered from 1, that have signed a checkpoint.
 func (n *Network) Signers(signed string) ([]int, error) {
 	c, err := n.open(signed)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // Fates is what the log shows to have become of some of a job's serials. It says
@@ -21,6 +22,25 @@ type Fates struct {
 	Counted []byte
 	// Sealed is nil if the job ended with no seal, and so with no ballots.
 	Sealed *api.Sealed
+}
+
+// Spent returns those of some serials that are shown to be counted or revoked.
+func (f *Fates) Spent(serials []uint32) (spent []uint32) {
+	shown := map[uint32]bool{}
+	for _, serial := range f.Revoked {
+		shown[serial] = true
+	}
+	for _, batch := range f.Batches {
+		for _, entry := range records.Counted(batch.Batch) {
+			shown[entry.Serial] = true
+		}
+	}
+	for _, serial := range serials {
+		if shown[serial] {
+			spent = append(spent, serial)
+		}
+	}
+	return spent
 }
 
 // A ProvedBatch is a batch, and the proof that goes into its ballots' receipts.

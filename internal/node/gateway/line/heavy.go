@@ -5,7 +5,6 @@ package line
 // the weight was proved: an honest one among them has all the batches that make up that weight.
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -25,13 +24,7 @@ type Confirm struct {
 func (Confirm) action() {}
 
 // Decides reports whether some leaves show any of the serials to be spent.
-func (c Confirm) Decides(fates *evidence.Fates) bool {
-	asked := func(serial uint32) bool { return slices.Contains(c.Serials, serial) }
-	has := func(batch evidence.ProvedBatch) bool {
-		return slices.ContainsFunc(batch.Certificate.GetEntries(), func(e *api.Certificate_Entry) bool { return asked(e.Serial) })
-	}
-	return slices.ContainsFunc(fates.Revoked, asked) || slices.ContainsFunc(fates.Batches, has)
-}
+func (c Confirm) Decides(fates *evidence.Fates) bool { return fates.Spent(c.Serials) != nil }
 
 // confirmHeavy asks after the ballots that no longer fit, unless such a question is under way.
 func (l *lane) confirmHeavy() {
@@ -77,5 +70,8 @@ func (ls *Lines) Confirmed(now time.Time, poll uint64, fates *evidence.Fates, er
 }
 
 func (l *lane) refuseHeavy(b *Ballot) {
+	if b.offered {
+		l.wasted[b.Serial]++
+	}
 	l.answer(b, nil, api.Refuse(api.Reason_REASON_OVER_WEIGHT, "poll %d has no room left for this ballot's weight", l.ID))
 }

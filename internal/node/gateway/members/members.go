@@ -149,8 +149,8 @@ func (h *Hub) part(g *guest) {
 	}
 }
 
-// isKnown looks a key up unless it has been admitted. A "no" is never remembered: it is
-// one replica's word, and a new gateway may dial before this one has the settings that name it.
+// isKnown looks a key up unless it has been admitted. A "no" is never remembered: an
+// operator may register later, and a new gateway may dial before this one has the settings that name it.
 func (h *Hub) isKnown(ctx context.Context, g *guest) bool {
 	if g.admitted.Err() == nil && h.config.Known != nil {
 		ctx, cancel := context.WithCancel(ctx)

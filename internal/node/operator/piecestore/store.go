@@ -26,10 +26,10 @@ import (
 // parts, so that a ballot whose batches keep failing can still come alone.
 const (
 	// MaxShared is how many batches of one gateway a serial may share with others.
-	MaxShared = 8
+	MaxShared = price.CopiesPerGateway - MaxAlone
 	// MaxAlone is how many different ballots of one serial a gateway may send alone.
 	// A poll has paid for the two together.
-	MaxAlone = price.CopiesPerGateway - MaxShared
+	MaxAlone = price.CopiesAlone
 )
 
 const (

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+)
+
+// sittingOn returns a gateway whose replica answers no question on a poll, and the polls that it is asked about.
+func sittingOn(t *testing.T) (*gateway, *sync.Map) {
+	asked := new(sync.Map)
+	g := standIns(t, 1, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure,
+		func(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+			asked.Store(request.Id, true)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}))
+	close(g.clockSet)
+	return g, asked
+}
+
+func awaitAsked(t *testing.T, asked *sync.Map, id uint64) {
+	t.Helper()
+	for end := time.Now().Add(callTimeout * 2 / 3); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		if _, ok := asked.LoadAndDelete(id); ok {
+			return
+		}
+	}
+	t.Fatalf("the ledger was not asked about poll %d", id)
+}
+
+var aStranger, aVoter = limit.Remote("192.0.2.1:1"), limit.Remote("192.0.2.2:1")
+
+func TestAStrangersFalsePollsHoldUpNoTrueOne(t *testing.T) {
+	g, asked := sittingOn(t)
+	g.step(func(time.Time) {
+		for id := range uint64(4 * maxSearches) {
+			g.seekFor(aStranger, 1000+id)
+		}
+		if len(g.polls) > maxSearches {
+			t.Errorf("the stranger has %d polls looked up at once", len(g.polls))
+		}
+		g.seek(1)
+		if _, err := g.seekFor(aVoter, 2); err != nil {
+			t.Errorf("another caller got %v", err)
+		}
+	})
+	awaitAsked(t, asked, 1)
+	awaitAsked(t, asked, 2)
+}
+
+func TestAReplicasFalsePollsHoldUpNoVoter(t *testing.T) {
+	g, asked := sittingOn(t)
+	g.step(func(time.Time) {
+		for id := range uint64(maxFetching) {
+			g.seek(1000 + id)
+		}
+	})
+	for id := range uint64(maxFetching) {
+		awaitAsked(t, asked, 1000+id)
+	}
+	g.step(func(time.Time) {
+		g.seek(1)
+		g.seekFor(aVoter, 1)
+	})
+	awaitAsked(t, asked, 1)
+}
+
+func TestAStrangerWhoNamesAPollFirstCannotHaveItForgotten(t *testing.T) {
+	g, asked := sittingOn(t)
+	g.step(func(time.Time) { g.seekFor(aStranger, 1) })
+	awaitAsked(t, asked, 1)
+	g.step(func(time.Time) {
+		g.seek(1)
+		for id := range uint64(maxSearches) {
+			g.seekFor(aStranger, 1000+id)
+		}
+		g.seekFor(aVoter, 2) // the stranger's oldest gives way
+	})
+	awaitAsked(t, asked, 1)
+}

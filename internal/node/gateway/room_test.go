@@ -1,0 +1,91 @@
+package gateway_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+)
+
+// leaveInLine sends a ballot, and hangs up once it is in line.
+func leaveInLine(f *fixture, gateway int, data []byte, isCopy bool) (inLine bool, err error) {
+	ctx, hangUp := context.WithCancel(f.Context())
+	defer hangUp()
+	_, err = rpc.Cast(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], data, isCopy, func(place rpc.Place) {
+		inLine = place == rpc.InLine
+		hangUp()
+	})
+	return inLine, err
+}
+
+// useUpQuota has every member store one voter number alone four times, for gateway 0, and
+// then leaves a ballot of that number in line there. No member will sign for it.
+func useUpQuota(f *fixture) {
+	for round := range uint64(8) {
+		_, err := f.cast(1, f.ballot(uint32(1+round), 0))
+		f.must(err)
+		f.cast(0, f.weighted(0, 1000-round, 0)) // it fitted when gateway 0 last looked
+	}
+	leaveInLine(f, 0, f.ballot(0, 0), false)
+}
+
+// The attacker is an organiser with no stake, no seat and no gateway. All its polls have the
+// default threshold, and every node is honest and well. The line is short only to keep the test short.
+func TestBugAnOrganiserWithNoSeatFillsAGatewaysWholeLine(t *testing.T) {
+	t.Parallel()
+	for name, stick := range map[string]func(*fixture){
+		"with an over-weight ballot in a batch": func(f *fixture) {
+			ctx, hangUp := context.WithCancel(f.Context())
+			defer hangUp()
+			heavyAndLight(f, ctx, 0, 1)
+		},
+		"with a voter number that members have no room for": useUpQuota,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startWithoutPoll(t, devnet.Config{Gateways: 2, Flags: func(n *devnet.Node) []string {
+				if n.Kind == devnet.Gateway {
+					return []string{"--line", "64"}
+				}
+				return nil
+			}})
+			victim := addPoll(network, time.Hour, time.Minute)
+			var polls []*fixture
+			for range 5 {
+				polls = append(polls, addPoll(network, time.Hour, time.Minute))
+			}
+			for _, f := range polls {
+				stick(f)
+			}
+			time.Sleep(1500 * time.Millisecond)
+			left := 0
+			for _, f := range polls {
+				for serial := uint32(100); serial < 164; serial++ {
+					if inLine, _ := leaveInLine(f, 0, unproved(f, serial), true); !inLine {
+						break
+					}
+					left++
+				}
+			}
+			time.Sleep(10 * time.Second) // the attacker does nothing more
+
+			// docs/limits.md keeps a quarter of the line for such a poll: 16 places here.
+			var ballots [][]byte
+			for serial := range uint32(8) {
+				ballots = append(ballots, victim.ballot(serial, 1))
+			}
+			var refusals []error
+			for _, data := range ballots {
+				if inLine, err := leaveInLine(victim, 0, data, false); !inLine {
+					refusals = append(refusals, err)
+				}
+			}
+			if refusals != nil {
+				t.Errorf("the attacker left %d ballots with no proof in line; 10 s later %d of another poll's first 8 voters got %v", left, len(refusals), refusals[0])
+			}
+		})
+	}
+}
