@@ -149,3 +149,56 @@ func TestOnlyAnEagerWatchProbesEveryReplicaInAnOutage(t *testing.T) {
 		})
 	}
 }
+
+// An answering replica serves watches with a function.
+type answering struct {
+	fake
+	serve func(after uint64) (*api.WatchJobsResponse, error)
+}
+
+func (s *answering) WatchJobs(_ context.Context, request *api.WatchJobsRequest, stream *connect.ServerStream[api.WatchJobsResponse]) error {
+	response, err := s.serve(request.AfterRevision)
+	if err != nil {
+		return rpc.Error(err)
+	}
+	return stream.Send(response)
+}
+
+func TestOneReplicaCannotEndAWatchOrMakeItSkipNews(t *testing.T) {
+	honest := func(after uint64) (*api.WatchJobsResponse, error) {
+		response := &api.WatchJobsResponse{Revision: 9, Synced: true}
+		if after < 9 {
+			response.Updates = []*api.WatchJobsResponse_Update{{Job: &api.Job{Id: 1, Revision: 9}}}
+		}
+		return response, nil
+	}
+	refuses := func(uint64) (*api.WatchJobsResponse, error) {
+		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "no")
+	}
+	runsAhead := func(uint64) (*api.WatchJobsResponse, error) {
+		return &api.WatchJobsResponse{Revision: 1 << 60, Synced: true}, nil
+	}
+	errTold := errors.New("told")
+	watch := func(first, others func(uint64) (*api.WatchJobsResponse, error)) error {
+		c := clientOf(t, &answering{serve: first}, &answering{serve: others}, &answering{serve: others})
+		c.quorum = 2
+		c.Pool.SetHome(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		return c.Watch(ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+			if len(response.Updates) > 0 {
+				return errTold
+			}
+			return nil
+		})
+	}
+	if err := watch(refuses, honest); err != errTold {
+		t.Errorf("after one refusal: %v", err)
+	}
+	if err := watch(runsAhead, honest); err != errTold {
+		t.Errorf("after a false revision: %v", err)
+	}
+	if err := watch(refuses, refuses); api.ReasonOf(err) != api.Reason_REASON_MALFORMED {
+		t.Errorf("when all refuse: %v", err)
+	}
+}

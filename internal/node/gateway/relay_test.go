@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"io"
 	"log/slog"
@@ -133,6 +134,51 @@ func TestARefusalIsRelayedOnlyFromQReplicas(t *testing.T) {
 					t.Errorf("refused by %s: got %v", name, err)
 				}
 			}
+		}
+	}
+}
+
+// A bookkeeper is a replica that gives one number for a balance, a charge, a roll and a poll.
+type bookkeeper struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	number uint64
+}
+
+func (b bookkeeper) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return &api.GetAccountResponse{Balance: b.number}, nil
+}
+
+func (b bookkeeper) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuoteResponse, error) {
+	return &api.GetQuoteResponse{Charge: b.number}, nil
+}
+
+func (b bookkeeper) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
+	return &api.GetJobResponse{Job: &api.Job{Roll: &api.Roll{Size: uint32(b.number)}}}, nil
+}
+
+func (b bookkeeper) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
+	return &api.ListJobsResponse{Jobs: []*api.Job{{Id: b.number}}}, nil
+}
+
+func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
+	const truth = 7
+	var replicas []http.Handler
+	for _, number := range []uint64{99, truth, truth} {
+		_, handler := apiconnect.NewLedgerServiceHandler(bookkeeper{number: number}, rpc.HandlerOptions())
+		replicas = append(replicas, handler)
+	}
+	ctx, public := t.Context(), apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 2, replicas...)), rpc.ClientOptions())
+	for range 2 * len(replicas) {
+		account, _ := public.GetAccount(ctx, new(api.GetAccountRequest))
+		quote, _ := public.GetQuote(ctx, new(api.GetQuoteRequest))
+		job, _ := public.GetJob(ctx, &api.GetJobRequest{WithProof: true})
+		page, _ := public.ListJobs(ctx, &api.ListJobsRequest{Requester: []byte{1}})
+		got := []uint64{account.GetBalance(), quote.GetCharge(), uint64(job.GetJob().GetRoll().GetSize())}
+		for _, listed := range page.GetJobs() {
+			got = append(got, listed.Id)
+		}
+		if !slices.Equal(got, []uint64{truth, truth, truth, truth}) {
+			t.Errorf("the balance, the charge, the roll and the poll are %v", got)
 		}
 	}
 }
