@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // With the defaults, a roll of up to ten has one spare number.
@@ -166,4 +167,51 @@ func TestAnotherIssueFinishesOneThatWasKilled(t *testing.T) {
 	s.run("poll issue 1 --voters 1 --group South --credentials late.csv")
 	s.run("vote " + s.pass("ann.csv") + " For")
 	s.run("vote " + s.pass("late.csv") + " For")
+}
+
+// One copy of the register is killed with its write unsent, and another then takes the same number.
+func TestTwoRegistersDoNotShareANumber(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	s.write("dee.csv", "email,group\ndee@example.org,South\n")
+	before := s.backUpRegister()
+	s.killedBeforeSending("poll issue 1 --roll dee.csv --credentials dees.csv")
+	killed := s.backUpRegister()
+	before()
+	s.run("poll issue 1 --voters 1 --group North")
+	killed()
+	s.refused(exitUsage, "another copy", "poll issue 1 --roll dee.csv --credentials dees.csv")
+}
+
+// The network keeps no count of the numbers of a poll that began with no voters.
+func TestBugAnOldRegisterOfAPollWithNoRollGivesAPassTwice(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	s := newShell(t)
+	s.run("poll create --option For --option Against --spare 5 --closes 3h")
+	s.run("poll issue 1 --first 0")
+	restore := s.backUpRegister()
+	s.run("poll issue 1 --voters 1 --credentials one.csv")
+	restore()
+	if _, err := s.try("poll issue 1 --voters 1 --credentials two.csv"); err == nil && s.pass("one.csv") == s.pass("two.csv") {
+		t.Error("two voters have the same pass")
+	}
+}
+
+// Version 2.0 revoked a pass, lost the reply, and had one spare number.
+func TestAReplacementOfVersion2IsFinished(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	restore := s.backUpRegister()
+	s.killedOnceSent("poll issue 1 --replace ann@example.org")
+	restore()
+	path := newRegister(s.network.Genesis, 1, s.dir).path
+	text, _ := os.ReadFile(path)
+	s.write(filepath.Base(path), strings.Replace(string(text), "{", `{"revoking": [0],`, 1))
+	s.run("poll issue 1 --replace ann@example.org --credentials ann.csv")
+	s.run("vote " + s.pass("ann.csv") + " For")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -23,9 +24,9 @@ type issuing struct {
 	First  uint32    `json:"first"`
 	Voters roll.Roll `json:"voters"`
 	File   string    `json:"file"`
-	// Replaces is the number to revoke. If it is nil, the roll must grow to Size.
-	Replaces *uint32 `json:"replaces,omitempty"`
-	Size     uint32  `json:"size,omitempty"`
+	// Either a number is revoked, or the roll grows, or the numbers have been given out before.
+	Replaces *uint32             `json:"replaces,omitempty"`
+	Grows    *client.Enlargement `json:"grows,omitempty"`
 	// Entered says that the network has done so, and that the register lists the voters.
 	Entered bool `json:"entered,omitempty"`
 }
@@ -33,11 +34,14 @@ type issuing struct {
 func (u *issuing) end() uint32 { return u.First + uint32(len(u.Voters)) }
 
 // claim has the network count the numbers as given out. It may be repeated.
-func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job) (err error) {
+func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
 	if u.Replaces != nil {
 		err = c.Revoke(ctx, registrar, job.GetId(), *u.Replaces)
 	} else {
-		err = c.Enlarge(ctx, registrar, job.GetId(), u.Size)
+		err = c.Claim(ctx, registrar, u.Grows, save)
+	}
+	if errors.Is(err, client.ErrOvertaken) {
+		return errOtherRegister
 	}
 	if err != nil || !hasRoll(job) {
 		return err
@@ -50,7 +54,7 @@ func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519
 }
 
 var errOtherRegister = withHint(usagef("passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is"),
-	"use only that copy from now on, with --register, and look there for these voters")
+	"use only that copy from now on, with --register, and add there, by name alone, any of these voters who has no pass that works")
 
 // isHopeless reports whether an issuing can be given up after this error.
 // Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.
@@ -63,7 +67,7 @@ func isHopeless(job *api.Job, err error) bool {
 func (l *lateIssue) finish(ctx context.Context, s *session, c *client.Client, job *api.Job, r *register, list rollView) error {
 	u := r.Unfinished
 	if !u.Entered {
-		err := u.claim(ctx, c, l.issuer.registrar, job)
+		err := u.claim(ctx, c, l.issuer.registrar, job, r.save)
 		if err != nil {
 			return r.explainUnclaimed(job, err)
 		}

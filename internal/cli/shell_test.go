@@ -100,8 +100,8 @@ func (s *shell) refused(code int, words, line string) string {
 	return output
 }
 
-// deafGateway returns one that passes writes on, calls lost when the network has answered one, and loses the reply.
-func (s *shell) deafGateway(lost func()) *httptest.Server {
+// deafGateway returns one that loses either writes or the network's replies to them, and calls lost each time.
+func (s *shell) deafGateway(passesOn bool, lost func()) *httptest.Server {
 	target, _ := url.Parse(s.network.GatewayURLs()[0])
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0)
@@ -110,7 +110,9 @@ func (s *shell) deafGateway(lost func()) *httptest.Server {
 			proxy.ServeHTTP(w, r)
 			return
 		}
-		proxy.ServeHTTP(httptest.NewRecorder(), r.WithContext(s.Context()))
+		if passesOn {
+			proxy.ServeHTTP(httptest.NewRecorder(), r.WithContext(s.Context()))
+		}
 		lost()
 		panic(http.ErrAbortHandler)
 	}))
@@ -122,7 +124,7 @@ func (s *shell) losingReplies(line string) string {
 	s.Helper()
 	var sent atomic.Bool
 	for timeout := 4 * time.Second; ; timeout *= 2 {
-		gateway := s.deafGateway(func() { sent.Store(true) })
+		gateway := s.deafGateway(true, func() { sent.Store(true) })
 		output := s.refused(exitUnavailable, "", fmt.Sprintf("%s --timeout %v --gateway %s", line, timeout, gateway.URL))
 		gateway.Close()
 		if sent.Load() || timeout > time.Minute {
@@ -132,11 +134,16 @@ func (s *shell) losingReplies(line string) string {
 }
 
 // killedOnceSent kills a command when the network has answered its write, and it has yet to hear that.
-func (s *shell) killedOnceSent(line string) {
+func (s *shell) killedOnceSent(line string) { s.killed(line, true) }
+
+// killedBeforeSending kills a command whose write never reaches the network.
+func (s *shell) killedBeforeSending(line string) { s.killed(line, false) }
+
+func (s *shell) killed(line string, passesOn bool) {
 	s.Helper()
 	ctx, kill := context.WithCancel(s.Context())
 	defer kill()
-	gateway := s.deafGateway(kill)
+	gateway := s.deafGateway(passesOn, kill)
 	defer gateway.Close()
 	output, _ := s.command(ctx, line+" --gateway "+gateway.URL).CombinedOutput()
 	if ctx.Err() == nil {

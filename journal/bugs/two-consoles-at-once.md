@@ -1,16 +1,17 @@
-# Two copies of one console that add a voter in the same moment give both the same link (open)
+# Two copies of one console that added a voter at once gave both the same link
 
-**Showed.** Two computers run one backup. Each reads a roll of 30, raises it to 31, and makes link 30. Two copies of a register do the same.
+**Showed.** Two computers ran one backup. Each read a roll of 30, raised it to 31, and made link 30. Two copies of a register did the same.
 
-**Cause.** The ledger answers "done" to an enlargement whose size has been reached, and nothing tells a registrar whose write it was.
+**Cause.** The ledger answers "done" to an enlargement whose size has been reached, whoever reached it.
 
-**Fix.** Only in part. A copy that comes later sees the larger roll and refuses, and one that sees after its write that the network has counted
-further refuses too. What is left is two additions of the same size that overlap, from the first one's read of the roll to its write. The cure is in
-the rules: the roll must record which write last raised it.
+**Fix.** `Client.Claim` notes the log's size, saves its signed write, sends it, and reads the log from there to the leaf that raised the roll.
+That leaf has its write's nonce, and only its author may use the numbers. After any addition or replacement the roll is also
+read again, and the numbers are not used if the network has counted further.
 
-**Cost.** If the later of two copies has revoked a link and then finds that the network has counted further, it gives that voter no new link, since
-the number may be taken.
+**Cost.** An addition reads the leaves that the whole network logs meanwhile. If its write was lost for hours and another copy raised the roll
+after that, it reads all of those, over several tries. The copy that loses a replacement has revoked the old link and gives no new one: it says to add the voter anew.
 
-**Test.** It is expected to fail; `STRICT=1` shows that.
+**Test.** The first fails without `Claim`:
 
-    go test ./internal/cli/organiser -run 'TestBugTwoConsolesAtOnceGiveTwoVotersOneLink'
+    go test ./internal/cli/organiser -run TestBugTwoConsolesAtOnceGiveTwoVotersOneLink
+    go test ./internal/cli -run TestTwoRegistersDoNotShareANumber

@@ -8,8 +8,7 @@
 `lockfile` uses `flock`, and on Windows a file that is opened unshared. After its write, a command also reads the roll again, and refuses if the
 network has counted further than its own numbers.
 
-**Cost.** Commands take turns, within `--timeout`. The Windows lock was compiled and not run. Two *copies* that add a voter in the same moment can
-still collide: see [two consoles at once](two-consoles-at-once.md).
+**Cost.** Commands take turns, within `--timeout`. The Windows lock was compiled and not run. For two copies of a register, see [two consoles at once](two-consoles-at-once.md).
 
 **Test.** The first now also wants both commands to succeed.
 

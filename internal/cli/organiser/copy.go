@@ -29,6 +29,9 @@ func (d *Desk) Copy(id string) (string, error) {
 		}
 		copied.Plan, copied.Reading, copied.Wording = p.Plan, p.Reading, p.Wording
 		copied.Plan.Title += " (copy)"
+		if p.job.Spec() != nil && !p.knowsEveryLink(voters) {
+			copied.Notice = "In the poll that this is a copy of, voters were added or links replaced that this console does not know of. Check the list of voters before you launch."
+		}
 		if p.hasOutgrownItsFile(voters) {
 			file, copied.Reading = asFile(p.members(voters), p.Reading.Layout)
 		}
@@ -37,6 +40,15 @@ func (d *Desk) Copy(id string) (string, error) {
 		}
 		return putFile(tx, copied.ID, rollFile, file)
 	})
+}
+
+// knowsEveryLink is false if the network has counted more than this desk has given out, as after a restore.
+func (p *Poll) knowsEveryLink(voters []Voter) bool {
+	public, last := p.shownRoll(), uint32(0)
+	for _, v := range voters {
+		last = max(last, v.Serial)
+	}
+	return p.unlisted(voters, public) == 0 && public.Size+public.Revoked <= last+1+uint32(len(p.Recalled))
 }
 
 // hasOutgrownItsFile reports whether a voter was added, or a link replaced and so perhaps an address corrected.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"database/sql"
+	"errors"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -16,17 +17,18 @@ import (
 // only once the network has that. So even a desk that was restored from an old backup can tell
 // which numbers are free, and how many voters it does not know of.
 
-// An addition is a voter who gets a number once the network's roll has grown to Size.
+// An addition is a voter who gets a number once the network's roll has grown by one.
 type addition struct {
-	Voter  roll.Voter `json:"voter"`
-	Serial uint32     `json:"serial"`
-	Size   uint32     `json:"size"`
+	Voter  roll.Voter         `json:"voter"`
+	Serial uint32             `json:"serial"`
+	Claim  client.Enlargement `json:"claim"`
 }
 
 const (
 	errUnlisted = Problem("Voters have been added whom this console does not know of, as after a restore, so it cannot tell who has a link already. " +
 		"Restore a later backup, or open “Add a voter” again and say who they are.")
-	errOtherCopy = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy, and look there for this voter.")
+	errOtherCopy = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
+		"If neither has a link for this voter that works, add them there as a new voter, by name alone.")
 )
 
 // witnessedRoll refreshes a poll, and returns its roll on the word of two gateways. The one in its record is only for showing.
@@ -157,7 +159,8 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 			return errUnlisted
 		}
 		v, err = p.admit(v, voters)
-		p.Adding, p.Notice = &addition{Voter: v, Serial: serial, Size: serial + 1 - public.Revoked}, ""
+		before := serial - public.Revoked
+		p.Adding, p.Notice = &addition{Voter: v, Serial: serial, Claim: client.Enlargement{Poll: p.Number, Before: before, Size: before + 1}}, ""
 		return err
 	})
 	if err != nil {
@@ -181,7 +184,10 @@ func (d *Desk) settleAddition(ctx context.Context, id string) (refusal, err erro
 		return nil, err
 	}
 	a := p.Adding
-	refusal = c.Enlarge(ctx, d.registrar(p), p.Number, a.Size)
+	refusal = c.Claim(ctx, d.registrar(p), &a.Claim, func() error { return d.set(id, func(p *Poll) { p.Adding = a }) })
+	if errors.Is(refusal, client.ErrOvertaken) {
+		refusal = errOtherCopy
+	}
 	if refusal == nil {
 		refusal = checkStillFree(ctx, c, p.Number, a.Serial)
 	}

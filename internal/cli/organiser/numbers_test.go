@@ -19,7 +19,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -250,9 +249,6 @@ func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
 // Two computers run one backup. Each adds a voter, and the second has read the roll before the first has raised it.
 func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	o, network := newLoneOffice(t)
 	o.open()
 	o.stop()
@@ -267,7 +263,9 @@ func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 	withLiar(o, network, network.GatewayURLs(), overtaken, overtaken)
 	err := o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Y", Weight: 1})
 	o.must(rival())
-	if found, _ := o.Voters(o.id, "all", "Y"); err == nil && o.link(found[0].ID) == other.link(30) {
-		t.Error("X and Y were given the same link")
+	o.refused(err, "Another copy")
+	if found, _ := o.Voters(o.id, "all", "Y"); len(found) > 0 {
+		t.Error("Y was given a link as well as X")
 	}
+	o.must(o.vote(other.link(30)))
 }

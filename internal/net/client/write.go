@@ -203,9 +203,14 @@ func (c *Client) proveRequest(ctx context.Context, g *gateway, w openWrite, id u
 }
 
 func isRequest(event evidence.Event, w openWrite) bool {
-	requested, signed := event.GetRequested(), event.GetSigned()
-	return bytes.Equal(requested.GetRequester(), w.signed.GetSigner()) && proto.Equal(requested.GetSpec(), w.GetRequest()) &&
-		len(signed) > 0 && bytes.Equal(signed[0].GetNonce(), w.GetNonce()) && signed[0].GetExpiresMs() == w.GetExpiresMs()
+	requested := event.GetRequested()
+	return bytes.Equal(requested.GetRequester(), w.signed.GetSigner()) && proto.Equal(requested.GetSpec(), w.GetRequest()) && isBehind(event, w)
+}
+
+// isBehind tells a write from others that ask for the same.
+func isBehind(event evidence.Event, w openWrite) bool {
+	signed := event.GetSigned()
+	return len(signed) > 0 && bytes.Equal(signed[0].GetNonce(), w.GetNonce()) && signed[0].GetExpiresMs() == w.GetExpiresMs()
 }
 
 func (c *Client) proveCancel(ctx context.Context, g *gateway, id uint64) error {

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // retry is how often a taken lock is tried again.
@@ -23,10 +25,8 @@ func Lock(ctx context.Context, path string) (unlock func(), err error) {
 		if err != errTaken {
 			return nil, err
 		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(retry):
+		if err := sleep.For(ctx, retry); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
+)
+
+// ErrOvertaken means that another write has raised the roll, so the new voter numbers are its author's.
+var ErrOvertaken = errors.New("the roll was raised by somebody else")
+
+// An Enlargement raises a poll's roll from Before to Size, for a registrar who will give
+// out the new numbers. The ledger says "done" to all who ask for the same size. The
+// log shows whose write did it, and only that one may use the numbers.
+type Enlargement struct {
+	Poll   uint64 `json:"poll"`
+	Before uint32 `json:"before"`
+	Size   uint32 `json:"size"`
+	// Write is the signed write, once there is one. No leaf before Next has raised the roll.
+	Write []byte `json:"write,omitempty"`
+	Next  uint64 `json:"next,omitempty"`
+}
+
+// Claim returns nil once the log shows that this very enlargement raised the roll. It changes e, and
+// calls save before it relies on that. After any error but [ErrOvertaken] or TooLate, call it again with what was saved.
+func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	var err error
+	if e.Write != nil {
+		_, err = c.Settle(ctx, e.Write)
+	}
+	if e.Write == nil || api.ReasonOf(err) == api.Reason_REASON_EXPIRED {
+		err = c.beginEnlargement(ctx, registrar, e, save)
+	}
+	if err != nil {
+		return err
+	}
+	raised, err := c.findRaising(ctx, e)
+	if err != nil {
+		return errors.Join(err, save()) // the next call need not read those leaves again
+	}
+	w, err := c.openWrite(e.Write)
+	if err == nil && !isBehind(raised, w) {
+		return ErrOvertaken
+	}
+	return err
+}
+
+func (c *Client) beginEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) error {
+	// In this order, whatever raises the roll comes after the leaves that are counted here.
+	next, err := c.logSize(ctx)
+	if err != nil {
+		return err
+	}
+	roll, err := c.Roll(ctx, e.Poll)
+	if err != nil {
+		return err
+	}
+	if roll.Size > e.Before {
+		return ErrOvertaken
+	}
+	write, err := c.Sign(ctx, registrar, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: e.Poll, RollSize: e.Size}}})
+	if err != nil {
+		return err
+	}
+	e.Write, e.Next = write, next
+	if err := save(); err != nil {
+		return err
+	}
+	_, err = c.Settle(ctx, write)
+	return err
+}
+
+// findRaising reads on in the log, up to the first leaf that took the roll beyond e.Before.
+func (c *Client) findRaising(ctx context.Context, e *Enlargement) (evidence.Event, error) {
+	const cosigning = 100 * time.Millisecond
+	for {
+		size, err := c.logSize(ctx)
+		for err == nil && e.Next < size {
+			var events []evidence.Event
+			events, err = c.eventsFrom(ctx, e.Next)
+			if place := slices.IndexFunc(events, e.isRaisedBy); place >= 0 {
+				return events[place], nil
+			}
+			e.Next += uint64(len(events))
+		}
+		if err != nil {
+			return evidence.Event{}, err
+		}
+		if sleep.For(ctx, cosigning) != nil {
+			return evidence.Event{}, interrupted(ctx, nil)
+		}
+	}
+}
+
+func (e *Enlargement) isRaisedBy(event evidence.Event) bool {
+	return event.GetJob() == e.Poll && event.GetEnlarged().GetRollSize() > e.Before
+}
+
+func (c *Client) eventsFrom(ctx context.Context, index uint64) ([]evidence.Event, error) {
+	proof, err := c.Leaves(ctx, index)
+	if err != nil {
+		return nil, err
+	}
+	return c.network.Events(proof)
+}
+
+// logSize returns the larger of two gateways' checkpoints, since one could give a very old one.
+func (c *Client) logSize(ctx context.Context) (uint64, error) {
+	var mu sync.Mutex
+	var largest uint64
+	_, err := ask(ctx, c, question[struct{}]{
+		first: rand.Uint64(),
+		grave: true,
+		doubt: func(struct{}) bool { return true },
+		put: func(ctx context.Context, g *gateway) (none struct{}, err error) {
+			response, err := g.ledger.GetCheckpoint(ctx, new(api.GetCheckpointRequest))
+			if err != nil {
+				return none, err
+			}
+			tree, err := c.network.Checkpoint(response.GetCheckpoint())
+			if err != nil {
+				return none, falseAnswer(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			largest = max(largest, uint64(tree.N))
+			return none, nil
+		},
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	return largest, err
+}
