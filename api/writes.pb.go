@@ -1338,7 +1338,8 @@ type Outcome struct {
 	// For Publish.
 	Final        *Final `protobuf:"bytes,2,opt,name=final,proto3" json:"final,omitempty"`
 	AlreadyFinal bool   `protobuf:"varint,3,opt,name=already_final,json=alreadyFinal,proto3" json:"already_final,omitempty"`
-	// For a Transfer: the place of its event in the log.
+	// For a Transfer: the place of its event in the log. For an Enlarge likewise, or
+	// zero if another write had brought the roll to that size.
 	Leaf uint64 `protobuf:"varint,4,opt,name=leaf,proto3" json:"leaf,omitempty"`
 	// For a Heartbeat: these two of the operator's record, as hints that it has work.
 	Leaving   bool   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`

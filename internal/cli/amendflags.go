@@ -18,6 +18,7 @@ func addSettingsFlags(flags *pflag.FlagSet, s *genesis.Settings) {
 	number(&s.MinStake, "min-stake", "the least that an operator may stake")
 	flags.Var((*millis)(&s.StakeDelayMs), "stake-delay", "how long a leaving operator waits for its stake")
 	number(&s.Capacity, "capacity", "the ballots a second that the network can take at a close; 0 is unlimited")
+	number(&s.BatchCapacity, "batch-capacity", "the batches a second that the ledger can take; 0 is unlimited")
 	number(&s.SeatFee, "seat-fee", "the least fee for each member and day")
 	number(&s.VoterFee, "voter-fee", "the least fee for each member and thousand voters")
 	number(&s.DrawCharge, "draw-charge", "the charge for each request")

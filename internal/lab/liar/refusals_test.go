@@ -29,31 +29,12 @@ func trueBalance(ctx context.Context, t *testing.T, town *town, account []byte) 
 
 func isCalledFinal(err error) bool { return err != nil && !api.ReasonOf(err).Retryable() }
 
-// leaveBehind gives the last n - Q replicas no more entries, and tells them that they
-// lack none. The rest are enough to cosign. If mute is set, the rest get no answer to their reads.
-func leaveBehind(town *town, mute *atomic.Bool, pass func(message) bool) {
-	tell(&town.lies.toPeers, func(l link, m message) bool {
-		kind, behind := m.raft.GetType(), l.peer >= town.Signers
-		switch {
-		case m.raft == nil || !l.outward:
-			return pass(m)
-		case kind == raftpb.MsgReadIndexResp && behind:
-			m.raft.Index = new(uint64(1))
-		case kind == raftpb.MsgReadIndexResp:
-			return !mute.Load()
-		case kind == raftpb.MsgApp || kind == raftpb.MsgSnap:
-			return !behind
-		}
-		return true
-	})
-}
-
 // A follower's "linearizable" read is the leader's word. So k replicas can agree on what one has told them.
 func TestBugOneLeaderHasKReplicasRefuseATransferThatItThenMakes(t *testing.T) {
 	town, ctx := townWithOneLiar(t, Cast{1, 7, 5, true}, 3)
 	payer, payee := freshKey(), keyfile.Public(freshKey())
 	var holdBack atomic.Bool
-	leaveBehind(town, new(atomic.Bool), func(m message) bool { return !holdBack.Load() || proposedWrite(m).GetTransfer() == nil })
+	keepInThePast(town, new(atomic.Bool), func(m message) bool { return !holdBack.Load() || proposedWrite(m).GetTransfer() == nil })
 	time.Sleep(time.Second)
 
 	// The payer is funded, and Q replicas sign for that.

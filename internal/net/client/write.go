@@ -90,6 +90,8 @@ type settlement struct {
 	refusal error
 	// unproved is set if that it was made is only the gateway's word.
 	unproved bool
+	// raised is set if the write is an enlargement, and is proved to be the one that raised the roll.
+	raised bool
 }
 
 // Settle sends a signed write, and returns the number of the poll that it made or
@@ -98,9 +100,21 @@ type settlement struct {
 // With no error the write was made. A refusal means that it was not and never
 // will be, which Q replicas have signed. Otherwise the error is an [*UnsettledError].
 func (c *Client) Settle(ctx context.Context, data []byte) (uint64, error) {
+	settled, err := c.settle(ctx, data)
+	return settled.job, err
+}
+
+// SettleEnlarge is [Client.Settle] for an enlargement. It also reports whether this very write
+// raised the roll. If not, another did, whose author may have given out the new voter numbers.
+func (c *Client) SettleEnlarge(ctx context.Context, data []byte) (own bool, err error) {
+	settled, err := c.settle(ctx, data)
+	return settled.raised, err
+}
+
+func (c *Client) settle(ctx context.Context, data []byte) (settlement, error) {
 	w, err := c.openWrite(data)
 	if err != nil {
-		return 0, err
+		return settlement{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
@@ -112,9 +126,9 @@ func (c *Client) Settle(ctx context.Context, data []byte) (uint64, error) {
 		doubt:  func(s settlement) bool { return s.unproved },
 	})
 	if err != nil {
-		return 0, &UnsettledError{Write: data, Expires: time.UnixMilli(w.GetExpiresMs()), cause: err}
+		return settlement{}, &UnsettledError{Write: data, Expires: time.UnixMilli(w.GetExpiresMs()), cause: err}
 	}
-	return settled.job, settled.refusal
+	return settled, settled.refusal
 }
 
 func (c *Client) submit(ctx context.Context, key ed25519.PrivateKey, w *api.Write) error {
@@ -138,7 +152,7 @@ func (c *Client) settleAt(ctx context.Context, g *gateway, w openWrite) (settlem
 		// It was a read that was refused, perhaps by one replica, and not the write.
 		err = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it says that this was done, but gives no proof: %v", err)
 	}
-	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved}, err
+	return settlement{job: jobOf(w, response.GetOutcome()), unproved: !proved, raised: proved && w.GetEnlarge() != nil}, err
 }
 
 // jobOf takes a gateway's word only for a request, whose proof shows the number.
@@ -163,26 +177,48 @@ func (c *Client) prove(ctx context.Context, g *gateway, w openWrite, outcome *ap
 		return true, c.proveCancel(ctx, g, action.Cancel.GetJob())
 	case *api.Write_Revoke:
 		return true, c.proveRevoke(ctx, g, action.Revoke)
+	case *api.Write_Enlarge:
+		if outcome.GetLeaf() != 0 {
+			return true, c.proveEnlarge(ctx, g, w, outcome.GetLeaf())
+		}
 	case *api.Write_Amend:
 		return c.proveAmend(ctx, g, action.Amend)
 	}
 	return false, nil
 }
 
-func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
+// leafFrom returns a leaf that a gateway has proved.
+func (c *Client) leafFrom(ctx context.Context, g *gateway, leaf uint64) (*api.Event, error) {
 	response, err := g.ledger.GetLeaves(ctx, &api.GetLeavesRequest{From: leaf, Limit: 1})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	events, err := c.network.Events(response.GetProof())
 	if err != nil {
-		return falseAnswer(err)
+		return nil, falseAnswer(err)
 	}
+	if len(events) != 1 {
+		return nil, errNotLogged
+	}
+	return events[0].Event, nil
+}
+
+func (c *Client) proveTransfer(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
+	event, err := c.leafFrom(ctx, g, leaf)
 	id := records.WriteID(w.signed)
-	if len(events) != 1 || !bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:]) {
+	if err == nil && !bytes.Equal(event.GetTransferred().GetWriteId(), id[:]) {
 		return errNotLogged
 	}
-	return nil
+	return err
+}
+
+func (c *Client) proveEnlarge(ctx context.Context, g *gateway, w openWrite, leaf uint64) error {
+	event, err := c.leafFrom(ctx, g, leaf)
+	want := records.Abridge(w.signed.Signer, w.Write, w.signed.Signature)
+	if err == nil && !slices.ContainsFunc(event.GetSigned(), func(signed *api.Signed) bool { return proto.Equal(signed, want) }) {
+		return errNotLogged
+	}
+	return err
 }
 
 // proveRequest wants this very write in the poll's first leaf. An earlier poll may

@@ -146,3 +146,24 @@ func TestStrangersShareOneRationOfTheLog(t *testing.T) {
 	}
 	t.Error("every stranger's write was logged")
 }
+
+func TestAnEnlargementIsToldWhetherItRaisedTheRoll(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.register(3)
+	p := c.request(altered(c.spec(c.now().Add(time.Hour)), func(spec *api.JobSpec) { spec.RollSize = 10 }))
+	enlarge := func() *api.SubmitRequest {
+		return c.signed(c.treasury, &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: p.job.Id, RollSize: 11}}}, nil)
+	}
+	first, second := enlarge(), enlarge()
+	check := func(when string) {
+		own, other := must(c.settled(first)), must(c.settled(second))
+		if own.Leaf == 0 || other.Leaf != 0 {
+			t.Errorf("%s, the write that raised the roll gets leaf %d, and the other leaf %d", when, own.Leaf, other.Leaf)
+		}
+	}
+	check("at first")
+	check("when sent again")
+	c.accept(p.cancel(c.treasury))
+	check("once the poll has ended")
+}

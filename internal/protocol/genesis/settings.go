@@ -28,6 +28,9 @@ type Settings struct {
 	StakeDelayMs int64 `json:"stake_delay_ms"`
 	// Capacity is the ballots a second that the network takes at a close. Zero is unlimited.
 	Capacity uint64 `json:"capacity"`
+	// BatchCapacity is the batches a second that the ledger takes. Zero is unlimited, and
+	// is left out, since the first edition of the rules does not know this setting.
+	BatchCapacity uint64 `json:"batch_capacity,omitempty"`
 
 	// The least fee is, for each member, SeatFee a day and VoterFee a thousand voters.
 	SeatFee  uint64 `json:"seat_fee"`
@@ -67,7 +70,7 @@ func Recommended() Settings {
 // Check reports the first thing that would keep a network from running.
 func (s Settings) Check() error {
 	numbers := []uint64{
-		s.MinStake, s.Capacity, s.SeatFee, s.VoterFee, s.DrawCharge, s.LedgerCharge, s.MemberCharge, s.WriteCharge,
+		s.MinStake, s.Capacity, s.BatchCapacity, s.SeatFee, s.VoterFee, s.DrawCharge, s.LedgerCharge, s.MemberCharge, s.WriteCharge,
 		s.DoublingPolls, s.DoublingLedgerGiB, s.DoublingMemberGiB,
 	}
 	switch {

@@ -23,7 +23,7 @@ func (s *State) planRequest(requester []byte, spec *api.JobSpec, now int64) (pla
 	if err := s.checkFunds(requester, price.Add(spec.Fee, quote.Charge), "the fee with the charge"); err != nil {
 		return plan{}, err
 	}
-	if err := s.checkRoom(spec); err != nil {
+	if err := s.checkRoom(spec, now); err != nil {
 		return plan{}, err
 	}
 	p := will(s.jobCount+1, func() { s.request(requester, spec, quote) })

@@ -38,8 +38,8 @@ type UnlessLoggedError struct {
 func (e *UnlessLoggedError) Error() string { return e.Refusal.Error() }
 func (e *UnlessLoggedError) Unwrap() error { return e.Refusal }
 
-// Made returns the name and the outcome of the transfer, request or amendment that
-// logged a leaf. For any other leaf the outcome is nil.
+// Made returns the name and the outcome of the transfer, request, enlargement or
+// amendment that logged a leaf. For any other leaf the outcome is nil.
 func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outcome *api.Outcome, err error) {
 	switch kind := event.Kind.(type) {
 	case *api.Event_Transferred:
@@ -48,14 +48,26 @@ func Made(network [32]byte, event *api.Event, leaf uint64) (name [32]byte, outco
 	case *api.Event_Amended:
 		return amendmentName(network, kind.Amended), &api.Outcome{Leaf: leaf}, nil
 	case *api.Event_Requested:
-		if len(event.Signed) != 1 {
-			return name, nil, errors.New("a request's leaf lacks its signature")
-		}
-		action := &api.Write{Action: &api.Write_Request{Request: kind.Requested.Spec}}
-		signed, err := records.Unabridge(network, kind.Requested.Requester, action, event.Signed[0])
-		return records.WriteID(signed), &api.Outcome{Job: event.Job}, err
+		name, err = writeBehind(network, event, kind.Requested.Requester, &api.Write{Action: &api.Write_Request{Request: kind.Requested.Spec}})
+		return name, &api.Outcome{Job: event.Job}, err
+	case *api.Event_Enlarged:
+		enlarge := &api.Enlarge{Job: event.Job, RollSize: kind.Enlarged.RollSize}
+		name, err = writeBehind(network, event, nil, &api.Write{Action: &api.Write_Enlarge{Enlarge: enlarge}})
+		return name, &api.Outcome{Job: event.Job, Leaf: leaf}, err
 	}
 	return name, nil, nil
+}
+
+// writeBehind returns the id of the one write that logged a leaf. The signer is nil if the signature has it.
+func writeBehind(network [32]byte, event *api.Event, signer []byte, action *api.Write) ([32]byte, error) {
+	if len(event.Signed) != 1 {
+		return hash{}, errors.New("a write's leaf lacks its signature")
+	}
+	if signer == nil {
+		signer = event.Signed[0].Signer
+	}
+	signed, err := records.Unabridge(network, signer, action, event.Signed[0])
+	return records.WriteID(signed), err
 }
 
 // amendmentName is the same for all the writes that carry an amendment.

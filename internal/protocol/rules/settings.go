@@ -21,7 +21,7 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 	switch {
 	case err != nil:
 		return refuse(api.Reason_REASON_MALFORMED, "%v", err)
-	case settings.Text() != amendment.Settings:
+	case settings.Text() != amendment.Settings || (settings.BatchCapacity != 0 && s.edition < SecondEdition):
 		return refuse(api.Reason_REASON_MALFORMED, "the settings are not in their one encoding, or have one that this edition does not know")
 	case number == last && amendment.Settings == s.amended.GetSettings():
 		return plan{outcome: &api.Outcome{Leaf: s.amended.Leaf}}, nil

@@ -1,7 +1,7 @@
 package state
 
 // The rules forget a write when it expires. This index of the leaves still knows the
-// transfers, requests and amendments that were made, so that sending one again settles it.
+// transfers, requests, enlargements and amendments that were made, so that sending one again settles it.
 //
 // It may lag behind the log: version 2.0 did not keep it, and no snapshot carries it. So it
 // notes how many leaves it covers, catches up a little at each entry, and says that a write
@@ -11,6 +11,8 @@ package state
 // snapshots too, so a replica that goes back to that build still agrees with its peers.
 
 import (
+	"errors"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -63,6 +65,21 @@ func (w *writer) noteMade(network [32]byte, event *api.Event, leaf uint64) {
 
 // answerFromLog must be called once the state that gave the refusal is visible.
 func (s *State) answerFromLog(refusal *rules.UnlessLoggedError) (*api.Outcome, error) {
+	outcome, err := s.Made(refusal.Name)
+	switch {
+	case errors.Is(err, ErrIndexLags):
+		return nil, api.Refuse(api.ReasonOf(refusal), "it may have been made earlier: %v", err)
+	case outcome != nil || err != nil:
+		return outcome, err
+	}
+	return nil, rules.Lasting(refusal.Refusal)
+}
+
+// ErrIndexLags means that a write is not in the index, and may be in the log all the same.
+var ErrIndexLags = errors.New("this replica has yet to look through all of its log")
+
+// Made returns the outcome that [rules.Made] gives for a name, or nil if no leaf so far has it.
+func (s *State) Made(name [32]byte) (*api.Outcome, error) {
 	size := s.Summary().Head.GetSize()
 	return read(s, func(db pebble.Reader) (*api.Outcome, error) {
 		// This is read first, since the index may grow between the two reads.
@@ -70,13 +87,10 @@ func (s *State) answerFromLog(refusal *rules.UnlessLoggedError) (*api.Outcome, e
 		if err != nil {
 			return nil, err
 		}
-		outcome, err := getMessage[api.Outcome](db, madeKey(refusal.Name))
-		switch {
-		case outcome != nil || err != nil:
-			return outcome, err
-		case covered < size:
-			return nil, api.Refuse(api.ReasonOf(refusal), "it may have been made earlier: this replica has yet to look through %d leaves of its log", size-covered)
+		outcome, err := getMessage[api.Outcome](db, madeKey(name))
+		if outcome == nil && err == nil && covered < size {
+			return nil, ErrIndexLags
 		}
-		return nil, rules.Lasting(refusal.Refusal)
+		return outcome, err
 	})
 }
