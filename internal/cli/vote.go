@@ -106,6 +106,8 @@ func (b *booth) networkGateways() (urls []string) {
 	return urls
 }
 
+const ticketsExtension = ".tickets"
+
 func (b *booth) path(extension string) string {
 	return filepath.Join(b.dir, ballotName(b.pass.Job, b.pass.Serial)+extension)
 }
@@ -174,7 +176,21 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close.")
 		}
 	}}
+	trace.Tickets, trace.Ticketed = b.keptTickets(), b.keepTickets
 	return b.client.Cast(client.WithCastTrace(sending, trace), data)
+}
+
+// keptTickets returns those of an earlier run, which show that the ballot came in time.
+func (b *booth) keptTickets() []string {
+	text, _ := os.ReadFile(b.path(ticketsExtension)) // most ballots have none
+	return strings.Fields(string(text))
+}
+
+func (b *booth) keepTickets(tickets []string) {
+	err := durable.WriteFile(b.path(ticketsExtension), []byte(strings.Join(tickets, "\n")+"\n"), 0o600)
+	if err != nil {
+		b.note("The ballot's ticket could not be saved, so let this command run to its end: %v", err)
+	}
 }
 
 func (b *booth) cast(ctx context.Context) error {
@@ -194,5 +210,6 @@ func (b *booth) cast(ctx context.Context) error {
 	if err := saveReceipt(v.File, receipt); err != nil {
 		return withHint(err, `the ballot was counted; "quorumglass receipt get %d %d" fetches its receipt`, v.Poll, v.Serial)
 	}
+	os.Remove(b.path(ticketsExtension)) // the receipt shows more
 	return b.print(v)
 }

@@ -5,12 +5,15 @@ import { mostVotes, sum } from "./crypto/question.js";
 
 const range = (length) => Array.from({ length }, (_, i) => i);
 
+/** Returns a BigInt as a number if that is exact, and otherwise as its digits. */
+const exactly = (total) => (Number.isSafeInteger(Number(total)) ? Number(total) : String(total));
+
 /** Returns {totals}, and as the question's kind allows, {blank}, {values}, {places} and {beats}. */
 export function outcomeOf(question, counts, weight) {
   const { kind, options, min, max } = question;
   if (kind === "ranking") return readRanking(question, counts, weight);
   if (kind === "borda") return { totals: counts, places: placesBy(options, (a, b) => counts[a] > counts[b]) };
-  if (kind === "quadratic") return { totals: counts.map((count) => count - weight * mostVotes(question)) };
+  if (kind === "quadratic") return { totals: counts.map((count) => exactly(BigInt(count) - BigInt(weight) * BigInt(mostVotes(question)))) };
   if (kind === "pick") return min === 0 && max === 1 ? { totals: counts, blank: Math.max(0, weight - sum(counts)) } : { totals: counts };
   const size = counts.length / options;
   const read = range(options).map((i) => (kind === "scale" ? readScale : readNumber)(question, counts.slice(i * size, (i + 1) * size), weight));
@@ -31,7 +34,7 @@ function readNumber({ optional, variance }, counts, weight) {
 
 /** Works out the variance in integers: in floating point, its two terms would cancel. */
 function describe(answered, total, squares) {
-  const values = { total: Number(total), answered, mean: answered > 0 ? Number(total) / answered : 0 };
+  const values = { total: exactly(total), answered, mean: answered > 0 ? Number(total) / answered : 0 };
   if (squares === undefined) return values;
   const n = BigInt(answered);
   return { ...values, variance: answered > 0 ? Number(((squares * n - total * total) << 200n) / (n * n)) / 2 ** 200 : 0 };
@@ -45,7 +48,7 @@ function readRanking({ options, ties }, counts, weight) {
       else if (a > b) beats[a][b] = Math.max(0, weight - beats[b][a]);
     }
   }
-  return { totals: beats.map(sum), places: schulze(beats), beats };
+  return { totals: beats.map((row) => exactly(row.reduce((total, votes) => total + BigInt(votes), 0n))), places: schulze(beats), beats };
 }
 
 /** Places a above b if the strongest path of victories from a to b is stronger than any back. */

@@ -32,6 +32,12 @@ export interface Casting extends Retrying {
    * not yet counted. "retrying": no gateway says so, and the first attempt has had its time.
    */
   onProgress?(state: "inLine" | "retrying"): void;
+  /**
+   * Called with all the ballot's tickets when it gains one. They show any gateway that it came in
+   * time. If you save a ballot to send it again, save them with it, and pass them as tickets.
+   */
+  onTickets?(tickets: string[]): void;
+  tickets?: string[];
 }
 
 export interface Network {
@@ -51,8 +57,8 @@ export interface Network {
    */
   cast(ballot: string, options?: Casting): Promise<Receipt>;
   /**
-   * Looks up and checks a voter's receipt. That there is none cannot be proved,
-   * so a second gateway is asked, unless firstWord is set. With firstWord, a pass that
+   * Looks up and checks a voter's receipt. That there is none takes the poll's seal or a
+   * second gateway, unless firstWord is set; with neither it throws Unavailable. With firstWord, a pass that
    * is proved to be revoked is refused as Revoked.
    */
   findReceipt(poll: number, serial: number, options?: Retrying & { firstWord?: boolean }): Promise<Receipt | null>;
@@ -188,7 +194,8 @@ export interface QuestionResult {
   options: {
     option: string;
     /** Its picks; the sum of its values or points; its votes for, less those against; or its Borda score. */
-    total: number;
+    /** In decimal digits if it is beyond 2^53, where a number would be rounded. */
+    total: number | string;
     answered?: number;
     mean?: number;
     median?: number;
@@ -223,6 +230,8 @@ export class Refusal extends Error {
   private constructor();
   readonly reason: Reason;
   readonly retryable: boolean;
+  /** Set if only one of several gateways has said so, and nothing proves it. Show it, but drop nothing on its word. */
+  readonly isLoneWord?: true;
   /** With AlreadyVoted: the receipt of the ballot that counts. */
   readonly receipt?: Receipt;
 }

@@ -16,6 +16,16 @@ export class Refusal extends Error {
   }
 }
 
+/** Whatever a gateway's answer has made go wrong is that gateway's fault, and must not end the others' turns. */
+export function asItsFault(error) {
+  return error instanceof Refusal ? error : new Refusal("FalseAnswer", String(error?.message));
+}
+
+/** Marks a refusal that no second gateway has borne out. */
+export function asLoneWord(refusal) {
+  return Object.assign(new Refusal(refusal.reason, `${refusal.message} (this is the word of only one gateway)`), { isLoneWord: true });
+}
+
 /** Runs a check of what a gateway or a file says. Whatever goes wrong is then a false answer. */
 export function checked(check) {
   try {

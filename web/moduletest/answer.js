@@ -20,6 +20,7 @@ const methods = {
   decode: (bytes) => decode("Event", fromBase64(bytes)),
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,
+  receiptFile: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).file,
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
   outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
   shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),

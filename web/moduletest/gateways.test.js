@@ -24,6 +24,8 @@ async function serve(script) {
 const inLineBytes = Uint8Array.of(3 << 3, 1);
 const [good, forged] = [{ serial: 1 }, { serial: 2 }];
 
+const oddShapes = [null, 7, "text", [], { receipt: null }, { message: { toString: null }, details: [{}] }, { code: "constructor" }];
+
 const hang = () => {};
 const json = (body) => (response) => response.end(JSON.stringify(body));
 const refuse = (reason) => (response) => response.writeHead(400).end(JSON.stringify({ message: `${reason}: no`, details: [{}] }));
@@ -65,6 +67,8 @@ test("one honest gateway is enough for a receipt", { concurrency: true }, (t) =>
     "says too late": refuse("TooLate"),
     "cannot show that the pass has voted": hasVoted(refuse("NotFound")),
     "shows a forgery for it": hasVoted(json({ receipt: forged })),
+    ...Object.fromEntries(oddShapes.map((shape) => [`shows ${JSON.stringify(shape)} for it`, hasVoted(json(shape))])),
+    ...Object.fromEntries(oddShapes.map((shape) => [`refuses with ${JSON.stringify(shape)}`, (response) => response.writeHead(400).end(JSON.stringify(shape))])),
   };
   return Promise.all(Object.entries(faults).map(([name, fault]) => t.test(`the first ${name}`, async () => {
     assert.deepEqual(await castTo([fault, answer({ receipt: good })]), good);
@@ -73,6 +77,22 @@ test("one honest gateway is enough for a receipt", { concurrency: true }, (t) =>
 
 test("an earlier ballot's receipt is fetched", async () => {
   assert.deepEqual(await castTo([hasVoted(json({ receipt: good }))]), good);
+});
+
+test("a receipt outlasts its poll", async () => {
+  const gone = (lookUp) => (response, { url }) => (url.includes("GetReceipt") ? lookUp : refuse("Gone"))(response);
+  assert.deepEqual(await castTo([gone(json({ receipt: good }))]), good);
+  await assert.rejects(castTo([gone(refuse("NotFound"))]), { reason: "Gone" });
+  await assert.rejects(castTo([gone(refuse("NotFound"))], { tickets: ["earlier"] }), { reason: "NotCounted" });
+});
+
+test("a ticket goes to the next gateway, also if that has called the ballot late", async () => {
+  const slowTicket = (response) => setTimeout(() => inLine(hang)(response.setHeader("Quorumglass-Ticket", "abc")), 600);
+  const honours = (response, { url }) => (url.endsWith("ticket=abc") ? answer({ receipt: good })(response) : response.writeHead(203).flushHeaders());
+  let kept;
+  assert.deepEqual(await castTo([slowTicket, honours], { onTickets: (tickets) => (kept = tickets) }), good);
+  assert.deepEqual(kept, ["abc"]);
+  assert.deepEqual(await castTo([honours], { tickets: kept }), good);
 });
 
 test("a ballot is given up for a reason", async () => {
@@ -90,6 +110,7 @@ test("a voter is told when its place is lost, and regained", async () => {
 test("a read gets past gateways that hang, lie or refuse", async () => {
   const honest = json({ isTrue: true });
   assert.deepEqual(await Promise.all([readFrom([hang, hang, hang, honest]), readFrom([json({}), proxyError, refuse("NotFound"), honest])]), [true, true]);
-  await assert.rejects(readFrom([refuse("NotFound"), hang]), { reason: "NotFound" });
+  await assert.rejects(readFrom([refuse("NotFound"), hang]), { reason: "NotFound", isLoneWord: true });
+  assert.ok(await readFrom([...oddShapes.map(json), honest]));
   await assert.rejects(readFrom([json({}), json({})]), { reason: "FalseAnswer" });
 });

@@ -60,17 +60,33 @@ func WithCastTrace(ctx context.Context, trace CastTrace) context.Context {
 	return context.WithValue(ctx, castTraceKey{}, trace)
 }
 
-// earlierReceipt makes a gateway prove its claim that a credential was used.
-func (c *Client) earlierReceipt(ctx context.Context, url string, credential ballot.Credential) (*api.Receipt, error) {
+// earlierReceipt makes a gateway prove its claim that a credential was used. One that has
+// said only that the poll is gone need not, but may have the receipt: those are kept for good.
+func (c *Client) earlierReceipt(ctx context.Context, url string, credential ballot.Credential, said error) (*api.Receipt, error) {
 	g, err := newGateway(url, c.http)
 	if err != nil {
 		return nil, err
 	}
 	receipt, err := c.receiptFrom(ctx, g, credential.Job, credential.Serial)
-	if api.ReasonOf(err) == api.Reason_REASON_NOT_FOUND {
-		return nil, falseAnswer(fmt.Errorf("it says that serial %d has voted, and cannot show it", credential.Serial))
+	switch {
+	case api.ReasonOf(err) != api.Reason_REASON_NOT_FOUND:
+		return receipt, err
+	case api.ReasonOf(said) == api.Reason_REASON_GONE:
+		return nil, said
 	}
-	return receipt, err
+	return nil, falseAnswer(fmt.Errorf("it says that serial %d has voted, and cannot show it", credential.Serial))
+}
+
+// fatesOf returns what some gateway can prove of a serial.
+func (c *Client) fatesOf(ctx context.Context, id uint64, serial uint32) (*evidence.Fates, error) {
+	return read(ctx, c, func(ctx context.Context, g *gateway) (*evidence.Fates, error) {
+		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
+		if err != nil {
+			return nil, err
+		}
+		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
+		return fates, falseAnswer(err)
+	})
 }
 
 // Receipt looks up the verified receipt of the ballot that was counted for a

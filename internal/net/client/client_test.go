@@ -236,6 +236,15 @@ func (w *world) testCast(t *testing.T) {
 	w.caught(t, invents("cast", &api.CastResponse{}), castsFresh)
 	w.caught(t, refuses("cast", api.Reason_REASON_ALREADY_VOTED), castsFresh)
 
+	// With no word from the other gateway, one refusal that could be proved and is not settles nothing.
+	for _, reason := range []api.Reason{api.Reason_REASON_TOO_LATE, api.Reason_REASON_REVOKED} {
+		refusing, _ := w.liar(t, refuses("cast", reason))
+		forging, _ := w.liar(t, invents("cast", &api.CastResponse{}))
+		if err := castsFresh(w.via(refusing, forging)); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+			t.Errorf("on one gateway's %s, a good ballot got %v", reason.Name(), err)
+		}
+	}
+
 	// A second ballot is refused even by a gateway that shows the first's receipt.
 	liar, _ := w.liar(t, invents("cast", &api.CastResponse{Receipt: othersReceipt}))
 	for _, c := range []*client.Client{w.client, w.via(liar)} {

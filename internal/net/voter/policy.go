@@ -57,12 +57,15 @@ type Policy struct {
 // An attempt is the latest sending to one gateway.
 type attempt struct {
 	number int // from 1
+	// silences counts the earlier ones that ran out of time with no word.
+	silences int
 	// Placed means that the gateway has the ballot, and inLine that it came in time.
 	open, placed, inLine bool
 	isCopy               bool
 	// hasTicket is set if it was sent after some gateway had said "in line".
 	hasTicket bool
-	expires   time.Time
+	// sent is when it began, and expires when its place is no longer believed.
+	sent, expires time.Time
 }
 
 // A Step is what the voter must do now.
@@ -88,6 +91,8 @@ type Send struct {
 type Refusal struct {
 	Gateway int
 	Reason  api.Reason
+	// Lone is set in a verdict that none of the poll's other gateways has borne out.
+	Lone bool
 }
 
 // New returns the policy for one ballot, given its voter's [Order] of at least one gateway.
@@ -116,13 +121,32 @@ func (p *Policy) InLine(gateway int, now time.Time) {
 // WasInLine notes, before the first step, that the ballot has a ticket from an earlier casting.
 func (p *Policy) WasInLine() { p.wasInLine = true }
 
-// expiry returns when an open attempt has had its time. A gateway that has called the ballot
-// late has not seen its ticket, and would count it if it had.
+// expiry returns when an open attempt has had its time.
 func (p *Policy) expiry(a attempt) time.Time {
-	if a.placed && !a.inLine && !a.hasTicket && p.wasInLine && p.ticketAt.Before(a.expires) {
+	switch {
+	case !a.placed:
+		// Uploads share the link, and each that runs out of time shows that it may be slower than was measured.
+		return a.sent.Add(p.silenceLimit() * time.Duration((1+a.silences)*p.uploads()))
+	case !a.inLine && !a.hasTicket && p.wasInLine && p.ticketAt.Before(a.expires):
+		// The gateway has called the ballot late, and would count it if it saw its ticket.
 		return p.ticketAt
 	}
 	return a.expires
+}
+
+// expired returns the first gateway whose attempt has had its time, or -1.
+func (p *Policy) expired(now time.Time) int {
+	return slices.IndexFunc(p.attempts, func(a attempt) bool { return a.open && !now.Before(p.expiry(a)) })
+}
+
+// uploads counts the attempts that may still be on their way.
+func (p *Policy) uploads() (n int) {
+	for _, a := range p.attempts {
+		if a.open && !a.placed {
+			n++
+		}
+	}
+	return n
 }
 
 // Late notes that a gateway had the ballot only after the close, and will answer at
@@ -132,7 +156,7 @@ func (p *Policy) Late(gateway int, now time.Time) { p.place(gateway, now, 0) }
 
 func (p *Policy) place(gateway int, now time.Time, alone time.Duration) {
 	a := &p.attempts[gateway]
-	a.open, a.placed, a.expires = true, true, now.Add(a.lengthen(renewAfter))
+	a.open, a.placed, a.expires = true, true, now.Add(renewAfter*time.Duration(min(a.number, 6)))
 	p.race.Answered(gateway)
 	p.secondAt = cmp.Or(p.secondAt, now.Add(alone))
 }
@@ -154,7 +178,7 @@ func (p *Policy) Refused(gateway int, reason api.Reason, now time.Time) {
 	}
 	p.end(gateway, now)
 	p.race.Drop(gateway)
-	p.refusals = append(p.refusals, Refusal{gateway, reason})
+	p.refusals = append(p.refusals, Refusal{Gateway: gateway, Reason: reason})
 }
 
 // Lied notes that a gateway's answer failed its check. It is not asked again.
@@ -176,17 +200,16 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	if refusal, done := p.verdict(now); done {
 		return Step{Done: true, Refusal: refusal}
 	}
-	for gateway, a := range p.attempts {
-		switch {
-		case !a.open || now.Before(p.expiry(a)):
-		case a.placed:
-			p.end(gateway, now)
-			p.race.Patience = p.patience()
-			p.race.Asked(gateway, now)
-			step.Sends = append(step.Sends, p.send(gateway, now))
-		default:
+	for gateway := p.expired(now); gateway >= 0; gateway = p.expired(now) {
+		if !p.attempts[gateway].placed {
+			p.attempts[gateway].silences++
 			p.Broke(gateway, now)
+			continue
 		}
+		p.end(gateway, now)
+		p.race.Patience = p.patience()
+		p.race.Asked(gateway, now)
+		step.Sends = append(step.Sends, p.send(gateway, now))
 	}
 	p.race.Want, step.Wake = p.places(now)
 	for {
@@ -215,28 +238,15 @@ func (a attempt) mayBeInLine() bool { return a.open && (a.inLine || !a.placed) }
 
 func (p *Policy) send(gateway int, now time.Time) Send {
 	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.mayBeInLine() && !a.isCopy })
-	a := attempt{number: p.attempts[gateway].number + 1, open: true, isCopy: isCopy, hasTicket: p.wasInLine}
-	a.expires = now.Add(a.lengthen(p.silenceLimit()))
-	p.attempts[gateway] = a
+	last := p.attempts[gateway]
+	p.attempts[gateway] = attempt{number: last.number + 1, silences: last.silences, sent: now, open: true, isCopy: isCopy, hasTicket: p.wasInLine}
 	return Send{gateway, isCopy}
-}
-
-// lengthen gives each attempt at a gateway longer than the last, up to six times
-// the first, so that a link that is slower than was measured gets through in the end.
-func (a attempt) lengthen(limit time.Duration) time.Duration {
-	return limit * time.Duration(min(a.number, 6))
 }
 
 // patience is how long the next gateway has to say "in line". Its upload will
 // share the link with those that have not been answered.
 func (p *Policy) patience() time.Duration {
-	patience := leastPatience + 2*p.link.RoundTrip + p.link.Upload
-	for _, a := range p.attempts {
-		if a.open && !a.placed {
-			patience += p.link.Upload
-		}
-	}
-	return patience
+	return leastPatience + 2*p.link.RoundTrip + p.link.Upload*time.Duration(1+p.uploads())
 }
 
 // silenceLimit is how long it takes to conclude that a gateway cannot be reached.
@@ -267,7 +277,9 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 		}
 	}
 	if p.race.Left() == 0 || (!placed && waited && !p.anyUntried()) {
-		return p.best(p.refusals[0].Reason), true
+		lone := *p.best(p.refusals[0].Reason)
+		lone.Lone = len(p.attempts) > 1
+		return &lone, true
 	}
 	return nil, false
 }
@@ -292,7 +304,7 @@ func (p *Policy) best(reason api.Reason) *Refusal {
 			return exact
 		}
 		if p.wasInLine {
-			return &Refusal{p.firstWith(reason).Gateway, api.Reason_REASON_NOT_COUNTED}
+			return &Refusal{Gateway: p.firstWith(reason).Gateway, Reason: api.Reason_REASON_NOT_COUNTED}
 		}
 	}
 	return p.firstWith(reason)

@@ -141,3 +141,26 @@ func TestADeadGatewaysVotersSpreadOverTheRest(t *testing.T) {
 		}
 	}
 }
+
+// The link was measured as fast, and no longer is. Uploads share it evenly, and one that is hung up on is wasted.
+func TestABallotGetsThroughALinkThatHasSlowed(t *testing.T) {
+	for _, gateways := range []int{1, 2, 4, 8, 16} {
+		for _, alone := range []float64{2000, 4200, 17_000, 40_000} { // how long one upload takes
+			p := New(Order(1, 1, LeastStripe, gateways), Link{})
+			sent := make([]float64, gateways) // each is zero until it begins
+			now := 0
+			for ; slices.Max(sent) < alone && now < 3_600_000; now += 100 {
+				for _, send := range p.Step(at(now)).Sends {
+					sent[send.Gateway] = 1
+				}
+				under := slices.DeleteFunc(slices.Clone(sent), func(part float64) bool { return part == 0 })
+				for i := range sent {
+					sent[i] += min(sent[i], 1) * 100 / float64(len(under))
+				}
+			}
+			if shared := alone * float64(gateways); float64(now) > 6*shared {
+				t.Errorf("with %d gateways, an upload of %v ms got through after %d", gateways, alone, now)
+			}
+		}
+	}
+}

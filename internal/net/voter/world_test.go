@@ -75,6 +75,7 @@ type turn struct {
 	Copies  []int  `json:"copies,omitempty"`
 	Wake    int    `json:"wake,omitempty"`
 	Verdict string `json:"verdict,omitempty"`
+	Lone    bool   `json:"lone,omitempty"`
 }
 
 // play fills in a vector's turns. The conducts are in the voter's own order of gateways.
@@ -95,7 +96,7 @@ func (v *vector) play(conducts []conduct) {
 		if step.Done {
 			t.Verdict = "FalseAnswer"
 			if step.Refusal != nil {
-				t.Verdict = step.Refusal.Reason.Name()
+				t.Verdict, t.Lone = step.Refusal.Reason.Name(), step.Refusal.Lone
 			}
 			v.Turns = append(v.Turns, t)
 			return

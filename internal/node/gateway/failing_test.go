@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -164,5 +165,48 @@ func TestBugAResultDoesNotSayThatAGatewayDiedWithItsLine(t *testing.T) {
 				t.Errorf("a voter in line was lost, and the signs are %+v", signs)
 			}
 		})
+	}
+}
+
+// The voter has left, and the committee is slow to return: the stopping gateway is the ballot's only hope.
+func TestAStoppingGatewayFinishesItsLine(t *testing.T) {
+	f := open(t, time.Hour)
+	signalAll(f.network.Operators, syscall.SIGSTOP)
+	f.ticketFrom(0, f.ballot(0, 1))
+	time.AfterFunc(time.Second, func() { signalAll(f.network.Operators, syscall.SIGCONT) })
+	f.network.Gateways[0].Stop()
+	_, err := f.client.Receipt(t.Context(), f.poll.Job.Id, 0)
+	f.must(err)
+}
+
+// Ballots in line cannot outlast the close + G. The voter and the result must then say so.
+func TestBugBallotsInLineAreLostToAnOutageThatOutlastsTheSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	f := openFor(t, briefly, 10*time.Second)
+	signalAll(f.network.Operators, syscall.SIGSTOP)
+	if _, err := f.client.Cast(t.Context(), f.ballot(0, 1)); err != nil {
+		t.Errorf("the committee was out until the close + G, and a voter who was in line got %v", err)
+	}
+}
+
+func TestBugACountedBallotIsRefusedOnceItsPollIsOld(t *testing.T) {
+	t.Parallel()
+	f := addPoll(startWithoutPoll(t, devnet.Config{Gateways: 1, Retention: 2 * time.Second}), briefly, time.Minute)
+	data := f.ballot(0, 1)
+	_, err := f.client.Cast(t.Context(), data)
+	f.must(err)
+	observer := f.client.NewObserver()
+	defer observer.Close()
+	_, err = observer.Await(t.Context(), f.poll.Job.Id)
+	f.must(err)
+	time.Sleep(4 * time.Second)
+	_, err = f.client.Receipt(t.Context(), f.poll.Job.Id, 0)
+	f.must(err)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if _, err := f.client.Cast(ctx, data); err != nil {
+		t.Errorf("the ledger has its receipt, and sending it again gives %v", err)
 	}
 }

@@ -43,6 +43,11 @@ func (f *Fates) Spent(serials []uint32) (spent []uint32) {
 	return spent
 }
 
+// EndedWithout reports whether the job takes no more ballots, and has counted none of a serial.
+func (f *Fates) EndedWithout(serial uint32) bool {
+	return f.Ended && (int(serial/8) >= len(f.Counted) || f.Counted[serial/8]>>(serial%8)&1 == 0)
+}
+
 // A ProvedBatch is a batch, and the proof that goes into its ballots' receipts.
 type ProvedBatch struct {
 	*api.Batch

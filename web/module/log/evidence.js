@@ -1,7 +1,7 @@
 // Checks what a gateway says of a poll or a receipt, against the genesis alone.
 // Nothing that it says beside a proof is read.
 
-import { equal, fromBase64, fromHex, toHex, utf8 } from "../bytes.js";
+import { equal, fromBase64, fromHex, toBase64, toHex, utf8 } from "../bytes.js";
 import { Chain, sha256 } from "../crypto/chain.js";
 import { jobDigest, keyDigest } from "../crypto/job.js";
 import { kinds, shapeOf } from "../crypto/question.js";
@@ -73,6 +73,15 @@ export class Evidence {
     return this.#log.events(proof ?? {}).some(({ job, revoked }) => Number(job) === id && revoked?.serials?.includes(serial));
   }
 
+  /** Whether an answer to GetFates proves that a poll takes no more ballots, and has counted none of a serial. */
+  endsWithout(id, serial, { proof, serials }) {
+    const events = proof?.leaves ? this.#log.events(proof).filter(({ job }) => Number(job) === id) : [];
+    const { sealed } = events.find((event) => event.sealed) ?? {};
+    if (!sealed) return events.some(({ final }) => final && !final.turnout?.ballots);
+    const counted = fromBase64(serials);
+    return equal(sha256(counted), fromBase64(sealed.serialsHash)) && ((counted[serial >>> 3] >> (serial & 7)) & 1) === 0;
+  }
+
   /** Checks that the log counts a receipt's ballot. */
   receipt(receipt) {
     const { job, serial = 0, ballotDigest, proof = {} } = receipt ?? {};
@@ -81,9 +90,16 @@ export class Evidence {
     const { certificate, skipped = [], number = 0, timeMs } = event.batch;
     const isIt = (entry) => (entry.serial ?? 0) === serial && entry.ballotDigest === ballotDigest;
     if (!certificate.entries.some(isIt) || skipped.includes(serial)) throw new Error(`batch ${number} did not count this ballot`);
-    const file = `${JSON.stringify(receipt, null, 2)}\n`;
+    const checkedPart = { job: event.job, serial: serial || undefined, ballotDigest, proof: { checkpoint: proof.checkpoint, leaves: proof.leaves.map(plainLeaf) } };
+    const file = `${JSON.stringify(checkedPart, null, 2)}\n`;
     return { poll: Number(job), serial, fingerprint: ballotDigest, batch: number, countedMs: Number(timeMs), file };
   }
+}
+
+/** Writes a leaf as the API would. A gateway may have spelt it in ways that only JavaScript reads. */
+function plainLeaf({ index = 0, data, path = [] }) {
+  const plain = (text) => toBase64(fromBase64(text));
+  return { index: BigInt(index) > 0n ? String(BigInt(index)) : undefined, data: plain(data), path: path.length > 0 ? path.map(plain) : undefined };
 }
 
 /** RFC 8785, for the values that a genesis may have. */

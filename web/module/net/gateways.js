@@ -54,7 +54,9 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
     if (!response.ok) throw await refusalIn(response);
     const body = await bodyOf(response, largestAnswer);
     link?.noteDownload(Number(response.headers.get("Content-Length") ?? body.length), performance.now() - began);
-    return JSON.parse(new TextDecoder().decode(body));
+    const answer = JSON.parse(new TextDecoder().decode(body));
+    if (typeof answer !== "object" || answer === null) throw new Refusal("FalseAnswer", `its answer to ${method} is no message`);
+    return answer;
   } catch (error) {
     throw asRefusal(error, gateway);
   } finally {
@@ -105,12 +107,12 @@ export function asRefusal(error, gateway) {
 }
 
 // The gateway's own errors begin with their reason; its protocol layer's have only a code.
-const reasonOfCode = { invalid_argument: "Malformed", resource_exhausted: "TooLarge" };
+const reasonOfCode = new Map([["invalid_argument", "Malformed"], ["resource_exhausted", "TooLarge"]]);
 
 async function refusalIn(response) {
   const body = JSON.parse(new TextDecoder().decode(await bodyOf(response, largestVerdict)));
   const message = String(body.message ?? body.code);
-  const reason = body.details?.length > 0 ? /^(\w+): /.exec(message)?.[1] : reasonOfCode[body.code];
+  const reason = body.details?.length > 0 ? /^(\w+): /.exec(message)?.[1] : reasonOfCode.get(body.code);
   return reason ? Object.assign(new Refusal(reason, message), { encoded: body.details?.[0]?.value }) : new Error(message);
 }
 

@@ -40,8 +40,8 @@ function mix(x) {
 /** Makes one of the two ways to say that the poll was sealed without the ballot. */
 const gistOf = (reason) => (reason === "NotCounted" ? "TooLate" : reason);
 
-/** Each attempt at a gateway has longer than the last, so that a link that is slower than was measured gets through. */
-const lengthened = (limit, attempt) => limit * Math.min(attempt.number, 6);
+/** Whether an attempt may still be on its way. */
+const isUploading = ({ isOpen, isPlaced }) => isOpen && !isPlaced;
 
 /** Tell it what each gateway says, and take a step at first, after each such event, and when the last step says. */
 export class Policy {
@@ -64,7 +64,7 @@ export class Policy {
     this.#roundTrip = Math.min(roundTrip, longestDelayMs);
     this.#upload = Math.min(upload, longestDelayMs);
     this.#race = new Race([...order]);
-    this.#attempts = order.map(() => ({ number: 0 }));
+    this.#attempts = order.map(() => ({ number: 0, silences: 0 }));
   }
 
   /** Whether some gateway has the ballot in line now, by its own word. */
@@ -80,9 +80,11 @@ export class Policy {
     this.#ticketAt ??= now + aloneMs;
   }
 
-  /** A gateway that has called the ballot late has not seen its ticket, and would count it if it had. */
-  #expiry({ isPlaced, isInLine, hasTicket, expires }) {
-    return isPlaced && !isInLine && !hasTicket ? Math.min(expires, this.#ticketAt ?? Infinity) : expires;
+  #expiry({ isPlaced, isInLine, hasTicket, expires, sent, silences }) {
+    // Uploads share the link, and each that runs out of time shows that it may be slower than was measured.
+    if (!isPlaced) return sent + this.#silence() * (1 + silences) * this.#attempts.filter(isUploading).length;
+    // A gateway that has called the ballot late has not seen its ticket, and would count it if it had.
+    return isInLine || hasTicket ? expires : Math.min(expires, this.#ticketAt ?? Infinity);
   }
 
   /** The gateway had the ballot only after the close, and will answer at the seal. That may be false, so a second is tried at once. */
@@ -92,7 +94,7 @@ export class Policy {
 
   #place(gateway, now, aloneMs) {
     const attempt = this.#attempts[gateway];
-    Object.assign(attempt, { isOpen: true, isPlaced: true, expires: now + lengthened(renewAfterMs, attempt) });
+    Object.assign(attempt, { isOpen: true, isPlaced: true, expires: now + renewAfterMs * Math.min(attempt.number, 6) });
     this.#race.answered(gateway);
     this.#secondAt ??= now + aloneMs;
   }
@@ -123,20 +125,23 @@ export class Policy {
 
   /**
    * Returns {sends: [{gateway, isCopy}], wake}. A send ends any earlier attempt at that gateway.
-   * Or it gives up, and returns {isDone, refusal: {gateway, reason}}, with no refusal if all have lied.
+   * Or it gives up, and returns {isDone, refusal: {gateway, reason, isLone}}, with no refusal if all have lied.
    */
   step(now) {
     const refusal = this.#verdict(now);
     if (refusal || this.#race.left === 0) return { isDone: true, refusal };
 
     const sends = [];
-    this.#attempts.forEach((attempt, gateway) => {
-      if (!attempt.isOpen || now < this.#expiry(attempt)) return;
-      if (!attempt.isPlaced) return this.broke(gateway, now);
+    for (let gateway = this.#expired(now); gateway >= 0; gateway = this.#expired(now)) {
+      if (!this.#attempts[gateway].isPlaced) {
+        this.#attempts[gateway].silences++;
+        this.broke(gateway, now);
+        continue;
+      }
       this.#end(gateway, now);
       this.#race.asked(gateway, now + this.#patience());
       sends.push(this.#send(gateway, now));
-    });
+    }
     const { places, rises } = this.#places(now);
     for (;;) {
       const gateway = this.#race.next(now, places, this.#patience());
@@ -148,11 +153,15 @@ export class Policy {
     return { sends, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
   }
 
+  #expired(now) {
+    return this.#attempts.findIndex((attempt) => attempt.isOpen && now >= this.#expiry(attempt));
+  }
+
   #send(gateway, now) {
     // A silent gateway is more often busy than dead, so it too may have the ballot in line.
     const isCopy = this.#attempts.some(({ isOpen, isPlaced, isInLine, isCopy }) => isOpen && (isInLine || !isPlaced) && !isCopy);
-    const attempt = { number: this.#attempts[gateway].number + 1, isOpen: true, isCopy, hasTicket: this.#wasInLine };
-    this.#attempts[gateway] = { ...attempt, expires: now + lengthened(this.#silence(), attempt) };
+    const { number, silences } = this.#attempts[gateway];
+    this.#attempts[gateway] = { number: number + 1, silences, sent: now, isOpen: true, isCopy, hasTicket: this.#wasInLine };
     return { gateway, isCopy };
   }
 
@@ -162,7 +171,7 @@ export class Policy {
 
   /** The next upload will share the link with those that have not been answered. */
   #patience() {
-    return this.#base() + this.#upload * this.#attempts.filter(({ isOpen, isPlaced }) => isOpen && !isPlaced).length;
+    return this.#base() + this.#upload * this.#attempts.filter(isUploading).length;
   }
 
   /** How long it takes to conclude that a gateway cannot be reached. */
@@ -187,7 +196,7 @@ export class Policy {
     const repeated = gists.find((gist, i) => gists.indexOf(gist) < i);
     if (repeated && (!isPlaced || hasWaited)) return this.#best(repeated);
     const isAlone = !isPlaced && hasWaited && this.#attempts.every(({ number }) => number > 0);
-    return this.#race.left === 0 || isAlone ? this.#best(gists[0]) : undefined;
+    return this.#race.left === 0 || isAlone ? { ...this.#best(gists[0]), isLone: this.#attempts.length > 1 } : undefined;
   }
 
   /** A ballot that was ever in line was not late, even if the gateway that had it is no longer there to say so. */

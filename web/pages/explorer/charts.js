@@ -12,7 +12,7 @@ export function rowsOf({ options, blank }) {
 
 /** The narrowest gap between two options: head to head in a ranking, and otherwise in their totals. It is Infinity for one option. */
 export function marginOf({ options }) {
-  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : options[a].total - options[b].total);
+  const gap = (a, b) => (options[a].beats ? options[a].beats[b] - options[b].beats[a] : Number(BigInt(options[a].total) - BigInt(options[b].total)));
   return options.reduce((least, _, a) => Math.min(least, ...options.slice(0, a).map((_, b) => Math.abs(gap(a, b)))), Infinity);
 }
 
@@ -23,10 +23,10 @@ export function chart(question, weight) {
 
 /** describe(row) returns [figure, note, part of the whole]. The leaders' bars are the bright ones. */
 function bars(question, describe, rows = rowsOf(question)) {
-  const best = Math.max(...question.options.map(({ total }) => total));
+  const isBest = (row) => question.options.every(({ total }) => BigInt(total) <= BigInt(row.total));
   return h("ul.chart", rows.map((row) => {
     const [figure, note, part] = describe(row);
-    const leads = row.place ? row.place === 1 : row.total === best && !row.isBlank;
+    const leads = row.place ? row.place === 1 : !row.isBlank && isBest(row);
     return line(row, figure, note, bar(part, 1, leads ? ".tall" : ".tall.quiet"));
   }));
 }
@@ -69,7 +69,7 @@ function amount({ options }, weight) {
 }
 
 function budget(question) {
-  const whole = sum(question.options.map(({ total }) => total));
+  const whole = sum(question.options.map(({ total }) => Number(total)));
   return ["Each one's part of all that was shared out.", bars(question, (row) => [percent(row.total, whole), `mean ${meanOf(row)}`, row.total / (whole || 1)])];
 }
 

@@ -19,7 +19,7 @@ export function wordsFor(reason) {
 
 const worthRetrying = new Set(["TooEarly", "FalseAnswer", "NoEngine", "Unavailable", "other"]);
 
-/** Whether the same ballot would only be refused again. */
-export function isFinal(reason) {
-  return !worthRetrying.has(wordsFor(reason));
+/** Whether the same ballot would only be refused again. One gateway's word does not settle that. */
+export function isFinal({ reason, isLoneWord }) {
+  return !isLoneWord && !worthRetrying.has(wordsFor(reason));
 }

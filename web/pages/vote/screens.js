@@ -138,7 +138,7 @@ export function refused(error, poll) {
   show("refused", () => [
     { above: poll && eyebrow(titleOf(poll)), heading: say(key), lead: say(`${key}.text`) },
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
-    !isFinal(error.reason) && h("button.primary", { onclick: () => location.reload() }, say("tryAgain")),
+    !isFinal(error) && h("button.primary", { onclick: () => location.reload() }, say("tryAgain")),
     poll && ["TooLate", "NotCounted"].includes(error.reason) && pollLink(poll.id, "seePoll"),
     h("details.muted.small", h("summary", say("details")), h("code", { lang: "en", dir: "ltr" }, error.message)),
   ]);

@@ -48,7 +48,7 @@ export function rememberLanguage(code) {
   attempt(() => localStorage.setItem(languageKey, code));
 }
 
-/** A Drawer holds one voter's draft until it is cast, the {ballot} until that is answered, and then the {receipt}. */
+/** A Drawer holds one voter's draft until it is cast, the {ballot, tickets} until that is answered, and then the {receipt}. */
 export class Drawer {
   #key;
 
@@ -85,6 +85,10 @@ export class Drawer {
   /** Reports whether the contents will outlast the page. */
   write(contents) {
     return attempt(() => localStorage.setItem(this.#key, JSON.stringify(contents))) !== null;
+  }
+
+  addTickets(ballot, tickets) {
+    if (this.read().ballot === ballot) this.write({ ballot, tickets });
   }
 
   /** Drops a ballot, unless another tab has since put something else here. */
