@@ -26,6 +26,11 @@ export function asLoneWord(refusal) {
   return Object.assign(new Refusal(refusal.reason, `${refusal.message} (this is the word of only one gateway)`), { isLoneWord: true });
 }
 
+/** Returns a refusal that the signed log bears out, and so needs no second gateway. */
+export function provedRefusal(reason, detail) {
+  return Object.assign(new Refusal(reason, detail), { isProved: true });
+}
+
 /** Runs a check of what a gateway or a file says. Whatever goes wrong is then a false answer. */
 export function checked(check) {
   try {
