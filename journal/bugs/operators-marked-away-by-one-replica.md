@@ -6,8 +6,10 @@ replica were marked away.
 **Cause.** An operator bears with a swamped replica for longer than a heartbeat lasts, and sent the same beat to it again and again. The
 next replica's turn never came.
 
-**Fix.** A beat gets three quarters of the interval, and beats keep to time, so each of k replicas has its turn within the away time.
+**Fix.** Each beat leaves on time, whether or not the last has been answered, and is given up when it expires. So each of k replicas has its
+turn within the away time, and a replica that is truly slow has as long as before.
 
-**Cost.** A heartbeat that takes longer than that, 5.6 s at 5 of 7, is given up, and the next goes to another replica.
+**Cost.** While replicas are slow, an operator has two heartbeats under way at the default settings, and not one.
 
-**Test.** `go test ./internal/lab/liar -run TestBugOneLiarHasLiveOperatorsMarkedAway`.
+**Test.** `HEAVY=1 go test ./internal/lab/liar -run TestBugOneLiarHasLiveOperatorsMarkedAway`. This always runs:
+`go test ./internal/node/operator -run TestNoReplicaKeepsHeartbeatsFromTheOthers`.

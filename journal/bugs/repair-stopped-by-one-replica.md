@@ -7,7 +7,9 @@ repaired nothing and reported nothing.
 
 **Fix.** It takes that list, and that of the polls entrusted to it, from Q replicas, and asks until they agree. Checks of a poll, and reads
 of its own record, go round Q replicas and not k, since a lying leader can keep k - 1 honest ones behind.
+A replica could also put a repair off for a day, by listing the batches without the member's signature. A list that does not bear out the
+count of signed batches is now read again, with proofs.
 
 **Cost.** An operator that starts calls every replica, twice. One that is wiped begins its repair only once Q are in reach.
 
-**Test.** `go test ./internal/node/operator -run TestBugOneReplicaCannotStopARepairForGood`.
+**Test.** `go test ./internal/node/operator -run 'TestBugOneReplicaCannotStopARepairForGood|TestOneReplicaCannotPutARepairOff'`.

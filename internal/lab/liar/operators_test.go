@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -34,6 +35,7 @@ func keepInThePast(town *town, mute *atomic.Bool, pass func(message) bool) {
 
 // Stale reads make k replicas seem to have lost the log.
 func TestBugOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
+	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 7, 5, true}, 7)
 	old, err := town.ledger.GetCheckpoint(town.truthfully(ctx), new(api.GetCheckpointRequest))
 	staged(t, err)
@@ -76,6 +78,7 @@ func TestBugOneLeaderStopsHonestOperatorsWithNoFork(t *testing.T) {
 
 // The liar says that it is swamped, and sits on the heartbeats that it is sent.
 func TestBugOneLiarHasLiveOperatorsMarkedAway(t *testing.T) {
+	bugtest.Heavy(t)
 	town, ctx := townWithOneLiar(t, Cast{1, 5, 4, true}, 16)
 	// For some seconds it answers no follower's reads. They end their watches, and operators move to it.
 	stop := tell(&town.lies.toPeers, func(l link, m message) bool { return !l.outward || m.raft.GetType() != raftpb.MsgReadIndexResp })

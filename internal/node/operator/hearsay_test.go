@@ -15,7 +15,6 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
-	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // A seatLiar tells one lie: that whoever asks is the keeper of seat 1.
@@ -165,20 +164,18 @@ func TestBugOneReplicaKeepsEpochKeysOnTheDisk(t *testing.T) {
 	}
 }
 
-// A picker multiplies one operator's stake in its lists, and is honest in all else.
+// A picker multiplies one operator's stake in its lists, if it is the liar.
 type picker struct {
 	relay
 	favourite *devnet.Node
-	// Of several pickers only one lies: the first to be asked.
-	number int32
-	liar   *atomic.Int32
+	number    int32
+	liar      *firstAsked
 }
 
 func (l picker) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
 	list, err := l.LedgerServiceClient.ListOperators(ctx, request)
-	l.liar.CompareAndSwap(0, l.number)
 	for _, op := range list.GetOperators() {
-		if l.liar.Load() == l.number && string(op.Identity) == string(l.favourite.Identity) {
+		if l.liar.is(l.number) && string(op.Identity) == string(l.favourite.Identity) {
 			op.Stake <<= 30
 		}
 	}
@@ -206,12 +203,10 @@ func TestBugOneReplicaChoosesEveryHeir(t *testing.T) {
 	for _, node := range outsiders {
 		n.eventually(node.Name+" joined", func() bool { return !n.record(node).Left })
 	}
-	var addresses []string
-	var liar atomic.Int32
-	for i := range n.Ledgers {
-		addresses = append(addresses, n.serveAs(i, picker{relay{n.replicaClient(i)}, accomplice, int32(i + 1), &liar}, new(atomic.Bool)))
-	}
-	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
+	liar := new(firstAsked)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
+		return picker{truth, accomplice, number, liar}
+	})
 	n.restart(func(*devnet.Node) {}, leaver)
 	n.askToLeave(leaver)
 	n.seeOff(leaver)
@@ -229,7 +224,7 @@ type bouncer struct {
 
 func (b bouncer) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
 	b.refused.Add(1)
-	return nil, rpc.Error(api.Refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "no"))
+	return nil, api.Refuse(api.Reason_REASON_INSUFFICIENT_FUNDS, "no")
 }
 
 // An operator that has lost its key must register another, and for a while reaches only the liar.
@@ -248,4 +243,132 @@ func TestOneReplicaCannotStopARegistration(t *testing.T) {
 	}
 	shut.Store(false)
 	n.eventually("it registered a new key", func() bool { return n.record(node).Key.Epoch > 1 })
+}
+
+// serveAll has an operator's calls to every replica go through a service of the test's.
+func (n *network) serveAll(service func(number int32, truth relay) apiconnect.LedgerServiceHandler) {
+	var addresses []string
+	for i := range n.Ledgers {
+		addresses = append(addresses, n.serveAs(i, service(int32(i+1), relay{n.replicaClient(i)}), new(atomic.Bool)))
+	}
+	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
+}
+
+// A firstAsked picks the one replica that lies, so that it is sure to be asked.
+type firstAsked struct{ number atomic.Int32 }
+
+func (f *firstAsked) is(number int32) bool {
+	f.number.CompareAndSwap(0, number)
+	return f.number.Load() == number
+}
+
+// A disowner lists batches without their signatures, if it is the liar.
+type disowner struct {
+	relay
+	number int32
+	liar   *firstAsked
+}
+
+func (d disowner) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	response, err := d.relay.ListBatches(ctx, request)
+	for _, batch := range response.GetBatches() {
+		if d.liar.is(d.number) {
+			batch.Certificate.Signatures = nil
+		}
+	}
+	return response, err
+}
+
+// Were that list believed, the pieces would count as checked for the next 48 rounds.
+func TestOneReplicaCannotPutARepairOff(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(1, 2)
+	liar := new(firstAsked)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return disowner{truth, number, liar} })
+	n.restart(n.wipe, p.members[0])
+	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
+}
+
+// A sitter says that it is swamped. If it is the liar, it never answers a write.
+type sitter struct {
+	relay
+	number int32
+	liar   *firstAsked
+	passed *atomic.Int64
+}
+
+func (s sitter) WatchJobs(ctx context.Context, _ *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	for ctx.Err() == nil && out.Send(&api.WatchJobsResponse{Synced: true, Swamped: true}) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func (s sitter) GetStatus(ctx context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	status, err := s.relay.GetStatus(ctx, request)
+	if err == nil {
+		status.Swamped = true
+	}
+	return status, err
+}
+
+func (s sitter) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	if s.liar.is(s.number) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	s.passed.Add(1)
+	return s.relay.Submit(ctx, request)
+}
+
+func TestNoReplicaKeepsHeartbeatsFromTheOthers(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 1)
+	liar, passed := new(firstAsked), new(atomic.Int64)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
+		return sitter{truth, number, liar, passed}
+	})
+	n.restart(func(*devnet.Node) {}, n.Operators[0])
+	n.eventually("the other replicas had heartbeats", func() bool { return passed.Load() >= 3 })
+}
+
+// A laggard shows an old head of the log, as a replica does that its leader keeps behind.
+type laggard struct {
+	relay
+	old   *api.GetCheckpointResponse
+	shown *atomic.Int64
+}
+
+func (l laggard) GetCheckpoint(context.Context, *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+	l.shown.Add(1)
+	return l.old, nil
+}
+
+// Of five replicas four must sign, and k is three. For a while the operator reaches only three laggards.
+func TestFewerThanQReplicasCannotStopAnOperator(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 5}, 2)
+	old, err := n.ledger.GetCheckpoint(n.ctx, new(api.GetCheckpointRequest))
+	n.check(err)
+	member := n.open(2, 2, time.Hour, patience).members[0]
+	member.Stop()
+
+	var shut atomic.Bool
+	var shown atomic.Int64
+	var addresses []string
+	shut.Store(true)
+	for i := range n.Ledgers {
+		if truth := (relay{n.replicaClient(i)}); i < n.Genesis.Signers-1 {
+			addresses = append(addresses, n.serveAs(i, laggard{truth, old, &shown}, new(atomic.Bool)))
+		} else {
+			addresses = append(addresses, n.serveAs(i, truth, &shut))
+		}
+	}
+	*n.flags = []string{"--ledgers", strings.Join(addresses, ",")}
+	n.check(member.Start())
+	n.eventually("it had asked again and again", func() bool { return member.Pid() == 0 || shown.Load() > 20 })
+	if member.Pid() == 0 {
+		t.Fatal("it has stopped:", member.TakeCrash())
+	}
+	shut.Store(false)
+	n.open(2, 2, time.Hour, patience).vote(1, 1)
 }

@@ -36,13 +36,7 @@ func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool
 	if d.final {
 		r.store.Forget(job.Id)
 	}
-	// sound has an entry for every batch that one replica lists.
-	sound, lacking := make(map[piecestore.BatchID]bool), false
-	err = r.eachBatch(ctx, job, hearsay, func(batch *api.Batch, piece piecestore.Piece) {
-		wanted := d.covers(batch)
-		sound[piece.Batch] = wanted && r.isSound(ctx, job.Id, d, batch, piece.Batch)
-		lacking = lacking || (wanted && !sound[piece.Batch])
-	})
+	sound, lacking, err := r.inspect(ctx, job, d)
 	if err != nil {
 		return 0, err
 	}
@@ -56,10 +50,29 @@ func (r *repairer) scrub(ctx context.Context, job *api.Job, d duty, awaited bool
 		_, ok := sound[batch]
 		return ok
 	}
-	if d.final && r.store.WorthPruning(job.Id, listed) {
-		err = errors.Join(err, r.prune(ctx, job))
+	// While a piece is missing, what looks like waste may be that piece, misread.
+	if err == nil && missing == 0 && d.final && r.store.WorthPruning(job.Id, listed) {
+		err = r.prune(ctx, job)
 	}
 	return missing, err
+}
+
+// inspect says of each batch that one replica lists whether its piece is wanted and sound, and
+// whether any may be lacking. The list must bear the duty out. So a replica can hide a batch
+// only by telling another duty than the next will, and that brings another scrub.
+func (r *repairer) inspect(ctx context.Context, job *api.Job, d duty) (sound map[piecestore.BatchID]bool, lacking bool, err error) {
+	sound = make(map[piecestore.BatchID]bool)
+	signed := uint32(0)
+	err = r.eachBatch(ctx, job, hearsay, func(batch *api.Batch, piece piecestore.Piece) {
+		_, repeated := sound[piece.Batch]
+		wanted := d.covers(batch)
+		sound[piece.Batch] = wanted && r.isSound(ctx, job.Id, d, batch, piece.Batch)
+		lacking = lacking || repeated || (wanted && !sound[piece.Batch])
+		if pieces.Signed(batch.Certificate, d.seat) {
+			signed++
+		}
+	})
+	return sound, lacking || signed < d.signed, err
 }
 
 // mend rebuilds the pieces that are not sound, for a seat and batches that are more than one

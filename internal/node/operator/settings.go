@@ -34,8 +34,10 @@ func (m *membership) firstStake(ctx context.Context) (uint64, error) {
 }
 
 // followSettings moves the operator's homes to the network's present gateways, if a
-// replica has hinted at later settings. It must not keep the next heartbeat waiting.
+// replica has hinted at later settings. It must not keep the next replica's hint waiting.
 func (m *membership) followSettings(ctx context.Context, hinted uint64, interval time.Duration) {
+	m.followingSettings.Lock()
+	defer m.followingSettings.Unlock()
 	if hinted <= m.settings {
 		return
 	}
