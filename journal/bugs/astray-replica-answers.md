@@ -7,12 +7,13 @@ signed its wrong log, so after its data folder was deleted it said `ready` and n
 
 **Fix.** `whyNotServing` in `internal/node/ledger/fitness.go` is the one place that barriers, proposals, attestations, `/readyz`, `GetStatus` and `doctor` ask. A
 checkpoint with Q signatures that the log does not extend, or has not reached after a later barrier, is a *rival*: the replica then signs nothing, does not count as a
-signer, and hands over the lead. A restart forgets the rival, so a replica serves only once Q have signed its log since it started. The runbook's cure now deletes the
+signer, and hands over the lead. A restart forgets the rival, so a replica serves only once Q have signed its log since it started. So too if Q replicas sign another state
+at a savepoint, though a restart forgets that until the next one. The runbook's cure now deletes the
 floor too.
 
 **Cost.** A start waits for one checkpoint, and with fewer than Q signers a restarted replica gives no reads. A replica that diverges while it runs can still give an
 unproved answer until a peer's checkpoint shows it up, which takes two barriers, 250 ms apart. After a reset that lost something, a liar can stop the others with an old
 checkpoint until it is barred.
 
-**Test.** `go test ./internal/node/ledger -run TestAReplicaOffTheNetworksLog`, and `TestAReplicaSignsNothingWhileTheNetworkHasSignedWhatItLacks` in `cosign`.
+**Test.** `go test ./internal/node/ledger -run 'TestAReplicaOffTheNetworksLog|TestAReplicaWhoseStateIsOutvoted'`, and `TestAReplicaSignsNothingWhileTheNetworkHasSignedWhatItLacks` in `cosign`.
 `TestAReplicaSignsNothingOffItsFloor` had an off-floor replica attest two registrations. It now requires that replica to answer nothing, and the others to take no write.

@@ -7,7 +7,7 @@ whose log was sound, if its state did not load.
 
 **Fix.** Opening is tried twice. A database that still does not open is set aside as before, but until its replacement is first written to, nothing displaces it, and each
 start or reset goes back to it if it opens and matches `PROMISES`. A condemned replica whose state does not load runs on an empty one, so that its log can be copied.
-`SNAPSHOT` too is read twice before it is dropped.
+One that is given up because even that fails is tried again likewise.
 
 **Cost.** A damaged database is opened twice. After reads have failed for a whole start, it takes a restart to go back.
 

@@ -1,15 +1,19 @@
 package doctor_test
 
 import (
+	"errors"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/doctor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 )
 
 func TestExamine(t *testing.T) {
@@ -43,6 +47,31 @@ func TestExamine(t *testing.T) {
 		found := slices.ContainsFunc(failed, func(f string) bool { return strings.HasPrefix(f, test.want) })
 		if found != (test.want != "") {
 			t.Errorf("want %q, got %q", test.want, failed)
+		}
+	}
+}
+
+func TestExamineSaysWhyAReplicaDoesNotServe(t *testing.T) {
+	network := devnettest.Start(t, devnet.Config{})
+	replica := network.Ledgers[0]
+	replica.Kill()
+	file, _, err := floor.Open(replica.KeysDir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(file.Write(tlog.Tree{N: 1000}), file.Close(), replica.Start()); err != nil {
+		t.Fatal(err)
+	}
+	saysWhy := func(f doctor.Finding) bool {
+		return !f.OK && f.Check == "replica 1" && strings.Contains(f.Detail, "does not extend the last that it signed")
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		findings := doctor.Examine(t.Context(), doctor.Config{Genesis: network.Genesis, Now: time.Now})
+		if slices.ContainsFunc(findings, saysWhy) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("got %+v", findings)
 		}
 	}
 }

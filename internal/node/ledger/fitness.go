@@ -66,6 +66,9 @@ func (n *node) astray() error {
 	if rival := n.standing.rival.Load(); rival != nil {
 		return fmt.Errorf("%w; %s", rival, astrayAdvice)
 	}
+	if entry := n.replica.Outvoted(); entry != 0 {
+		return fmt.Errorf("the network has signed another state than this replica's (at entry %d); %s", entry, astrayAdvice)
+	}
 	return nil
 }
 

@@ -172,3 +172,22 @@ func TestAReplicaOffTheNetworksLogServesNobodyUntilItIsMended(t *testing.T) {
 		})
 	}
 }
+
+// No write touches the wrong balance, so the logs agree. Only a savepoint shows it.
+func TestAReplicaWhoseStateIsOutvotedServesNobody(t *testing.T) {
+	t.Parallel()
+	const stray = 2
+	c := newCluster(t, 3, nil)
+	c.settle()
+	c.pay(1)
+	must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+	c.stopAll()
+	c.falsifyTreasury(stray, 500)
+	for _, r := range c.replicas {
+		r.adjust = func(cfg *replica.Config) { cfg.LogAge = 8 * time.Second }
+	}
+	c.startAll()
+	c.awaitReason(stray, "the network has signed another state")
+	c.wantNoAnswers(stray)
+	must(only(c.world, 0, c.client.Submit, c.signed(c.treasury, transfer(newKey(), 1), nil)))
+}

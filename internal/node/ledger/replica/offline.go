@@ -116,6 +116,7 @@ func hasSignedSnapshot(cfg snapshot.Config, state core.State) bool {
 	cfg.Kept = func(snapshot.Claim) {}
 	shelf := snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
 	shelf.Scrub(context.Background(), unpaced)
+	shelf.Mend()
 	return len(cfg.Members) == 1 || shelf.Signed().Index >= state.Base.Index
 }
 

@@ -257,16 +257,36 @@ func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 	}
 }
 
-// Replica 3 has fallen behind the log, 2 loses its disk, and one bit flips in 1's snapshot. The
-// others must not take 1's word for the state. Once their keepers do, nothing is lost.
-func TestBugOneFlippedBitInTheOnlySnapshot(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, smallLog)
+// newStrandedCluster is stopped. Replica 3 has fallen behind the log, and 2 has lost its disk.
+func newStrandedCluster(t *testing.T) *cluster {
+	c := newCluster(t, 3, smallLog, quickScrub)
 	c.stop(2)
 	c.outrun(0, 1)
 	c.stop(0, 1)
 	c.wipe(1)
+	return c
+}
+
+func TestBugOneFlippedBitInTheOnlySnapshot(t *testing.T) {
+	t.Parallel()
+	c := newStrandedCluster(t)
 	flipMiddleByte(t, c.configs[0].Dir+"/SNAPSHOT")
+	for i := range 3 {
+		c.start(i)
+	}
+	c.check()
+	for i := range 3 {
+		c.write(i, 1, 100)
+	}
+}
+
+// The others must not take replica 1's word for the state. Once their keepers do, nothing is lost.
+func TestTheOnlySnapshotIsLost(t *testing.T) {
+	t.Parallel()
+	c := newStrandedCluster(t)
+	if err := os.Remove(c.configs[0].Dir + "/SNAPSHOT"); err != nil {
+		t.Fatal(err)
+	}
 	resetAndStart := func(agreed bool) {
 		cfg := c.configs[0]
 		cfg.Application = new(notebook)

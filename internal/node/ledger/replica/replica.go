@@ -133,6 +133,9 @@ func (r *Replica) SyncFloor(sync func() error) error {
 	return sync()
 }
 
+// Outvoted returns a savepoint at which Config.Signers replicas signed another state than this one's, or zero.
+func (r *Replica) Outvoted() uint64 { return r.shelf.Outvoted() }
+
 // SetAstray says whether the application has found its state to be wrong. Such a replica
 // signs no snapshot, does not count among Config.Signers, and hands the lead over.
 func (r *Replica) SetAstray(astray bool) { r.astray.Store(astray) }

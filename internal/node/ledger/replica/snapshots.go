@@ -113,6 +113,7 @@ func (r *Replica) serveSnapshot(w http.ResponseWriter, request *http.Request) {
 }
 
 func (r *Replica) sendSnapshot(w io.Writer, from uint64, has snapshot.Part) error {
+	r.shelf.Mend()
 	file, err := r.shelf.OpenKept()
 	if err != nil {
 		return err

@@ -78,6 +78,12 @@ func (cfg *Config) merge(p, other *proof) {
 	}
 }
 
+func (cfg *Config) isSigned(offered *proof) bool {
+	p := &proof{Claim: offered.Claim}
+	cfg.merge(p, offered)
+	return p.signers() >= cfg.Signers
+}
+
 // readProved reads a proof, and returns it with only its true signatures if those are enough.
 func (cfg *Config) readProved(r io.Reader) (*proof, error) {
 	offered, err := readProof(r)

@@ -153,6 +153,7 @@ func (s *Shelf) dropPart() {
 // Adopt keeps a received snapshot, once the database has been replaced with it.
 func (s *Shelf) Adopt(f *File) {
 	f.Close()
+	s.outvoted.Store(0)
 	s.keep(incomingName, f.proof)
 }
 
@@ -162,28 +163,26 @@ func (s *Shelf) Reject(f *File) {
 	s.remove(incomingName)
 }
 
-// Scrub reads the snapshot, and drops it if it is damaged: the next savepoint makes
-// another. It calls pace with the size of each read.
+// Scrub reads the snapshot, and sets it aside if it is damaged: the next savepoint makes
+// another, unless Mend comes first. It calls pace with the size of each read.
 func (s *Shelf) Scrub(ctx context.Context, pace func(bytes int)) error {
 	claim := s.Kept()
 	if claim == (Claim{}) {
 		return nil
 	}
 	err := s.readThrough(ctx, pace)
-	if err != nil { // one failed read must not cost the file
-		err = s.readThrough(ctx, pace)
-	}
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
-	if err == nil || ctx.Err() != nil || s.Kept() != claim {
+	switch {
+	case ctx.Err() != nil || s.Kept() != claim:
 		return nil
+	case err != nil:
+		s.cfg.Logger.Error("the snapshot is damaged", "error", err)
+		s.setAside()
+		s.setKept(nil)
+	case !s.hasParity(claim):
+		s.writeParity(keptName, claim)
 	}
-	s.cfg.Logger.Error("the snapshot is damaged", "error", err)
-	s.mu.Lock()
-	s.kept = nil
-	s.mu.Unlock()
-	s.remove(keptName)
-	s.cfg.Kept(Claim{})
 	return err
 }
 

@@ -66,10 +66,13 @@ func (s *Store) Blame(err error) error {
 // condemn has the next run keep the database only for others to copy. If even that
 // run cannot go on, the database is given up, so damage never makes a loop of restarts.
 func (s *Store) condemn(why error) error {
-	if s.condemned {
-		return s.GiveUp(why)
+	if !s.condemned {
+		return s.stopWithNote(condemnedName, why)
 	}
-	return s.stopWithNote(condemnedName, why)
+	if s.cfg.Replaceable {
+		s.leaveNote(unreadName) // no peer has said that it can be spared
+	}
+	return s.GiveUp(why)
 }
 
 // Condemned reports whether the database is kept only for others to copy.

@@ -296,3 +296,21 @@ func TestADatabaseThatStillDoesNotOpenStaysAside(t *testing.T) {
 		}
 	}
 }
+
+// Reads fail in two runs in a row, which condemns the database and then gives it up.
+func TestADatabaseThatWasGivenUpUnaskedIsTriedAgain(t *testing.T) {
+	fs := vfs.NewMem()
+	s, _ := mustOpen(t, config(fs, "data"))
+	fill(s, "state", core.Position{Term: 1, Index: 8})
+	s.Close()
+	for run, wantLast := range []uint64{10, 10, 0, 10} {
+		s, state := mustOpen(t, replaceable(fs, "data"))
+		if state.Last.Index != wantLast {
+			t.Errorf("run %d opens as %+v", run, state)
+		}
+		if run < 2 {
+			s.Blame(syscall.EIO)
+		}
+		s.Close()
+	}
+}
