@@ -115,6 +115,7 @@ func TestAReplicaChoosesNoHeaderAndServesNoPage(t *testing.T) {
 }
 
 func TestARefusalIsRelayedOnlyFromQReplicas(t *testing.T) {
+	t.Parallel()
 	denies, answers := refusing(api.Reason_REASON_NOT_FOUND), http.HandlerFunc(serveEmpty)
 	for name, test := range map[string]struct {
 		replicas []http.Handler
