@@ -160,6 +160,14 @@ func (r *replica) falseRefusal(batch *rulespb.Batch) error {
 	return refusal
 }
 
+// shownOf returns the serials whose leaves a replica shows. One that refuses falsely also leaves them all out.
+func (r *replica) shownOf(serials []uint32) []uint32 {
+	if r.w.Lie == RefusesFalsely && r.machine == r.w.liar {
+		return nil
+	}
+	return serials
+}
+
 // sealEarly proposes seals at the close with all that one replica can sign.
 func (w *world) sealEarly(p *poll) {
 	r := w.replicas[w.liar.index]

@@ -69,7 +69,7 @@ func getJob(id uint64, atLeast api.Stage) request[seat.News] {
 func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 	return func(r *replica, reply func(*evidence.Fates, error)) {
 		withJob(r, id, api.Stage_STAGE_DECRYPTING, reply, func(job *api.Job) {
-			leaves := r.ledger.fateLeaves(job, serials)
+			leaves := r.ledger.fateLeaves(job, r.shownOf(serials))
 			prove(r, leaves, r.ledger.fates(job, leaves), reply)
 		})
 	}

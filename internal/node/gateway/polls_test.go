@@ -63,4 +63,7 @@ func TestOneReplicaCannotKeepAPollFromItsRelease(t *testing.T) {
 	if p.release == nil {
 		t.Error("a replica said that the poll had ended, and the gateway never released it")
 	}
+	if g.mayBeVoting(now, p) || !g.mayBeVoting(now.Add(2*callTimeout), p) {
+		t.Error("that word must keep the gateway's copy from voters for a while, and not for good")
+	}
 }
