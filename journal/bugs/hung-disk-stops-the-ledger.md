@@ -7,10 +7,10 @@ and polls with short windows failed and blamed them. `doctor` said "serving" of 
 status took no account of its disk.
 
 **Fix.** A leader whose log is stuck sends no raft message at all, and one that falls behind in applying hands over. A replica that has waited 5 s for
-its log, its database or its floor, or whose loop has stood that long in a read, is stuck. It refuses clients at once, and says why in its status, on `/readyz` and in `doctor`.
+its log, its database, its blobs or its floor, or whose loop has stood that long in a read, is stuck. It refuses clients at once, gives up the lead, and says why in its status, on `/readyz` and in `doctor`.
 
 **Cost.** A disk that stalls for over 5 s now ends that replica's watches and calls, which go elsewhere.
 
-**Test.** `TestBugALeaderWithAHungDiskIsReplacedWhileReplicasRead`, `TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn` and `TestSimulationOfDisksThatHang` in `replica/core`.
+**Test.** `TestBugALeaderWithAHungDiskIsReplacedWhileReplicasRead`, `TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn` and `TestSimulationOfDisksThatHang` in `replica/core`, and `TestALeaderWhoseBlobsHangSaysSoAndHandsOver` in `replica`.
 On real processes: `go test ./internal/node/ledger ./internal/node/operator -run 'DiskHangs'`, which are `TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs`,
 with a check of `doctor` added, and `TestBugAPollCompletesWhileOneFollowersDiskHangs`. In one run of that the key took 162 ms, against 7 s before.

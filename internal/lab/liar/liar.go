@@ -69,6 +69,7 @@ var acts = []act{
 	{"authors", (*town).misleadAuthors, false},
 	{"refusals", (*town).refuseFalsely, false},
 	{"seal", (*town).sealEarly, false},
+	{"memory", (*town).takeMemory, false},
 	{"censorship", (*town).dropBatches, true},
 	{"time", (*town).stampTheFuture, true},
 	{"snapshot", (*town).poisonSnapshot, true},

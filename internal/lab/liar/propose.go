@@ -169,12 +169,20 @@ func (t *town) askHonest(ctx context.Context, signed *api.SignedWrite, blob []by
 	return attestations, nil
 }
 
+// requestAsLiar is for a client that has the liar's key.
+func (t *town) requestAsLiar(ctx context.Context, peer int, name string, body io.Reader) (*http.Request, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.Ledgers[peer].Address+replica.PeerPath+name, body)
+	if err == nil {
+		request.Header.Set("Quorumglass-Network", hex.EncodeToString(t.network[:]))
+	}
+	return request, err
+}
+
 func (t *town) callAsLiar(ctx context.Context, peer int, name string, body []byte) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+t.Ledgers[peer].Address+replica.PeerPath+name, bytes.NewReader(body))
+	request, err := t.requestAsLiar(ctx, peer, name, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Quorumglass-Network", hex.EncodeToString(t.network[:]))
 	connection := transport.Dialer{Identity: t.replicaKeys[0]}.Client(t.replicaKey(peer))
 	defer connection.CloseIdleConnections()
 	response, err := connection.Do(request)

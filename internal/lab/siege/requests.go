@@ -67,6 +67,19 @@ func (s *siege) requests(ctx context.Context, job *api.Job) (atLedger, atGateway
 	}), err
 }
 
+// costlyReads make a replica work, and have next to nothing for a reply.
+func costlyReads(job *api.Job) []request {
+	const attack = "reads that cost more than their replies"
+	unmatched := &api.ListJobsRequest{Operator: job.Drawn.Committee[0].Operator, Requester: make([]byte, ed25519.PublicKeySize)}
+	dealt := &api.GetSlicesRequest{Job: job.Id, Members: []uint32{1}, Dealt: true}
+	fates := &api.GetFatesRequest{Job: job.Id, Serials: slices.Repeat([]uint32{job.Spec().MaxVoters}, 4096)}
+	return []request{
+		{attack: attack, path: apiconnect.LedgerServiceListJobsProcedure, body: fixed(encoded(unmatched))},
+		{attack: attack, path: apiconnect.LedgerServiceGetSlicesProcedure, body: fixed(encoded(dealt))},
+		{attack: attack, path: apiconnect.LedgerServiceGetFatesProcedure, body: fixed(encoded(fates))},
+	}
+}
+
 // falseBallots have passes from the attacker: for the open poll, and for polls that do not exist.
 func (s *siege) falseBallots(ctx context.Context, job uint64) ([]request, error) {
 	poll, err := s.scene.Client.Open(ctx, job)

@@ -135,6 +135,12 @@ func (s *siege) play(ctx context.Context) error {
 		s.stranger(ctx, net.IPv4(127, 77, byte(i/250), byte(1+i%250)), atLedger, atGateway)
 	}
 	s.insider(ctx, atLedger)
+	// These come on top, so that they thin none of the other attacks.
+	s.insider(ctx, costlyReads(job))
+	for _, node := range slices.Concat(s.scene.Network.Ledgers, s.scene.Network.Gateways) {
+		t := target{from: net.IPv4(127, 79, 0, 1), node: node}
+		s.attackers.Go(func() { s.press(ctx, "strangers: ", t, costlyReads(job), insiderPace) })
+	}
 	s.attackers.Go(func() { s.watchMemory(ctx, lift) })
 
 	for poll := range s.scene.Plan.Polls {

@@ -133,3 +133,28 @@ func TestAFloorThatHangsMakesAnOutage(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The log's writes go on, so raft alone would notice nothing.
+func TestALeaderWhoseBlobsHangSaysSoAndHandsOver(t *testing.T) {
+	t.Parallel()
+	var hung atomic.Pointer[string]
+	c := newCluster(t, 3, func(cfg *Config) {
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if dir := hung.Load(); dir != nil && strings.HasPrefix(op.Path, *dir) {
+				<-t.Context().Done()
+			}
+			return nil
+		}))
+	})
+	leader := c.leader()
+	other := (leader + 1) % 3
+	c.put(leader, randomBytes(1000))
+	hung.Store(new(c.configs[leader].Dir + "/blobs/"))
+	c.put(other, randomBytes(1000))
+	go c.processes[leader].PutBlob(t.Context(), randomBytes(1000))
+	c.eventually("waiting for it to step down", func() error {
+		status := c.processes[leader].Status()
+		return unless(strings.Contains(status.Stuck, "blobs") && status.Leader != leader, "it says %+v", status)
+	})
+	c.write(other, 1, 100)
+}

@@ -136,6 +136,7 @@ func (l *loop) advance() core.Instant {
 	now := l.r.instant()
 	l.node.Advance(now)
 	l.node.SyncingFloor(l.r.floorSync.Load())
+	l.node.WritingBlobs(l.r.blobs.Writing())
 	l.node.SetAstray(l.r.astray.Load())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()

@@ -73,6 +73,7 @@ func (f *files) flush() <-chan struct{} {
 func (f *files) groupFor(size uint32) *group {
 	if n := len(f.unwritten); n == 0 || f.unwritten[n-1].size+size > groupBytes {
 		f.unwritten = append(f.unwritten, &group{durable: make(chan struct{})})
+		f.begun.Add(1)
 		sleep.Wake(f.kick)
 	}
 	return f.unwritten[len(f.unwritten)-1]
@@ -158,6 +159,7 @@ func (f *files) syncGroups(written <-chan *group) {
 			f.index(groups)
 		}
 		for _, g := range groups {
+			f.ended.Add(1)
 			close(g.durable)
 		}
 	}

@@ -68,7 +68,9 @@ func (n *Node) stuck() string {
 		return "a write to the data folder"
 	case n.applyStuck():
 		return "applying entries to the database"
-	case n.floorSync.id != 0 && n.awake-n.floorSync.since > StuckAfter:
+	case n.outlasts(n.blobWrite, StuckAfter):
+		return "a write of blobs to the data folder"
+	case n.outlasts(n.floorSync, StuckAfter):
 		return "a write to the keys folder"
 	}
 	return ""

@@ -49,6 +49,9 @@ func TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn(t *testing.T) {
 			if !sound.commit(time.Second) {
 				violated("nothing commits")
 			}
+			if hung.node.leading != nil {
+				violated("it leads on, though it does none of a leader's duties")
+			}
 			w.heal()
 			w.run(moment)
 			if stuck := hung.node.Status().Stuck; stuck != "" {

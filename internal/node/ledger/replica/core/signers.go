@@ -40,25 +40,34 @@ func (n *Node) catchingUp() bool {
 	return slowStart || n.applied.Index < n.overdue()
 }
 
-// A floorSync is the application's sync of the last root that it signs.
-type floorSync struct {
+// A chore is work on a disk that the driver does by itself, one piece at a time.
+type chore struct {
 	id    uint64        // zero if none is under way
 	since time.Duration // on Node.awake, so that a pause is not taken for a disk that hangs
 }
 
-// SyncingFloor says which sync of the floor is under way, by a number that no
-// earlier one had, or by zero that none is.
-func (n *Node) SyncingFloor(id uint64) {
-	if id != n.floorSync.id {
-		n.floorSync = floorSync{id, n.awake}
+func (n *Node) noteChore(c *chore, id uint64) {
+	if id != c.id {
+		*c = chore{id, n.awake}
 	}
 }
 
+func (n *Node) outlasts(c chore, d time.Duration) bool { return c.id != 0 && n.awake-c.since > d }
+
+// SyncingFloor says which sync of the last root that the application signs is under way,
+// by a number that no earlier one had, or by zero that none is.
+func (n *Node) SyncingFloor(id uint64) { n.noteChore(&n.floorSync, id) }
+
+// WritingBlobs says the same of the oldest write of blobs.
+func (n *Node) WritingBlobs(id uint64) { n.noteChore(&n.blobWrite, id) }
+
 func (n *Node) cannotSign() bool {
-	floorHangs := n.floorSync.id != 0 && n.awake-n.floorSync.since > minOutage
 	logHangs := len(n.writes) > 0 && n.awake-n.writes[0].awake > minOutage
-	return floorHangs || logHangs || n.catchingUp() || n.astray
+	return n.outlasts(n.floorSync, minOutage) || logHangs || n.catchingUp() || !n.fit()
 }
+
+// fit is false while the application does none of its work, a leader's included.
+func (n *Node) fit() bool { return !n.astray && n.stuck() == "" }
 
 func (n *Node) canSign(peer int) bool {
 	m := &n.members[peer]
