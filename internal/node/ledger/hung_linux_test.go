@@ -12,7 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
-// "A leader whose disk hangs for 5 s falls silent." There is no client here until it has had 15.
+// "A leader whose disk hangs for 5 s falls silent." There is no reader or writer here until it has had 15.
 func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts processes")
@@ -24,7 +24,12 @@ func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 	follower := (leader + 1) % 3
 
 	devnettest.HangWrites(t, network.Ledgers[leader])
-	time.Sleep(15 * time.Second)
+	patience := time.After(15 * time.Second)
+	eventually(t, "doctor names the disk", func() bool {
+		finding := doctor.Examine(w.ctx, doctor.Config{Genesis: network.Genesis, Now: time.Now})[leader]
+		return !finding.OK && strings.Contains(finding.Detail, "its disk hangs")
+	})
+	<-patience
 
 	ctx, cancel := context.WithTimeout(hedge.Pin(w.ctx, follower), 20*time.Second)
 	defer cancel()
@@ -32,8 +37,4 @@ func TestBugTwoReplicasOfThreeServeWhileTheLeadersDiskHangs(t *testing.T) {
 		t.Fatalf("replica %d's disk hangs, replica %d says that %d leads, and a transfer there ends with: %v",
 			leader+1, follower+1, w.status(follower).GetLeader(), err)
 	}
-	eventually(t, "doctor names the disk", func() bool {
-		finding := doctor.Examine(w.ctx, doctor.Config{Genesis: network.Genesis, Now: time.Now})[leader]
-		return !finding.OK && strings.Contains(finding.Detail, "its disk hangs")
-	})
 }
