@@ -80,11 +80,12 @@ func TestBugOrganiserTwoIssuesAtOnceGiveOnePass(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 5")
+	slow := s.proxy(time.Second/2, nil) // so that the two overlap
 	var both sync.WaitGroup
 	var errs [2]error
 	for i, who := range []string{"ann", "bob"} {
 		both.Go(func() {
-			_, errs[i] = s.try("poll issue 1 --replace " + who + "@example.org --credentials " + who + ".csv")
+			_, errs[i] = s.try("poll issue 1 --replace " + who + "@example.org --credentials " + who + ".csv --gateway " + slow)
 		})
 	}
 	both.Wait()

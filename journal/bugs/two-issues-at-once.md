@@ -10,7 +10,7 @@ network has counted further than its own numbers.
 
 **Cost.** Commands take turns, within `--timeout`. The Windows lock was compiled and not run. For two copies of a register, see [two consoles at once](two-consoles-at-once.md).
 
-**Test.** The first now also wants both commands to succeed.
+**Test.** The first now wants both commands to succeed, and has a slow gateway so that they always overlap.
 
     go test ./internal/cli -run 'TestBugOrganiserTwoIssuesAtOnceGiveOnePass'
     go test ./internal/sys/lockfile -run 'TestOneHolderAtATime'

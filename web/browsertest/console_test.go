@@ -149,7 +149,8 @@ func TestConsole(t *testing.T) {
 	step("remind", o.remind)
 	o.visit(brief)
 	step("publish", o.publish)
-	step("back up", o.backUp)
+	step("back up", func() { o.backUp(long) })
+	step("say who was added", func() { o.recall(long) })
 }
 
 func (o *office) join() {
@@ -285,11 +286,15 @@ func (o *office) publish() {
 	public.inspect("shared")
 }
 
-func (o *office) backUp() {
+// backUp ends on another computer, which does not know of the last voter who was added to the open poll.
+func (o *office) backUp(open string) {
 	o.visit("#/settings")
 	o.await("#balance", "")
 	o.inspect("console-settings")
 	backup := o.download("#backup", "quorumglass-backup-"+time.Now().Format(time.DateOnly)+".sqlite")
+	o.visit(open + "/voters")
+	o.addVoter("Add a voter", "after@example.org")
+	o.await("#outcome", "is added")
 	o.kill()
 	o.dir = o.t.TempDir()
 	o.startConsole()
@@ -298,4 +303,26 @@ func (o *office) backUp() {
 	o.await("main tr", "spring ballot")
 	o.await("main tr", "Result ready")
 	o.inspect("console-polls")
+}
+
+func (o *office) addVoter(title, email string) {
+	o.click("#add-voter")
+	o.await("dialog[open]", title)
+	o.fill("new-email", email)
+	o.click("#add")
+}
+
+func (o *office) recall(open string) {
+	o.visit(open + "/voters")
+	// The dialog asks once the console has heard from the network.
+	eventually(func() bool {
+		o.click("#add-voter")
+		o.await("dialog[open]", "Email address")
+		defer o.click("#close")
+		return strings.Contains(o.text("dialog"), "1 voter whom this console does not know of")
+	})
+	o.addVoter("Who was added before?", "after@example.org")
+	o.await("#outcome", "keeps the link that they have")
+	o.addVoter("Add a voter", "after@example.org")
+	o.await("dialog", "is a voter already")
 }
