@@ -170,19 +170,23 @@ func TestAnotherIssueFinishesOneThatWasKilled(t *testing.T) {
 	s.run("vote " + s.pass("late.csv") + " For")
 }
 
-// One copy of the register is killed with its write unsent, and another then takes the same number.
+// One copy of the register is killed with its write unsent, and another then takes its number, or the first of its two.
 func TestTwoRegistersDoNotShareANumber(t *testing.T) {
 	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll + "--spare 5")
-	s.write("dee.csv", "email,group\ndee@example.org,South\n")
-	before := s.backUpRegister()
-	s.killedBeforeSending("poll issue 1 --roll dee.csv --credentials dees.csv")
-	killed := s.backUpRegister()
-	before()
-	s.run("poll issue 1 --voters 1 --group North")
-	killed()
-	s.refused(exitUsage, "another copy", "poll issue 1 --roll dee.csv --credentials dees.csv")
+	for _, voters := range []string{"1", "2"} {
+		add := "poll issue 1 --group South --credentials unsent.csv --voters " + voters
+		before := s.backUpRegister()
+		s.killedBeforeSending(add)
+		killed := s.backUpRegister()
+		before()
+		s.run("poll issue 1 --voters 1 --group North")
+		after := s.backUpRegister()
+		killed()
+		s.refused(exitUsage, "another copy", add)
+		after()
+	}
 }
 
 // The network keeps no count of the numbers of a poll that began with no voters.
@@ -215,4 +219,14 @@ func TestAReplacementOfVersion2IsFinished(t *testing.T) {
 	s.write(filepath.Base(path), strings.Replace(string(text), "{", `{"revoking": [0],`, 1))
 	s.run("poll issue 1 --replace ann@example.org --credentials ann.csv")
 	s.run("vote " + s.pass("ann.csv") + " For")
+}
+
+func TestSeveralVotersAreAddedAfterALostReply(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 3")
+	const add = "poll issue 1 --voters 3 --group South --credentials late.csv"
+	s.killedOnceSent(add)
+	s.run(add)
+	s.run("vote " + s.pass("late.csv") + " For")
 }

@@ -10,7 +10,8 @@ that count with the network's.
 added since the backup. If the network's roll still has voters whom the desk does not know of, as on another computer, it adds nobody and moves no
 link to a new address until a later backup is restored or the organiser has named them.
 
-**Cost.** Adding a voter now needs the ledger and two gateways. A voter who is only named keeps their link, but this console cannot remind them or
+**Cost.** A restore is refused while a launch or a change of voters is unsettled.
+Adding a voter now needs the ledger and two gateways. A voter who is only named keeps their link, but this console cannot remind them or
 replace it.
 
 **Test.** The second no longer takes a warning for a cure.

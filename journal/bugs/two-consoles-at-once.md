@@ -4,12 +4,12 @@
 
 **Cause.** The ledger answers "done" to an enlargement whose size has been reached, whoever reached it.
 
-**Fix.** `Client.Claim` notes the log's size, saves its signed write, sends it, and reads the log from there to the leaf that raised the roll.
-That leaf has its write's nonce, and only its author may use the numbers. After any addition or replacement the roll is also
-read again, and the numbers are not used if the network has counted further.
+**Fix.** `Client.Claim` saves its signed write, and the ledger's outcome names a leaf only if that very write raised the roll. For several
+voters at once it also reads the log from just before it signed, to see that no smaller enlargement came first. After any addition
+or replacement the roll is read again, and the numbers are not used if the network has counted further.
 
-**Cost.** An addition reads the leaves that the whole network logs meanwhile. If its write was lost for hours and another copy raised the roll
-after that, it reads all of those, over several tries. The copy that loses a replacement has revoked the old link and gives no new one: it says to add the voter anew.
+**Cost.** Adding several voters reads the leaves that the whole network logs until the write is made. The copy that loses a
+replacement has revoked the old link and gives no new one: it says to add the voter anew.
 
 **Test.** The first fails without `Claim`:
 

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
@@ -54,6 +55,9 @@ func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 	}
 	d.acting.Lock()
 	defer d.acting.Unlock()
+	if err := d.checkNothingUnsettled(); err != nil {
+		return "", err
+	}
 	defer d.disconnect()
 	if _, err := d.db.Exec("ATTACH ? AS backup", file.Name()); err != nil {
 		return "", errNotABackup
@@ -70,6 +74,15 @@ func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 		return "", err
 	}
 	return saved, d.transact(takeBackup)
+}
+
+// checkNothingUnsettled keeps a restore from forgetting a write that may yet be made, or a revoked voter's new link.
+func (d *Desk) checkNothingUnsettled() error {
+	polls, _ := d.polls() // a desk that cannot be read has the more need of its backup
+	if slices.ContainsFunc(polls, func(p *Poll) bool { return p.Request != nil || p.Adding != nil || p.Replacing != nil }) {
+		return Problem("A launch or a change of voters is waiting for the network, so nothing was restored. Let the console run until that is done, or restore into a new folder with --dir.")
+	}
+	return nil
 }
 
 func takeBackup(tx *sql.Tx) error {

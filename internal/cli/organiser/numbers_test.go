@@ -241,6 +241,8 @@ func TestAnAddedVoterHasNoLinkUntilTheNetworkHasCountedIt(t *testing.T) {
 	o.losingReply(func(ctx context.Context) error { return o.AddVoter(ctx, o.id, roll.Voter{Name: "Late", Weight: 1}) })
 	_, err := o.Link(o.id, 30)
 	o.refused(err, "no such voter")
+	_, err = o.Restore(strings.NewReader(""))
+	o.refused(err, "waiting for the network")
 	o.restart()
 	o.await(func(s Status) bool { return s.Voters == 31 })
 	o.must(o.vote(o.link(30)))

@@ -34,16 +34,16 @@ type Enlargement struct {
 func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	var err error
-	if e.Write != nil {
-		_, err = c.Settle(ctx, e.Write)
-	}
-	if e.Write == nil || api.ReasonOf(err) == api.Reason_REASON_EXPIRED {
-		err = c.beginEnlargement(ctx, registrar, e, save)
-	}
-	if err != nil {
+	own, err := c.settleEnlargement(ctx, registrar, e, save)
+	switch {
+	case err != nil:
 		return err
+	case !own:
+		return ErrOvertaken
+	case e.Size == e.Before+1:
+		return nil
 	}
+	// A smaller enlargement may have come just before, and taken the first of these numbers.
 	raised, err := c.findRaising(ctx, e)
 	if err != nil {
 		return errors.Join(err, save()) // the next call need not read those leaves again
@@ -55,7 +55,24 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 	return err
 }
 
-func (c *Client) beginEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) error {
+// settleEnlargement reports whether e's own write raised the roll. It signs one only if no earlier one can be made.
+func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) (bool, error) {
+	if e.Write != nil {
+		own, err := c.SettleEnlarge(ctx, e.Write)
+		if api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
+			return own, err
+		}
+	}
+	if err := c.signEnlargement(ctx, registrar, e); err != nil {
+		return false, err
+	}
+	if err := save(); err != nil {
+		return false, err
+	}
+	return c.SettleEnlarge(ctx, e.Write)
+}
+
+func (c *Client) signEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement) error {
 	// In this order, whatever raises the roll comes after the leaves that are counted here.
 	next, err := c.logSize(ctx)
 	if err != nil {
@@ -73,11 +90,7 @@ func (c *Client) beginEnlargement(ctx context.Context, registrar ed25519.Private
 		return err
 	}
 	e.Write, e.Next = write, next
-	if err := save(); err != nil {
-		return err
-	}
-	_, err = c.Settle(ctx, write)
-	return err
+	return nil
 }
 
 // findRaising reads on in the log, up to the first leaf that took the roll beyond e.Before.
