@@ -14,6 +14,8 @@ that address, so a liar's tunnel to the true replica is no use. No failure moves
 **Cost.** A replica that has moved is found one handshake later. A liar can have a node dial one address of its choosing a second for each
 silent replica.
 
+The fix first made `doctor` call a moved replica unreachable, since it did not wait for that handshake. Now it does (`TestAMoveIsKnownAfterOneRound`).
+
 **Test.** `go test ./internal/net/ledgerclient -run 'Candidate|Tunnel|MovesNoRoute'`. The first was rewritten, since it read the old route's
 fields. With `HEAVY=1`: `TestBugOneLiarSealsOnTwoHonestGatewaysLinesWithNoMark` in `internal/lab/liar`, and
 `TestBugAStrangerEndsAGatewaysHoldsOnceReplicasHaveMoved` in `internal/node/gateway`.

@@ -73,6 +73,7 @@ func Examine(ctx context.Context, config Config) []Finding {
 
 	// A first round lets the client learn the addresses of replicas that have moved.
 	e.replicas(ctx)
+	e.ledger.AwaitMoves()
 	findings := e.replicas(ctx)
 	reachable := slices.ContainsFunc(findings, func(f Finding) bool { return f.OK })
 	if reachable {

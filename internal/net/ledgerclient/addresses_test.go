@@ -163,3 +163,15 @@ func TestACallThatFailsMovesNoRoute(t *testing.T) {
 		}
 	}
 }
+
+// That is how doctor asks.
+func TestAMoveIsKnownAfterOneRound(t *testing.T) {
+	w := newTown(t)
+	w.replicas[0].stop()
+	moved := w.start(0)
+	w.client.Status(hedge.Pin(t.Context(), 2))
+	w.client.AwaitMoves()
+	if w.where() != moved {
+		t.Errorf("the replica is called at %s, and is at %s", w.where(), moved)
+	}
+}
