@@ -15,11 +15,16 @@ import (
 // requestDense requests polls that the rules accept, and whose records take far more memory
 // than bytes: each has 256 questions with no words. Each closes before it can have a key.
 func requestDense(c *cluster, polls int) {
-	inParallel(c.t, polls, polls, func(int) error {
-		spec := c.spec(c.now().Add(2 * time.Second))
-		spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 11, 6, 1, 1
-		spec.Questions = slices.Repeat([]*api.Question{{Options: []string{""}, Max: 1}}, 256)
-		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
+	inParallel(c.t, polls, polls, func(int) (err error) {
+		for _, life := range []time.Duration{2 * time.Second, 5 * time.Second, 15 * time.Second} {
+			spec := c.spec(c.now().Add(life))
+			spec.Committee, spec.Threshold, spec.MaxVoters, spec.MaxWeight = 11, 6, 1, 1
+			spec.Questions = slices.Repeat([]*api.Question{{Options: []string{""}, Max: 1}}, 256)
+			_, err = c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
+			if api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB { // on a crowded machine its close may have come
+				break
+			}
+		}
 		return err
 	})
 	eventually(c.t, "they have failed", func() bool { return int(c.status(0).GetOpenJobs()) == 0 })
