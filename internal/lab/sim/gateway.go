@@ -14,6 +14,7 @@ import (
 
 // This file and lane.go follow package gateway, and have its times.
 const heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
+const nearLapse = seal.LapseAfter - heartbeat
 
 type gateway struct {
 	*process
@@ -30,6 +31,8 @@ type gateway struct {
 	streams []*member
 	// unsent has the releases that are to go to each replica.
 	unsent [][]*api.KeepHoldsRequest_Released
+	// heard is when a replica last answered its word on holds.
+	heard time.Time
 	// ticketed has the polls with ballots that show a ticket.
 	ticketed []uint64
 	// cameInTime has, for the judge, the ballots that this process put in line before their close.
@@ -107,7 +110,10 @@ func (g *gateway) callHolds(to int) {
 	released, ticketed := g.unsent[to], slices.Clone(g.ticketed)
 	g.unsent[to] = nil
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, ticketed, reply) }
-	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
+	call(g.process, g.w.machines[to], keep, func(awaited []uint64, err error) {
+		if err == nil {
+			g.heard = g.w.time()
+		}
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
 				g.queue(to, p)

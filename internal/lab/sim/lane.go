@@ -29,6 +29,14 @@ func (g *gateway) cast(v *vote, sent sending, placed func(inLine bool), reply fu
 		return
 	}
 	p, arrived := g.seek(v.poll.job), g.w.time()
+	tell := placed
+	placed = func(inLine bool) {
+		now := g.w.time()
+		stoodStill := now.Sub(arrived) >= nearLapse && now.Sub(g.heard) >= nearLapse
+		if !inLine || !stoodStill || now.UnixMilli() < p.record.Spec().ClosesMs {
+			tell(inLine)
+		}
+	}
 	admit := func(timely bool) {
 		g.after(costPerBallot/4, func() {
 			g.step(func(now time.Time) { g.admit(now, timely, v, sent, placed, reply) })

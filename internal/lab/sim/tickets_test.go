@@ -30,6 +30,20 @@ func TestOneGatewaysFailureLosesNobodyInLine(t *testing.T) {
 	}
 }
 
+// It once said "in line" on waking, of a ballot that it had just read, for a poll that had been sealed meanwhile.
+func TestAGatewayThatStoodStillPromisesNothing(t *testing.T) {
+	for seed := range uint64(40) {
+		s := Quiet(seed, 2, 3, 0, 20)
+		s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival = 2, workload.Surge
+		var last float64
+		for _, cast := range passes(t, s).History.Casts {
+			last = max(last, cast.Sent)
+		}
+		s.Faults = []Fault{{At: last + float64(seed%10)*50e-6, For: 4, Do: Pause, Whom: FirstGateway, Count: 1}}
+		passes(t, s)
+	}
+}
+
 // As TestALoneReplicaThatIsCutOffLosesNobody, but the gateways were out of touch for a moment just
 // before the replica's own cut. One call from a member in that moment once vouched for all the silence after it.
 func TestBugALoneReplicaThatIsCutOffStillSealsOnEveryLine(t *testing.T) {
