@@ -293,6 +293,43 @@ func TestASwampedServerIsBorneWithButNotForGood(t *testing.T) {
 	}
 }
 
+// Thousands of callers that lose patience together, just when the servers are too swamped
+// to say so, keep them swamped.
+func TestSilenceAfterAWarningRenewsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for _, f := range fakes {
+			f.queue = 7 * time.Second
+		}
+		pool.Warn(true)
+		get(t.Context(), pool, "/call")
+		if got := pool.Allow(time.Second); got != maxStretch*time.Second {
+			t.Errorf("after seven seconds of silence, a second is %v", got)
+		}
+		pool.Warn(false)
+		if got := pool.Allow(time.Second); got != time.Second {
+			t.Errorf("after good news, a second is %v", got)
+		}
+		time.Sleep(probeLife)
+	})
+}
+
+func TestASwampedServerThatIsHeardIsNotProbed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, fakes := newPool()
+		for range 10 {
+			pool.Warn(true)
+			pool.Heard(0)
+			time.Sleep(3 * time.Second)
+			pool.Check(0)
+		}
+		synctest.Wait()
+		if probes := fakes[0].requests.Load(); probes > 0 {
+			t.Errorf("%d probes", probes)
+		}
+	})
+}
+
 // A gateway's backlog once waited a second after the ledger's return, for its turn to probe.
 func TestOutWakesWaitingCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -22,12 +22,11 @@ const (
 
 	starvedLag = 25 * time.Millisecond
 
-	// A process is swamped when it lags by swampedLag with swampedCrowd waiting,
-	// and for swampedLingers after. A few callers on a slow machine do not swamp
-	// it: their retries would do no harm.
-	swampedLag     = 40 * time.Millisecond
+	// A process is swamped when it is starved with swampedCrowd waiting, and for
+	// swampedLingers after. A few callers on a slow machine do not swamp it: their
+	// retries would do no harm.
 	swampedCrowd   = 200
-	swampedLingers = 2 * time.Second
+	swampedLingers = 3 * time.Second
 )
 
 // A Meter is safe for concurrent use. It reads zero until it is run.
@@ -62,7 +61,7 @@ func (m *Meter) Run(ctx context.Context) {
 
 func (m *Meter) note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
-	if m.Lag() >= swampedLag && m.Crowd != nil && m.Crowd() >= swampedCrowd {
+	if m.Starved() && m.Crowd != nil && m.Crowd() >= swampedCrowd {
 		m.lingering.Store(int64(swampedLingers / interval))
 	} else if m.Swamped() {
 		m.lingering.Add(-1)

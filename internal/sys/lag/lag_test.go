@@ -37,6 +37,7 @@ func TestItTakesBothLagAndACrowdToSwamp(t *testing.T) {
 		{time.Second, 20, false},
 		{5 * time.Millisecond, 5000, false},
 		{100 * time.Millisecond, 500, true},
+		{30 * time.Millisecond, 500, true},
 	} {
 		m := Meter{Crowd: func() int { return test.crowd }}
 		for range 20 {

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -34,6 +35,8 @@ func Slots() int { return min(runtime.NumCPU(), maxProcessors) }
 // leaves a thread behind, so it has one unless a backlog calls for more.
 type Governor struct {
 	runtime settings
+	// notNow reports whether the machine may have better things to do than to give memory back.
+	notNow func() bool
 
 	mu         sync.Mutex
 	processors int
@@ -51,19 +54,19 @@ type settings struct {
 }
 
 // NewGovernor returns a governor of the whole process or, if there are others
-// in the process to think of, one that changes nothing.
-func NewGovernor(ownsProcess bool) *Governor {
+// in the process to think of, one that changes nothing. It puts off resting while notNow holds.
+func NewGovernor(ownsProcess bool, notNow func() bool) *Governor {
 	if !ownsProcess {
 		ignore := func(int) int { return 0 }
-		return newGovernor(settings{ignore, ignore, func() {}})
+		return newGovernor(settings{ignore, ignore, func() {}}, notNow)
 	}
 	timerslack.Allow(timerSlack)
-	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory})
+	return newGovernor(settings{runtime.GOMAXPROCS, debug.SetGCPercent, freeMemory}, notNow)
 }
 
-func newGovernor(runtime settings) *Governor {
+func newGovernor(runtime settings, notNow func() bool) *Governor {
 	runtime.setProcessors(1)
-	g := &Governor{runtime: runtime, processors: 1}
+	g := &Governor{runtime: runtime, notNow: notNow, processors: 1}
 	g.Demand(0) // starting up leaves garbage too
 	return g
 }
@@ -120,7 +123,11 @@ func (g *Governor) Hold() (release func()) {
 
 func (g *Governor) restIfQuiet() {
 	g.mu.Lock()
-	if wait := restAfter - time.Since(g.lastWork); wait > 0 {
+	wait := restAfter - time.Since(g.lastWork)
+	if wait <= 0 && g.notNow() {
+		wait = rand.N(2*restAfter) + 1 // so that a machine's operators do not all rest at once afterwards
+	}
+	if wait > 0 {
 		g.timer.Reset(wait)
 		g.mu.Unlock()
 		return

@@ -75,11 +75,12 @@ func TestSlotsAreNeitherExceededNorLost(t *testing.T) {
 func TestGovernorGivesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var processors, freed atomic.Int64
+		var swamped atomic.Bool
 		g := newGovernor(settings{
 			setProcessors: func(n int) int { return int(processors.Swap(int64(n))) },
 			setGCPercent:  func(int) int { return 0 },
 			freeMemory:    func() { freed.Add(1) },
-		})
+		}, swamped.Load)
 		expect := func(when string, wantProcessors int, wantFreed int64) {
 			t.Helper()
 			time.Sleep(10 * restAfter)
@@ -95,7 +96,10 @@ func TestGovernorGivesBack(t *testing.T) {
 		release := g.Hold()
 		g.Demand(0)
 		expect("while held", Slots(), 1)
+		swamped.Store(true)
 		release()
+		expect("while the network is swamped", Slots(), 1)
+		swamped.Store(false)
 		expect("at rest", 1, 2)
 		expect("still at rest", 1, 2)
 	})

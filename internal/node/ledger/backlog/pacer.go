@@ -2,12 +2,14 @@ package backlog
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 const (
@@ -21,10 +23,14 @@ const (
 // key window begins at its draw, so waiting here shortens it only if the close is
 // near. It is safe for concurrent use.
 type Pacer struct {
-	look    func() View
-	turn    *semaphore.Weighted
-	drawing atomic.Int64 // the slices of the jobs that are let through and not yet drawn
-	window  window       // guarded by turn
+	look func() View
+	// Jobs wait in one queue until they are overdue, and then in another, which goes first.
+	turn, overdueTurn *semaphore.Weighted
+	overdue           atomic.Int64
+	drawing           atomic.Int64 // the slices of the jobs that are let through and not yet drawn
+
+	mu     sync.Mutex
+	window window
 }
 
 // A View is what a Pacer needs to know of the ledger.
@@ -37,33 +43,53 @@ type View struct {
 }
 
 // NewPacer returns a pacer that calls look whenever a job is waiting.
-func NewPacer(look func() View) *Pacer { return &Pacer{look: look, turn: semaphore.NewWeighted(1)} }
+func NewPacer(look func() View) *Pacer {
+	return &Pacer{look: look, turn: semaphore.NewWeighted(1), overdueTurn: semaphore.NewWeighted(1)}
+}
 
 // Wait returns when there is room for an undrawn job, or it can wait no longer,
 // or ctx ends. Call done once the draw has been applied or has failed.
+//
+// A network that is short of processors gains nothing by drawing more than it has room
+// for: it would make no key at all, and lose the polls that have one. There an overdue
+// job waits on, until its deadline if need be. It then fails undrawn, and blames nobody.
 func (p *Pacer) Wait(ctx context.Context, job *api.Job, now time.Time) (done func()) {
-	ctx, cancel := context.WithTimeout(ctx, latestDraw(job).Sub(now))
-	defer cancel()
-	if p.turn.Acquire(ctx, 1) == nil {
-		defer p.turn.Release(1)
-		for ctx.Err() == nil && !p.hasRoom() {
-			select {
-			case <-time.After(Freshness):
-			case <-ctx.Done():
-			}
-		}
+	admitted := await(ctx, p.turn, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() })
+	if !admitted && drawSpan(job) > shortSpan {
+		p.overdue.Add(1)
+		await(ctx, p.overdueTurn, time.UnixMilli(job.DeadlineMs).Sub(p.look().Now), func() bool { return p.hasRoom() || !p.strained() })
+		p.overdue.Add(-1)
 	}
 	slices := int64(job.Spec().GetThreshold() * job.Spec().GetCommittee())
 	p.drawing.Add(slices)
 	return func() { p.drawing.Add(-slices) }
 }
 
+// await reports whether the caller got its turn, and then saw ready hold, within the limit.
+func await(ctx context.Context, turn *semaphore.Weighted, limit time.Duration, ready func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	if turn.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer turn.Release(1)
+	for !ready() {
+		if sleep.For(ctx, Freshness) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func drawSpan(job *api.Job) time.Duration {
+	return time.Duration(job.DeadlineMs-job.GetRequested().GetTimeMs()) * time.Millisecond
+}
+
 // latestDraw is halfway to a job's deadline, which is never after its close. Jobs
 // with time to spare are spread over the next quarter: those of a rush have the
 // same deadline, and if all went at once none would get its key.
 func latestDraw(job *api.Job) time.Time {
-	requested := time.UnixMilli(job.GetRequested().GetTimeMs())
-	span := time.UnixMilli(job.DeadlineMs).Sub(requested)
+	requested, span := time.UnixMilli(job.GetRequested().GetTimeMs()), drawSpan(job)
 	spread := max(span-shortSpan, 0) / 4
 	return requested.Add(span/2 + spread*time.Duration(job.Id%100)/100)
 }
@@ -76,5 +102,14 @@ func (p *Pacer) hasRoom() bool {
 			slices += int64(Missing(job)) * int64(job.Spec().GetCommittee())
 		}
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	return p.window.admits(slices, view)
+}
+
+// strained reports whether the leader has lately been short of processor time.
+func (p *Pacer) strained() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.window.looked.Sub(p.window.narrowed).Abs() < forgetAfter
 }

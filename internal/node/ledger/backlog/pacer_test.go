@@ -2,6 +2,7 @@ package backlog
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -91,6 +92,53 @@ func rush(t *testing.T, keysPerSecond int) (took time.Duration, most int) {
 		took = time.Since(began)
 	})
 	return took, most
+}
+
+// 300 jobs are requested together, on a machine that cannot make their keys in time.
+func TestOverdueDrawsDoNotSwampALeaderThatLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const keysPerSecond = 2
+		var mu sync.Mutex
+		began, looked, drawn, keyed, most := time.Now(), time.Now(), 0, 0.0, 0
+		pacer := NewPacer(func() View {
+			mu.Lock()
+			defer mu.Unlock()
+			keyed = min(keyed+time.Since(looked).Seconds()*keysPerSecond, float64(drawn))
+			looked = time.Now()
+			return View{Open: slices.Repeat([]*api.Job{dealing(looked, 0)}, drawn-int(keyed)), Now: looked, Lag: maxLag}
+		})
+		var draws sync.WaitGroup
+		for id := range uint64(300) {
+			draws.Go(func() {
+				job := requested(began, 100*time.Second)
+				job.Id = id
+				defer pacer.Wait(t.Context(), job, began)()
+				mu.Lock()
+				defer mu.Unlock()
+				if time.Now().UnixMilli() < job.DeadlineMs {
+					drawn++
+					most = max(most, drawn-int(keyed))
+				}
+			})
+		}
+		draws.Wait()
+		if most > firstWidth/60+1 || drawn < 100*keysPerSecond {
+			t.Errorf("%d jobs were drawn in time, and %d were dealt at once", drawn, most)
+		}
+	})
+}
+
+func TestAnOverdueJobIsDrawnIfProcessorsAreFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		pacer := NewPacer(func() View {
+			return View{Open: slices.Repeat([]*api.Job{dealing(time.Now(), 0)}, 100), Now: time.Now()}
+		})
+		pacer.Wait(t.Context(), requested(began, time.Minute), began)()
+		if got := time.Since(began); got != 30*time.Second {
+			t.Errorf("it waited %v behind jobs that never finish", got)
+		}
+	})
 }
 
 func TestTheWindowFindsWhatAMachineCanTake(t *testing.T) {
