@@ -1,0 +1,104 @@
+package line
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func TestAStarvedGatewayHoldsBackAllItsPollsTogether(t *testing.T) {
+	b := newBench(t, Config{Capacity: 10_000, Workers: 100})
+	b.Starved(b.now, true)
+	for id := uint64(2); id < 20; id++ {
+		b.open(id, time.Minute)
+		b.admit(id, &Ballot{Weight: 1})
+	}
+	b.cast(1, 2, 3)
+	if got := b.drain(); len(got) != leastWindow {
+		t.Fatalf("it began %q", got)
+	}
+	// The lane with the most voters waiting goes next.
+	b.Prepared(b.now, b.last(), []error{refusal(api.Reason_REASON_BAD_PROOF)})
+	b.expect("0 BadProof", "prepare [1 2 3]")
+
+	// Batches that are stuck leave the window, and the close widens it.
+	b.until(slow)
+	b.Starved(b.now, true)
+	if got := b.drain(); len(got) != leastWindow {
+		t.Fatalf("behind batches that are stuck, it began %q", got)
+	}
+	b.until(time.Minute - 1)
+	b.drain()
+	before := len(b.batches)
+	b.until(time.Minute)
+	b.drain()
+	if len(b.batches)-before != closedWindow {
+		t.Errorf("at the close it began %d batches", len(b.batches)-before)
+	}
+	for after := slow; after < 5*slow; after += slow {
+		b.until(time.Minute + after)
+		b.Starved(b.now, true)
+		b.drain()
+	}
+	if len(b.batches) != 19 {
+		t.Errorf("well before the seal it has begun %d batches of 19", len(b.batches))
+	}
+}
+
+func TestTheWindowOpensAgain(t *testing.T) {
+	b := newBench(t, roomy)
+	b.Starved(b.now, true)
+	for range 30 {
+		b.Starved(b.now, false)
+	}
+	if b.holdsBack() {
+		t.Errorf("it is still at %d", b.window)
+	}
+}
+
+// Members sign nothing from close + G on. The proof of the seal can be ten seconds behind
+// that in an overload, so the gateway must not wait for it before it stops.
+func TestBugNoBatchSetsOutOnceMembersSignNoMore(t *testing.T) {
+	b := newBench(t, roomy)
+	b.until(time.Minute - time.Millisecond)
+	b.cast(1)
+	b.expect("prepare [1]")
+	b.cast(2, 3)
+	b.until(70 * time.Second) // the only worker is kept waiting until close + G
+	b.drain()
+	b.prepared(b.last())
+	isWork := func(action string) bool {
+		return strings.HasPrefix(action, "ask") || strings.HasPrefix(action, "prepare")
+	}
+	if got := b.drain(); slices.ContainsFunc(got, isWork) {
+		t.Errorf("after close + G the gateway went on with %q", got)
+	}
+}
+
+// If closed polls were exempt from the window, all that a starved gateway has held back
+// would set out at the close, for every poll at once.
+func TestBugAStarvedGatewayDoesNotSendAllItsLinesAtTheClose(t *testing.T) {
+	const polls = 300
+	b := newBench(t, Config{Capacity: 10_000, Workers: 3})
+	b.until(time.Minute - time.Second)
+	b.Starved(b.now, true)
+	for id := uint64(2); id < 2+polls; id++ {
+		b.open(id, time.Minute)
+		b.admit(id, &Ballot{Weight: 1})
+	}
+	b.until(time.Minute)
+	b.Starved(b.now, true)
+	for done := 0; ; done++ { // the workers get through their part, and no member answers yet
+		b.drain()
+		if done == len(b.batches) {
+			break
+		}
+		b.prepared(b.batches[done])
+	}
+	if len(b.batches) == 0 || len(b.batches) > polls/10 {
+		t.Errorf("%d batches are under way at one instant", len(b.batches))
+	}
+}
