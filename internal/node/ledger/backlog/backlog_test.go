@@ -143,4 +143,6 @@ func TestAnchorsAreAdmittedAsOthersArriveOrLapse(t *testing.T) {
 	expect("long after", anchorPatience, anchorWindow)
 	lag = maxLag
 	expect("when the replica lags", anchorPatience, laggingAnchorWindow)
+	lag = grossLag
+	expect("when it lags grossly", anchorPatience, leastAnchorWindow)
 }

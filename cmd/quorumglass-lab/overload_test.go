@@ -1,0 +1,21 @@
+package main
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// It needs a dozen quiet cores, and 30 GB of memory.
+func TestBugARushOnFourCoresLosesPollsAndVoters(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	report := filepath.Join(t.TempDir(), "rush-4.json")
+	err := command(t.Context(), t, "run", "../../workloads/rush-4.json", "--bin", product(t), "--dir", t.TempDir(), "--report", report)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
