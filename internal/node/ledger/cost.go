@@ -14,6 +14,8 @@ const (
 	perKey = 256
 	// perOpenJob is for a pass over the open polls, in memory.
 	perOpenJob = 32
+	// perMessage is for each message of a watch, and perCheck for a signature or a stored batch.
+	perMessage, perCheck = 2 << 10, 4 << 10
 	// perQuote is for working out a poll's parameters.
 	perQuote = 4 * limit.PerRequest
 	// A byte that is read in bulk costs a sixteenth, and one that is decoded a half.

@@ -213,7 +213,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	member := keyfile.Public(c.register(3)[0].key)
 	spec := c.spec(c.now().Add(time.Hour))
 	p := c.request(spec).makeKey()
-	p.vote([]uint64{1, 0, 0, 0}, 0)
+	counted, _ := p.vote([]uint64{1, 0, 0, 0}, 0)
 	c.requestAndCancel(ended)
 	n, _ := c.takeOver(0)
 	nobody, dealings := keyfile.Public(newKey()), len(p.job.Keyed.Dealings)*p.crypto.Params().MaxDealingSize()
@@ -229,6 +229,9 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		<-taken
 	}
 
+	if owed, err := meter(c.ctx, 0, asking(n.SubmitBatch, counted)); err != nil || owed < 2*perCheck {
+		t.Errorf("an old batch was charged %d (%v)", owed, err)
+	}
 	for name, read := range map[string]struct {
 		call  func(context.Context) error
 		least int
