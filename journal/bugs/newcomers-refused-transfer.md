@@ -17,3 +17,4 @@ with no leaf, and can so delay a newcomer's refusal until the write expires. Unt
 
 **Test.** `go test ./internal/net/client -run TestBugARefusedTransferIsMadeLaterByAGateway`,
 `go test ./internal/lab/liar -run TestBugOneLeaderHasKReplicasRefuse`, and `go test ./internal/node/ledger -run 'TestRefusalsThat|TestStrangersShare'`.
+The first used to offer the refused write to two gateways. One signed refusal now settles it, so the test gives it to the gateway that keeps the copy.

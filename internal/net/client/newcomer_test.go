@@ -36,12 +36,11 @@ func TestBugARefusedTransferIsMadeLaterByAGateway(t *testing.T) {
 		})
 		honest.ServeHTTP(rw, r)
 	}})
-	c := w.via(keeper, w.honest)
-	if err := c.Transfer(ctx, payer, payee, 100); api.ReasonOf(err) != api.Reason_REASON_INSUFFICIENT_FUNDS {
+	if err := w.via(keeper).Transfer(ctx, payer, payee, 100); api.ReasonOf(err) != api.Reason_REASON_INSUFFICIENT_FUNDS {
 		t.Fatalf("the first transfer got %v", err)
 	}
 	must(0, w.client.Transfer(ctx, w.Treasury, keyfile.Public(payer), 1000))
-	must(0, c.Transfer(ctx, payer, payee, 100))
+	must(0, w.via(keeper, w.honest).Transfer(ctx, payer, payee, 100))
 	again()
 	if balance := must(w.client.Balance(ctx, payee)); balance != 100 {
 		t.Errorf("one transfer of 100 was refused as InsufficientFunds and one was made, and the payee holds %d", balance)
