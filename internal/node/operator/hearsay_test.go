@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/node/operator"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // A seatLiar tells one lie: that whoever asks is the keeper of seat 1.
@@ -371,4 +373,16 @@ func TestFewerThanQReplicasCannotStopAnOperator(t *testing.T) {
 	}
 	shut.Store(false)
 	n.open(2, 2, time.Hour, patience).vote(1, 1)
+}
+
+func TestAnOperatorThatEveryReplicaRefusesStops(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 1)
+	node := n.Operators[0]
+	n.restart(func(*devnet.Node) {
+		n.check(os.RemoveAll(node.KeysDir))
+		n.check(os.Mkdir(node.KeysDir, 0o700))
+		_, err := keyfile.Generate(filepath.Join(node.KeysDir, operator.IdentityFile)) // of an account with no money
+		n.check(err)
+	}, node)
+	n.expectExit(node, "InsufficientFunds")
 }
