@@ -19,3 +19,6 @@ eviction or a disk could give it more.
 **Test.** `go test ./internal/node/gateway -run TestBugAnOrganiserWithNoSeat`, and in `line/room_test.go`: `TestBugPollsThatStandStill…`,
 `TestBugAnotherOrganisers…`, `TestBugOneSlowSeat…`, `TestBugLateBallotsOfOtherPolls…`, `TestBugCountedBallotsThatAnybody…` and
 `TestEveryPollHasAPlaceHoweverManyStandStill`.
+
+**Still open.** That short line is `TestBugPollsThatStandStillShortenAFragilePollsLine`. And nobody asks the ledger about a ballot that was
+turned away, so a counted one can still bring the warning: `TestBugACountedBallotThatIsTurnedAwayWarnsOfAShutOut`. The cure is a look-up before the release.
