@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 func TestAStarvedGatewayHoldsBackAllItsPollsTogether(t *testing.T) {
@@ -100,5 +101,92 @@ func TestBugAStarvedGatewayDoesNotSendAllItsLinesAtTheClose(t *testing.T) {
 	}
 	if len(b.batches) == 0 || len(b.batches) > polls/10 {
 		t.Errorf("%d batches are under way at one instant", len(b.batches))
+	}
+}
+
+// A slowLedger takes batches in their order, at a fixed rate. Workers and members take no time.
+type slowLedger struct {
+	*bench
+	queue    []Submit
+	asked    []time.Time
+	longest  time.Duration // that a batch has waited
+	receipts int
+}
+
+func (s *slowLedger) carryOut() {
+	for actions := s.Actions(); len(actions) > 0; actions = s.Actions() {
+		for _, action := range actions {
+			switch a := action.(type) {
+			case Prepare:
+				s.prepared(a.Batch)
+			case Ask:
+				s.Signed(s.now, a.Batch, a.Member, nil)
+			case Submit:
+				s.queue, s.asked = append(s.queue, a), append(s.asked, s.now)
+			case LookUp:
+				s.LookedUp(s.now, a.Poll, new(evidence.Fates), nil)
+			case Answer:
+				s.receipts++
+			}
+		}
+	}
+}
+
+func (s *slowLedger) takeOne() {
+	if len(s.queue) == 0 {
+		return
+	}
+	batch := s.queue[0].Batch
+	s.longest = max(s.longest, s.now.Sub(s.asked[0]))
+	s.queue, s.asked, s.weight = s.queue[1:], s.asked[1:], 0
+	s.Submitted(s.now, batch, s.logged(serials(batch.Ballots)), nil)
+}
+
+// A gateway with processors to spare has 300 polls of ten ballots a second. The ledger takes
+// 200 of its batches a second, which is plenty if they are full. What waits at a ledger
+// for seconds is sent again, and keeps its replicas from hearing each other.
+func TestBugGatewaysOfferTheLedgerMoreBatchesThanItCanTake(t *testing.T) {
+	const polls, step, settling = 300, 5 * time.Millisecond, 10 * time.Second
+	s := &slowLedger{bench: newBench(t, Config{Capacity: 100_000, Workers: 8})}
+	for id := uint64(2); id <= polls; id++ {
+		s.open(id, time.Minute)
+	}
+	sent, mostWaiting := 0, 0
+	for at := step; at < 25*time.Second; at += step {
+		s.until(at)
+		for range 15 {
+			serial := uint32(sent / polls)
+			s.admit(uint64(1+sent%polls), &Ballot{Serial: serial, Weight: 1, Digest: digest(serial, 0)})
+			sent++
+		}
+		if at%(100*time.Millisecond) == 0 {
+			s.Starved(s.now, false)
+		}
+		s.takeOne()
+		s.carryOut()
+		if at < settling {
+			s.longest = 0
+		}
+		mostWaiting = max(mostWaiting, sent-s.receipts)
+	}
+	if s.longest > 2500*time.Millisecond || mostWaiting > 8*10*polls {
+		t.Errorf("a batch waited %v at the ledger, and %d ballots were in line at once", s.longest, mostWaiting)
+	}
+}
+
+func TestBatchesThatWaitedOutAnOutageDoNotNarrowTheWindow(t *testing.T) {
+	s := &slowLedger{bench: newBench(t, roomy)}
+	for id := uint64(2); id < 20; id++ {
+		s.open(id, time.Minute)
+		s.admit(id, &Ballot{Weight: 1, Digest: digest(0, 0)})
+	}
+	s.carryOut()
+	s.until(20 * time.Second)
+	for len(s.queue) > 0 {
+		s.takeOne()
+		s.Starved(s.now, false)
+	}
+	if s.holdsBack() {
+		t.Errorf("the window is at %d", s.window)
 	}
 }
