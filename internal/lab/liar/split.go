@@ -30,13 +30,15 @@ type split struct {
 	forAll, forOne []byte
 
 	swapped atomic.Bool
+	// withheld keeps the liars' signatures from the rest. The victim stops serving once it sees their checkpoint.
+	withheld atomic.Bool
 	// latest is the victim's last head, with its signature and the liars'.
 	latest atomic.Pointer[checkpoint.Checkpoint]
 }
 
 func (s *split) pass(l link, m message) bool {
 	if l.peer != s.victim().Index {
-		return true
+		return !l.outward || !s.withheld.Load() || m.control.GetNote().GetTopic() != cosignTopic
 	}
 	for _, entry := range m.raft.GetEntries() {
 		if bytes.Equal(commandOf(entry), s.forAll) {
@@ -109,6 +111,7 @@ func (s *split) diverge(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
+	s.withheld.Store(true)
 	return s.slipIn(ctx, func() (bool, error) {
 		job, err := s.job(ctx, id, api.Stage_STAGE_VOTING)
 		latest := s.latest.Load()
@@ -142,6 +145,7 @@ func (s *split) expectNamed(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
+	s.withheld.Store(false)
 	_, err = client.CheckReceipt(s.Genesis, proto.CloneOf(receipt))
 	s.Expect(err == nil, "split histories: one liar can fork a bare majority", "a ballot that is not counted has a receipt; its error: %v", err)
 
