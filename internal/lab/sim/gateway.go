@@ -14,7 +14,7 @@ import (
 
 // This file and lane.go follow package gateway, and have its times.
 const heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
-const nearLapse = seal.LapseAfter - heartbeat
+const catchingUp = time.Second
 
 type gateway struct {
 	*process
@@ -31,8 +31,8 @@ type gateway struct {
 	streams []*member
 	// unsent has the releases that are to go to each replica.
 	unsent [][]*api.KeepHoldsRequest_Released
-	// heard is when a replica last answered its word on holds.
-	heard time.Time
+	// lastBeat is when it last spoke to the replicas, and resumed when it did so after standing still.
+	lastBeat, resumed time.Time
 	// ticketed has the polls with ballots that show a ticket.
 	ticketed []uint64
 	// cameInTime has, for the judge, the ballots that this process put in line before their close.
@@ -101,6 +101,10 @@ func (g *gateway) trackLedger() {
 }
 
 func (g *gateway) keepHolds() {
+	if !g.lastBeat.IsZero() && g.w.time().Sub(g.lastBeat) >= seal.LapseAfter {
+		g.resumed = g.w.time()
+	}
+	g.lastBeat = g.w.time()
 	for replica := range g.unsent {
 		g.callHolds(replica)
 	}
@@ -110,10 +114,7 @@ func (g *gateway) callHolds(to int) {
 	released, ticketed := g.unsent[to], slices.Clone(g.ticketed)
 	g.unsent[to] = nil
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, ticketed, reply) }
-	call(g.process, g.w.machines[to], keep, func(awaited []uint64, err error) {
-		if err == nil {
-			g.heard = g.w.time()
-		}
+	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
 				g.queue(to, p)

@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A place is what a gateway keeps with a ballot in line.
@@ -32,7 +33,7 @@ func (g *gateway) cast(v *vote, sent sending, placed func(inLine bool), reply fu
 	tell := placed
 	placed = func(inLine bool) {
 		now := g.w.time()
-		stoodStill := now.Sub(arrived) >= nearLapse && now.Sub(g.heard) >= nearLapse
+		stoodStill := now.Sub(g.lastBeat) >= seal.LapseAfter || now.Sub(g.resumed) < catchingUp
 		if !inLine || !stoodStill || now.UnixMilli() < p.record.Spec().ClosesMs {
 			tell(inLine)
 		}
