@@ -13,3 +13,4 @@ audit asks a second gateway.
 
 **Test.** `go test ./audit -run TestBugAGatewayCanCutMilestonesOutOfAFailedPoll`. `TestAudit/receipt` forged a record that no
 ledger makes, and now dates its seal at the last deadline.
+This test and its neighbours have longer windows than when they first showed their bugs, to pass side by side on two cores.
