@@ -59,3 +59,14 @@ func TestARestartedGatewayWaitsForItsVoters(t *testing.T) {
 		b.expect("release 1 turning away 0")
 	}
 }
+
+func TestAVotersLateBallotsKeepNoTicketOut(t *testing.T) {
+	b := newBench(t, roomy)
+	b.until(61 * time.Second)
+	for version := range byte(placesPerSerial) {
+		b.admit(1, &Ballot{Serial: 1, Weight: 1, Digest: digest(1, 1+version)})
+	}
+	if !b.castWithTicket(1).InLine() {
+		t.Error("it is not in line")
+	}
+}
