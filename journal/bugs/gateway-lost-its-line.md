@@ -16,4 +16,4 @@ In one run each of `gateway-at-close`, on a busy machine, the seal came 2.86 s a
 
 **Test.** `go test ./internal/node/gateway -run 'TestBugOneGatewayLosesItsLine|Ticket|Stopping'`; the first now demands that all are counted, not only a warning. `TestOneGatewaysFailureLosesNobodyInLine` and `TestAGatewayThatStoodStillPromisesNothing` in `internal/lab/sim`, and three mutants.
 The lab's checker no longer excuses a ballot that was in line at a struck gateway, unless that gateway releases falsely.
-Four tests of `holds` that fix the instant of a seal after a lapse now fix the later instant; `TestALongDeadGatewayDelaysNothing` is renamed, since it does. The simulation's two checks of who is left in a line count only ballots that came to that gateway in time, as all in a line did before.
+Two tests of `holds` that fix the instant of a seal after a lapse now fix the later instant; `TestALongDeadGatewayDelaysNothing` is renamed, since it does. The simulation's two checks of who is left in a line count only ballots that came to that gateway in time, as all in a line did before.

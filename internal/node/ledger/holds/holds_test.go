@@ -128,7 +128,7 @@ func TestAHoldLapsesAtAQuorum(t *testing.T) {
 	r.hears[b] = []int{1, 2}
 	expect(t, r.run(20*time.Second), "nothing")
 	r.hears[b] = []int{2}
-	expect(t, r.run(time.Minute), "22.5s 1 [held lapsed]")
+	expect(t, r.run(time.Minute), "21.5s 1 [held lapsed]")
 }
 
 // It may be only cut off, and have been giving tickets until the close.
@@ -154,7 +154,7 @@ func TestSilenceCountsOnlyWhileAReplicaListens(t *testing.T) {
 		delete(r.hears, b)
 		r.run(9 * time.Second)
 		interrupt(r)
-		expect(t, name+" "+r.run(time.Minute), name+" 14.5s 1 [held lapsed]")
+		expect(t, name+" "+r.run(time.Minute), name+" 13.5s 1 [held lapsed]")
 	}
 }
 
@@ -226,4 +226,12 @@ func TestTicketsDelayNoPollWhoseGatewaysAreWell(t *testing.T) {
 	r.release(a, 0, 1, 2)
 	r.release(b, 0, 1, 2)
 	expect(t, r.run(time.Minute), "10s 1 [released released]")
+}
+
+func TestAGatewayThatFailsLongAfterTheCloseLeavesItsVotersTime(t *testing.T) {
+	r := newTrio()
+	r.record()
+	r.run(20 * time.Second)
+	delete(r.hears, b)
+	expect(t, r.run(time.Minute), "22.5s 1 [held lapsed]")
 }

@@ -55,12 +55,18 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 	for i, hold := range holds {
 		// One that has restarted waits by itself, before it releases.
 		failed = failed || hold.Lapses != nil || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
-		tooFresh := func(lapse *api.Lapse) bool { return now.Sub(time.UnixMilli(lapse.FromMs)) < seal.LapseAfter+afterLapse }
-		if hold.Lapses != nil && (now.Sub(closes) < seal.TicketWait(grace) || slices.ContainsFunc(hold.Lapses, tooFresh)) {
+		gateway := Key(p.record.Requested.Gateways[i].Key)
+		if hold.Lapses != nil && (now.Sub(closes) < seal.TicketWait(grace) || l.justLapsed(now, gateway, hold.Lapses)) {
 			return true
 		}
 	}
 	return failed && l.anyTicketed(now, p)
+}
+
+// justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.
+func (l *Listener) justLapsed(now time.Time, gateway Key, lapses []*api.Lapse) bool {
+	lately := now.Add(-seal.LapseAfter - afterLapse)
+	return l.lastHeard[gateway].After(lately) && slices.ContainsFunc(lapses, func(lapse *api.Lapse) bool { return lapse.FromMs > lately.UnixMilli() })
 }
 
 // anyTicketed reports whether a gateway that is still heard has ballots that show a ticket.
