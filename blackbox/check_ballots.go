@@ -1,0 +1,261 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// P2, P3, P18 to P20, P23 and P32.
+func (c *checker) ballots(p *Poll, casts []*Cast) {
+	job, listed, counted, weight, groups := p.Job, map[string]*api.Certificate_Entry{}, map[int64]string{}, int64(0), make([]int, p.Groups)
+	for _, batch := range p.Batches {
+		if batch.TimeMs >= p.Close+grace(p) || len(batch.Certificate.Signatures) < p.T {
+			c.fail("P2: job %d took a batch at %+d ms from its close, with %d signatures", p.ID, batch.TimeMs-p.Close, len(batch.Certificate.Signatures))
+		}
+		for _, e := range batch.Certificate.Entries {
+			if slices.Contains(batch.Skipped, e.Serial) {
+				c.tally["entries skipped"]++
+				continue
+			}
+			if counted[int64(e.Serial)] != "" {
+				c.fail("P20: job %d counted serial %d twice", p.ID, e.Serial)
+			}
+			digest := hex.EncodeToString(e.BallotDigest)
+			if listed[digest], counted[int64(e.Serial)], weight = e, digest, weight+int64(e.Weight); p.Groups > 0 {
+				groups[e.Group]++
+			}
+		}
+	}
+	if t := job.Final.Turnout; int(t.GetBallots()) != len(listed) || int64(t.GetWeight()) != weight || weight > p.MaxWeight {
+		c.fail("P2: job %d's turnout is %v; its batches hold %d ballots of weight %d, with a cap of %d", p.ID, t, len(listed), weight, p.MaxWeight)
+	}
+	revoked := map[int64]bool{}
+	for _, e := range c.events {
+		for _, serial := range e.GetRevoked().GetSerials() {
+			revoked[int64(serial)] = revoked[int64(serial)] || e.Job == job.Id
+		}
+	}
+	for _, r := range c.Revokes {
+		for _, a := range r.Answers {
+			if r.Job != p.ID || passing(a.Says) {
+				continue
+			}
+			closed, first := a.Done+slack >= min(p.Close, job.Final.TimeMs), a == r.Answers[0]
+			switch {
+			case a.Says == "ok" && revoked[r.Serial] && counted[r.Serial] == "":
+			case a.Says == "AlreadyVoted" && counted[r.Serial] != "" && !revoked[r.Serial], a.Says == "TooLate" && closed && !revoked[r.Serial]:
+			case a.Says == "TooLate" && closed && !first:
+				c.fail("P25: a revocation took effect, and the same signed write was later refused as TooLate")
+			default:
+				c.fail("P23: revoking job %d serial %d was answered %s at %+d ms; revoked in the log: %v; counted: %v", p.ID, r.Serial, a.Says, a.Done-p.Close, revoked[r.Serial], counted[r.Serial] != "")
+			}
+			if first {
+				c.tally["revocation "+a.Says]++
+			}
+		}
+	}
+
+	acknowledged, firstSent, tally := map[string]*Cast{}, map[string]int64{}, make([]uint64, counters*(1+p.Groups))
+	slices.SortStableFunc(casts, func(a, b *Cast) int { return cmp.Compare(a.Sent, b.Sent) })
+	for _, cast := range casts {
+		name := fmt.Sprintf("job %d serial %d (%s, sent at %+d ms from the close)", p.ID, cast.Serial, cast.Path, cast.Sent-p.Close)
+		entry := listed[cast.Digest]
+		firstSent[cast.Digest] = cmp.Or(firstSent[cast.Digest], cast.Sent)
+		refusals := cast.Refusals
+		if cast.Outcome != "receipt" {
+			refusals = append(slices.Clone(refusals), Word{"the client", cast.Outcome, cast.Done})
+		}
+		for _, r := range refusals {
+			over := r.At+slack >= min(p.Close, job.Final.TimeMs)
+			switch {
+			case passing(r.Says):
+				c.fail("P11: %s had no answer in 90 s", name)
+			case entry != nil:
+				c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
+			case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
+			case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
+			case r.Says == "AlreadyVoted" && counted[cast.Serial] != "", r.Says == "Revoked" && revoked[cast.Serial]:
+			case r.Says == "OverWeight" && weight+cast.Weight > p.MaxWeight:
+			default:
+				c.fail("P19: %s was refused by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
+			}
+		}
+		if cast.Outcome == "NotCounted" && slices.ContainsFunc(cast.Refusals, func(r Word) bool { return r.Says == "Revoked" }) {
+			c.tally["revoked, and told NotCounted"]++
+		}
+		if cast.Outcome != "receipt" {
+			continue
+		}
+		if earlier := acknowledged[cast.Digest]; earlier != nil {
+			if earlier.Leaf != cast.Leaf || earlier.Index != cast.Index {
+				c.fail("P18: %s got receipts of two different leaves", name)
+			}
+			continue
+		}
+		acknowledged[cast.Digest] = cast
+		for i, v := range cast.Vote {
+			if tally[i] += uint64(v * cast.Weight); p.Groups > 0 {
+				tally[counters*(1+cast.Group)+i] += uint64(v * cast.Weight)
+			}
+		}
+		if entry == nil || int64(entry.Serial) != cast.Serial || int64(entry.Weight) != cast.Weight || int(entry.Group) != cast.Group {
+			c.fail("P2: %s has a receipt, and is not in the ledger's list", name)
+		}
+		if cast.Bad || revoked[cast.Serial] || firstSent[cast.Digest] > p.Close+slack {
+			c.fail("P20: %s is invalid, revoked or late, and has a receipt, under %s", name, c.context(p.Close))
+		}
+		if cast.Index >= int64(len(c.Log)) || leafHash(c.Log[cast.Index]) != cast.Leaf {
+			c.fail("P9: %s has a receipt that the final log does not bear out", name)
+		}
+	}
+	for digest, e := range listed {
+		if acknowledged[digest] == nil {
+			c.fail("P2: job %d counted serial %d, for which nobody could get a receipt", p.ID, e.Serial)
+		}
+	}
+	c.tally["receipts"] += len(acknowledged)
+	if job.Stage == api.Stage_STAGE_COMPLETE {
+		// docs/cryptography.md, "Groups".
+		order, hidden := []int{0, 1, 2}[:p.Groups], 0
+		slices.SortStableFunc(order, func(a, b int) int { return groups[a] - groups[b] })
+		for _, g := range order {
+			if groups[g] >= p.GroupMin && (hidden == 0 || hidden >= p.GroupMin) {
+				break
+			}
+			hidden += groups[g]
+			c.tally["groups withheld"]++
+			clear(tally[counters*(1+g):][:counters])
+		}
+		if !slices.Equal(tally, job.Final.Counts) {
+			c.fail("P2: job %d's tally is %v, and its acknowledged ballots add up to %v", p.ID, job.Final.Counts, tally)
+		}
+		if r := p.Result; r.Err != "" || fmt.Sprint(r.Picks) != fmt.Sprint(tally[:4]) {
+			c.fail("P2: job %d's result from the Go client is %v %s, and not %v", p.ID, r.Picks, r.Err, tally[:4])
+		}
+	}
+	if len(listed) < p.Min && (job.Closed != nil || len(job.Shares) > 0) {
+		c.fail("P32: job %d was decrypted with too few ballots", p.ID)
+	}
+	if slices.ContainsFunc(job.Shares, func(s *api.Share) bool { return s.TimeMs < max(p.Close, job.Sealed.GetTimeMs()) }) || job.Sealed != nil && job.Sealed.TimeMs < p.Close {
+		c.fail("P3: job %d was sealed or decrypted early", p.ID)
+	}
+	if job.Drawn != nil && len(slices.Compact(slices.Sorted(slices.Values(c.members(p))))) != p.N {
+		c.fail("P3: job %d has not %d different members", p.ID, p.N)
+	}
+	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
+		c.line(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
+			return cast.Bad || cast.Again || counted[cast.Serial] != "" || revoked[cast.Serial] || weight+cast.Weight > p.MaxWeight
+		}))
+	}
+}
+
+func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
+
+// line judges the good ballots of voters who were not counted: P10, P17, P21, P22 and P38.
+func (c *checker) line(p *Poll, lost []*Cast) {
+	end, found, inLine := p.Close+grace(p), map[string][]string{}, 0
+	sealed := cmp.Or(p.Job.Sealed.GetTimeMs(), end)
+	for _, cast := range lost {
+		early, told := p.Close-cast.Sent, len(cast.InLine) > 0
+		if early <= 0 && !told {
+			continue
+		}
+		// The rule of docs/promises.md, "Receipts".
+		first, stop := map[string]int64{}, end
+		for _, g := range c.Gateways {
+			for _, s := range c.spans[g] {
+				if until := c.nextQuorum(s.To); until > p.Close-3000 && s.From < end {
+					first[g] = min(cmp.Or(first[g], forever), max(s.From, p.Close-3000))
+				}
+			}
+		}
+		if len(first) == len(c.Gateways) {
+			stop = slices.Max(slices.Collect(maps.Values(first)))
+		}
+		var struck []int64
+		lasted := false
+		for _, g := range c.Gateways {
+			if at := slices.IndexFunc(cast.InLine, func(w Word) bool { return w.Gateway == g }); at >= 0 {
+				if lasted = lasted || !c.faulty(g, cast.Sent-slack, sealed); first[g] != 0 {
+					struck = append(struck, first[g])
+				}
+			}
+		}
+		if slices.Sort(struck); len(struck) > 1 {
+			stop = min(stop, struck[1])
+		}
+		chance := func(until int64) bool {
+			ms := c.works(p, cast.Sent, until)
+			return ms >= 3000 || ms >= end-cast.Sent
+		}
+		owed := early >= 1050 || told
+		if cast.First == "" || c.faulty(cast.First, cast.Sent-slack, cast.Done) {
+			owed = early >= 3000
+		}
+		promise := ""
+		switch { // plain HTTP waits at one gateway, so it is owed less than the product's client
+		case owed && chance(stop) && (!strings.HasPrefix(cast.Path, "curl") || lasted):
+			promise = "P17: job %d did not count %d ballots that were owed a receipt"
+		case !told:
+			c.tally["not counted, never in line"]++
+			continue
+		case !chance(end) && !(*strict && lasted && p.Job.Stage == api.Stage_STAGE_COMPLETE):
+			c.tally["not counted, in line with no network"]++
+		case lasted:
+			promise = "P10: job %d did not count %d ballots that were in line at a gateway that lasted"
+		case slices.ContainsFunc(c.Strikes, func(s *Strike) bool {
+			return (strings.HasPrefix(s.Name, "term-") || strings.HasPrefix(s.Name, "upgrade-")) && s.Close == p.Close && slices.Contains(s.Nodes, cast.InLine[0].Gateway)
+		}):
+			promise = "P38: job %d did not count %d ballots that were in line at a gateway that was asked to stop"
+		case cast.Path == "client":
+			promise = "P10: job %d did not count %d ballots that were in line at a gateway that was struck"
+		default:
+			c.tally["not counted, in line by plain HTTP"]++
+		}
+		if told {
+			inLine++
+		}
+		if promise != "" {
+			c.tally["not counted, "+promise[:3]]++
+			found[promise] = append(found[promise], fmt.Sprintf("serial %d (%s) %d ms early, %s", cast.Serial, cast.Path, early, cast.Outcome))
+		}
+	}
+	for promise, list := range found {
+		c.fail(promise+" (%d of %d, sealed at %+d ms) under %s: %s", p.ID, len(list), p.T, p.N, sealed-p.Close, c.context(p.Close), strings.Join(list[:min(2, len(list))], "; "))
+	}
+	if p.Job.Stage == api.Stage_STAGE_COMPLETE && p.Result.Err == "" && len(p.Result.ShutOut) == 0 && (inLine > 0 || p.Job.Sealed.CutShort) {
+		c.fail("P22: job %d shut out %d ballots that were in line, and its result has no warning, under %s", p.ID, inLine, c.context(p.Close))
+	}
+	disturbed := slices.ContainsFunc(slices.Concat(c.Replicas, c.Gateways, c.members(p)), func(n string) bool { return c.faulty(n, p.Job.Requested.TimeMs-3000, sealed) })
+	if p.Job.Sealed.GetCutShort() && !disturbed {
+		c.fail("P21: job %d was cut short with no fault, under %s", p.ID, c.context(p.Close))
+	}
+}
+
+// works returns for how long the network worked: it had had a quorum, t members and a gateway for 2 s.
+func (c *checker) works(p *Poll, from, until int64) (ms int64) {
+	members, since := slices.DeleteFunc(c.members(p), func(m string) bool { return c.keyless(p, m) }), int64(0)
+	for at := from - 2000; at < until; at += tick {
+		live := 0
+		for _, m := range members {
+			if c.sure(m, at) {
+				live++
+			}
+		}
+		if since += tick; !c.quorum(at) || live < p.T || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
+			since = 0
+		}
+		if at >= from && since > 2000 {
+			ms += tick
+		}
+	}
+	return ms
+}

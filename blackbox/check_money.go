@@ -1,0 +1,95 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// P6, with the split of docs/jobs.md.
+func (c *checker) fee(p *Poll, due map[string]int64) {
+	job, fair, signatures := p.Job, map[string]float64{}, 0
+	due[p.Requester] += int64(job.Payment.Refund) - p.Fee
+	refund, paid := p.Fee, int64(0)
+	if job.Stage == api.Stage_STAGE_COMPLETE {
+		refund = 0
+		earn := func(member uint32, of int) {
+			fair[hex.EncodeToString(job.Drawn.Committee[member-1].Operator)] += float64(p.Fee) / 3 / float64(of)
+		}
+		for _, d := range job.Keyed.Dealings {
+			earn(d.Member, p.T)
+		}
+		for _, s := range job.Final.Shares {
+			earn(s.Member, p.T)
+		}
+		for _, b := range p.Batches {
+			signatures += len(b.Certificate.Signatures)
+		}
+		for _, b := range p.Batches {
+			for _, s := range b.Certificate.Signatures {
+				earn(s.Member, signatures)
+			}
+		}
+	}
+	for _, payout := range job.Payment.Payouts {
+		key := hex.EncodeToString(payout.Account)
+		due[key] += int64(payout.Amount)
+		if paid += int64(payout.Amount); fair[key] == 0 || math.Abs(fair[key]-float64(payout.Amount)) > 1.000001 {
+			c.fail("P26: job %d paid %d to %.8s, who earned %.2f", p.ID, payout.Amount, key, fair[key])
+		}
+	}
+	if int64(job.Payment.Refund) != refund || paid+refund != p.Fee {
+		c.fail("P6: job %d is %s with a fee of %d; it paid %d and refunded %d", p.ID, job.Stage, p.Fee, paid, job.Payment.Refund)
+	}
+}
+
+// P6, P25 and P26. Every account is known, so this also shows that money is conserved.
+func (c *checker) money(due map[string]int64) {
+	logged, charges := map[string][]int64{}, map[string]int{}
+	for i, e := range c.events {
+		if t := e.GetTransferred(); t != nil {
+			logged[hex.EncodeToString(t.WriteId)] = append(logged[hex.EncodeToString(t.WriteId)], int64(i))
+			logged[fmt.Sprintf("%x %d", t.From, t.Amount)] = append(logged[fmt.Sprintf("%x %d", t.From, t.Amount)], int64(i))
+		}
+		if account := hex.EncodeToString(e.Charge.GetAccount()); e.Charge != nil {
+			due[account] -= int64(e.Charge.Amount)
+			if charges[account]++; e.GetRequested() == nil && e.Charge.Amount != 1 {
+				c.fail("P26: leaf %d charges %d", i, e.Charge.Amount)
+			}
+		}
+	}
+	for _, p := range c.Polls {
+		if want := min(int(p.ID), 1); charges[p.Requester] != want {
+			c.fail("P25: job %d's requester was charged %d times", p.ID, charges[p.Requester])
+		}
+	}
+	for _, t := range c.Transfers {
+		if t.ID == "" { // by the command, whose amounts all differ
+			a, times := t.Answers[0], int64(len(logged[fmt.Sprint(t.From, " ", t.Amount)]))
+			if c.tally["transfer by command, exit "+a.Says]++; !(a.Says == "0" && times == 1 || a.Says == "4" && times <= 1) {
+				c.fail("P25: quorumglass transfer exited with %s, and paid %d times, under %s: %s", a.Says, times, c.context(a.Sent), a.Via)
+			}
+			due[t.From], due[t.To] = due[t.From]-times*t.Amount, due[t.To]+times*t.Amount
+			continue
+		}
+		a := c.oneAnswer("a transfer", t.Answers)
+		if c.tally["transfer "+a.Says]++; a.Says == "ok" && !slices.Equal(logged[t.ID], []int64{a.Number}) {
+			c.fail("P9: a transfer was confirmed at leaf %d, and the log has it at %v", a.Number, logged[t.ID])
+		} else if a.Says != "ok" && a.Says != "" && (len(logged[t.ID]) > 0 || a.Says != "InsufficientFunds" || t.To == c.Sink) {
+			c.fail("P25: a transfer was refused as %s, and the log has it at %v", a.Says, logged[t.ID])
+		}
+		if len(logged[t.ID]) > 0 {
+			due[t.From], due[t.To] = due[t.From]-t.Amount, due[t.To]+t.Amount
+		}
+	}
+	for key, amount := range due {
+		if c.Holdings[key] != amount {
+			c.fail("P6: account %.8s %s holds %d, and the records say %d", key, c.Operators[key], c.Holdings[key], amount)
+		}
+	}
+}

@@ -1,0 +1,432 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/hex"
+	"flag"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A strike is one fault, aimed at the instant when its target poll closes.
+type strike struct {
+	*world
+	*Strike
+	rng    *rand.Rand
+	target *Poll
+	hold   int64
+}
+
+// A fault is named HOW-WHOM.
+var whom = map[string]func(*strike) []*node{
+	"leader":    func(s *strike) []*node { return s.leaderFirst()[:1] },
+	"follower":  func(s *strike) []*node { return s.leaderFirst()[1:2] },
+	"spare":     func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas)-s.Signers] }, // as many replicas as may be down
+	"followers": func(s *strike) []*node { return s.leaderFirst()[1:][:len(s.replicas)-s.Signers] },
+	"minority":  func(s *strike) []*node { return s.leaderFirst()[:(len(s.replicas)-1)/2] },
+	"majority":  func(s *strike) []*node { return s.leaderFirst()[:len(s.replicas)/2+1] },
+	"ledger":    (*strike).leaderFirst,
+	"gateway":   func(s *strike) []*node { return s.gateways[int(s.target.ID)%len(s.gateways):][:1] }, // the target's first choice
+	"gateways":  func(s *strike) []*node { return s.gateways },
+	"member":    func(s *strike) []*node { return s.members(1) },
+	"three":     func(s *strike) []*node { return s.members(3) },
+	"spares":    func(s *strike) []*node { return s.members(s.target.N - s.target.T) },
+	"toomany":   func(s *strike) []*node { return s.members(s.target.N - s.target.T + 1) },
+	"committee": func(s *strike) []*node { return s.members(s.target.N) },
+	"combiner":  (*strike).combiner,
+	"whale":     func(s *strike) []*node { return s.operators[:1] },
+	"all":       func(s *strike) []*node { return s.all },
+}
+
+// Each strikes a node, and returns what ends the fault.
+var how = map[string]func(*strike, *node) (heal func()){
+	"kill":    func(s *strike, n *node) func() { n.kill(syscall.SIGKILL); return n.start },
+	"term":    func(s *strike, n *node) func() { n.kill(syscall.SIGTERM); return n.start },
+	"restart": func(s *strike, n *node) func() { n.kill(syscall.SIGKILL); n.start(); return func() {} },
+	"upgrade": func(s *strike, n *node) func() { n.kill(syscall.SIGTERM); n.start(); return func() {} }, // systemctl restart
+	"stop":    func(s *strike, n *node) func() { return n.pause() },
+	"stutter": func(s *strike, n *node) func() { // paused for 700 ms in every 720
+		for until := now() + s.hold; now() < until; nap(20) {
+			resume := n.pause()
+			nap(700)
+			resume()
+		}
+		return func() {}
+	},
+	"flap":     flap(nil), // killed again and again as it starts
+	"wipeflap": flap(func(n *node) { os.RemoveAll(n.path("data")) }),
+	"oldflap":  flap((*node).rollBack),
+	"full": func(s *strike, n *node) func() { // no file can be written, as on a full disk; a replica then stops, and is restarted
+		span, limit := s.begin(n.name, "doubt"), func(size uint64) {
+			if pid := n.pid(); pid != 0 {
+				unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size, Max: unix.RLIM_INFINITY}, nil)
+			}
+		}
+		n.mayExit.Store(n.role == "ledger")
+		limit(0)
+		return func() { limit(unix.RLIM_INFINITY); s.end(span); nap(500); n.mayExit.Store(false) }
+	},
+	// These two keep their victims down, and meanwhile restart one more replica, on its own disk or an empty one.
+	"short":     short(func(*node) {}),
+	"shortwipe": short(func(n *node) { os.RemoveAll(n.path("data")) }),
+	"wipe":      wipe,
+	"old":       tamper("disk", func(s *strike, n *node) { n.rollBack() }),
+	"flip":      tamper("disk", func(s *strike, n *node) { s.damage(n, "data", true) }),
+	"chop":      tamper("disk", func(s *strike, n *node) { s.damage(n, "data", false) }),
+	"manifest": func(s *strike, n *node) func() { // it refills an empty disk and works for a while; then one bit flips in the middle of its database's manifest
+		wipe(s, n)()
+		ready([]*node{n}, 20_000)
+		nap(2000)
+		return tamper("disk", func(s *strike, n *node) {
+			for _, path := range must(filepath.Glob(n.path("data/db/MANIFEST-*"))) {
+				if data := must(os.ReadFile(path)); len(data) > 0 {
+					data[len(data)/2] ^= 1
+					must(0, os.WriteFile(path, data, 0o600))
+				}
+			}
+		})(s, n)
+	},
+	"rot": func(s *strike, n *node) func() { s.damage(n, "data", true); return func() {} }, // under a running node
+	"replace": tamper("disk", func(s *strike, n *node) { // the runbook's "Replace a replica", with the offline copy of its keys
+		os.RemoveAll(n.path("data"))
+		copyFolder(n.path("old-keys"), n.path("keys"))
+	}),
+	"blackout": tamper("disk", func(s *strike, n *node) { // all are killed, and a minority come back with an empty or old disk
+		if place := (slices.Index(s.replicas, n) + int(s.target.ID)) % len(s.replicas); place < (len(s.replicas)-1)/2 {
+			if (place+int(s.target.ID/2))%2 == 0 {
+				n.rollBack()
+			} else {
+				os.RemoveAll(n.path("data"))
+			}
+		}
+	}),
+	"reset": func(s *strike, n *node) func() { // all are killed, and only the leader's data folder is left
+		if n.name != s.Nodes[0] {
+			return func() {}
+		}
+		each(s.replicas, 8, func(n *node) { n.kill(syscall.SIGKILL) })
+		s.resetLedger(n)
+		return func() { each(s.replicas, 8, (*node).start) }
+	},
+	"bar": func(s *strike, n *node) func() { // after a total outage it is barred; later it returns with no data, and the bar is lifted
+		var spans []*Span
+		others := slices.DeleteFunc(slices.Clone(s.replicas), func(m *node) bool { return m == n })
+		each(s.replicas, 8, func(m *node) { m.kill(syscall.SIGKILL) })
+		for _, m := range others {
+			m.extra, spans = []string{"--bar", n.name[len("ledger-"):]}, append(spans, s.begin(m.name, "doubt"))
+			m.start()
+		}
+		if m := ready(others, 10_000); m != nil {
+			s.alarm("P40: %s is not ready 10 s after %s was barred: %s", m.name, n.name, m.readyz())
+		}
+		return func() {
+			os.RemoveAll(n.path("data"))
+			n.start()
+			for _, m := range others {
+				m.kill(syscall.SIGTERM)
+				m.extra = nil
+				m.start()
+				ready([]*node{m}, 3000)
+			}
+			s.end(spans...)
+		}
+	},
+	"lostkeys": tamper("keys", func(s *strike, n *node) {
+		for _, file := range must(filepath.Glob(n.path("keys/[elp]*"))) { // all but identity.key
+			os.Remove(file)
+		}
+	}),
+	"leave": func(s *strike, n *node) func() {
+		if !n.leaving.Swap(true) {
+			if says, code := s.cli("operator", "leave", "--keys", n.path("keys")); code != 0 {
+				s.alarm("P37: operator leave exits with %d: %s", code, says)
+			}
+		}
+		return func() {}
+	},
+	"starve": func(s *strike, n *node) func() { // all victims share one core
+		var all, one unix.CPUSet
+		must(0, unix.SchedGetaffinity(0, &all))
+		for cpu := 0; one.Count() == 0; cpu++ {
+			if all.IsSet(cpu) {
+				one.Set(cpu)
+			}
+		}
+		span := s.begin(n.name, "starved")
+		n.pin(&one)
+		return func() { n.pin(&all); n.pin(&all); s.end(span) }
+	},
+	// Its callers still reach a node that is cut off from the replicas, as they do a stale leader.
+	"cut": func(s *strike, n *node) func() { return s.cut(n, s.replicas, "cut") },
+	"split": func(s *strike, n *node) func() { // from half of the other replicas
+		others := slices.DeleteFunc(slices.Clone(s.replicas), func(m *node) bool { return m == n })
+		return s.cut(n, others[:len(others)/2], "doubt")
+	},
+	// Only the connections that it dials, or only those that the other replicas dial to it.
+	"mute": func(s *strike, n *node) func() { return flagged(&n.mute, s.cut(n, s.replicas, "doubt")) },
+	"deaf": func(s *strike, n *node) func() { return flagged(&n.deaf, s.cut(n, s.replicas, "doubt")) },
+	"flaky": func(s *strike, n *node) func() { // its connections keep breaking, so that requests and replies are lost
+		return flagged(&n.flaky, s.cut(n, nil, "doubt"))
+	},
+	"blind": func(s *strike, n *node) func() { return s.cut(n, s.operators, "cut") },  // a gateway, from the operators
+	"hide":  func(s *strike, n *node) func() { return s.cut(n, s.gateways, "doubt") }, // a member, from the gateways
+}
+
+var menus = map[string]string{
+	"crash":   "kill-leader stop-leader term-leader restart-leader stop-followers kill-spare kill-spares stop-spares kill-toomany stop-toomany restart-committee kill-combiner stop-combiner",
+	"gateway": "kill-gateway stop-gateway restart-gateway upgrade-gateway term-gateway",
+	"disks":   "wipe-leader old-leader wipe-minority old-minority flip-leader chop-leader flip-follower chop-follower rot-leader replace-leader wipe-three old-three flip-three chop-three",
+	"flaps":   "flap-leader wipeflap-leader oldflap-leader wipeflap-minority flap-ledger flap-spares wipeflap-three full-leader full-ledger full-spares full-committee",
+	"keys":    "lostkeys-spares lostkeys-toomany lostkeys-member",
+	"cuts":    "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger hide-spares cut-spares",
+	"gray":    "stutter-leader stutter-spares stutter-follower",
+	"outages": "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
+}
+
+func tamper(kind string, change func(*strike, *node)) func(*strike, *node) func() {
+	return func(s *strike, n *node) func() {
+		span := s.begin(n.name, kind)
+		n.kill(syscall.SIGKILL)
+		change(s, n)
+		return func() { n.start(); s.end(span) }
+	}
+}
+
+var wipe = tamper("disk", func(s *strike, n *node) { must(0, os.RemoveAll(n.path("data"))) })
+
+func flagged(flag *atomic.Bool, heal func()) func() {
+	flag.Store(true)
+	return func() { heal(); flag.Store(false) }
+}
+
+func flap(change func(*node)) func(*strike, *node) func() {
+	return func(s *strike, n *node) func() {
+		var disk *Span
+		if n.kill(syscall.SIGKILL); change != nil {
+			disk = s.begin(n.name, "disk")
+			change(n)
+		}
+		for until := now() + s.hold; now() < until; n.kill(syscall.SIGKILL) {
+			n.start()
+			nap(rand.Int64N([]int64{60, 200, 700}[rand.IntN(3)]))
+		}
+		return func() { n.start(); s.end(disk) }
+	}
+}
+
+func short(change func(*node)) func(*strike, *node) func() {
+	return func(s *strike, n *node) func() {
+		if n.kill(syscall.SIGKILL); n.name == s.Nodes[0] {
+			nap(2000)
+			up := slices.DeleteFunc(s.leaderFirst(), func(m *node) bool { return slices.Contains(s.Nodes, m.name) })
+			other := up[int(s.target.ID)%2]
+			other.kill(syscall.SIGKILL)
+			change(other)
+			other.start()
+			s.record(func() { s.Detail = " and " + other.name + " restarted" })
+		}
+		return n.start
+	}
+}
+
+func (n *node) pin(cores *unix.CPUSet) {
+	if pid := n.pid(); pid != 0 {
+		threads, _ := os.ReadDir(fmt.Sprint("/proc/", pid, "/task"))
+		for _, t := range threads {
+			unix.SchedSetaffinity(must(strconv.Atoi(t.Name())), cores)
+		}
+	}
+}
+
+func (s *strike) cut(n *node, from []*node, kind string) func() {
+	span := s.begin(n.name, kind)
+	n.cutFrom.Store(&from)
+	return func() { n.cutFrom.Store(nil); s.end(span) }
+}
+
+func copyFolder(from, to string) {
+	must(0, os.RemoveAll(to))
+	exec.Command("cp", "-a", from, to).Run()
+}
+
+// rollBack swaps the data folder with the old one, so that the next rollback has another age.
+func (n *node) rollBack() {
+	os.Rename(n.path("data"), n.path("swap"))
+	os.Rename(n.path("old-data"), n.path("data"))
+	os.Rename(n.path("swap"), n.path("old-data"))
+}
+
+var numbers = regexp.MustCompile(`[0-9a-f]{16}|[0-9]+`)
+
+// damage flips a bit of one file, or cuts it short. Each kind of file is as likely as any other.
+func (s *strike) damage(n *node, folder string, flip bool) {
+	kinds := map[string][]string{}
+	var names []string
+	filepath.WalkDir(n.path(folder), func(path string, d fs.DirEntry, err error) error {
+		if err != nil || !d.Type().IsRegular() || filepath.Base(filepath.Dir(path)) == "db.corrupt" {
+			return nil
+		}
+		if info, err := d.Info(); err == nil && info.Size() > 0 {
+			kind := numbers.ReplaceAllString(d.Name(), "")
+			if kinds[kind] = append(kinds[kind], path); len(kinds[kind]) == 1 {
+				names = append(names, kind)
+			}
+		}
+		return nil
+	})
+	if len(names) == 0 {
+		return
+	}
+	s.record(func() {
+		path := pick(s.rng, kinds[pick(s.rng, names...)]...)
+		f, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			return
+		}
+		defer f.Close()
+		size, b := max(1, must(f.Stat()).Size()), []byte{0}
+		at := s.rng.Int64N(size)
+		if f.ReadAt(b, at); flip {
+			must(f.WriteAt([]byte{b[0] ^ 1<<s.rng.IntN(8)}, at))
+		} else {
+			must(0, f.Truncate(at))
+		}
+		s.Detail += fmt.Sprintf(" %s@%d/%d", path[len(s.root)+1:], at, size)
+		if n.role == "ledger" { // it may find out at any time, and then starts itself afresh
+			s.Spans = append(s.Spans, &Span{n.name, "doubt", now(), now() + 15_000})
+		}
+	})
+}
+
+func (s *strike) leaderFirst() []*node {
+	order := slices.Clone(s.replicas)
+	s.record(func() { s.rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] }) })
+	for _, n := range order {
+		var status api.GetStatusResponse
+		if call(n, "GetStatus", 100, &api.GetStatusRequest{}, &status); status.Leader > 0 {
+			at := slices.Index(order, s.replicas[status.Leader-1])
+			order[0], order[at] = order[at], order[0]
+			break
+		}
+	}
+	return order
+}
+
+func (s *strike) job() *api.Job {
+	var r api.GetJobResponse
+	if s.target.ID != 0 {
+		s.persist("GetJob", 300, &api.GetJobRequest{Id: uint64(s.target.ID)}, &r)
+	}
+	return r.Job
+}
+
+func (s *strike) member(job *api.Job, seat int) *node {
+	return s.node(s.Operators[hex.EncodeToString(job.Drawn.Committee[seat].Operator)])
+}
+
+// members prefers, every other time, those who have set anchors, since they go first at the close.
+func (s *strike) members(count int) (nodes []*node) {
+	job := s.job()
+	if job.GetDrawn() == nil {
+		return nil
+	}
+	order := s.rng.Perm(s.target.N)
+	if s.rng.IntN(2) == 0 {
+		for i, anchor := range job.Anchors {
+			at := slices.Index(order, int(anchor.Member-1))
+			order[i], order[at] = order[at], order[i]
+		}
+	}
+	for _, seat := range order[:count] {
+		nodes = append(nodes, s.member(job, seat))
+	}
+	return nodes
+}
+
+// combiner pauses so many members at the seal that the last share cannot come, waits for the first, and lets them go on once its author is struck.
+func (s *strike) combiner() []*node {
+	slow := slices.DeleteFunc(s.members(s.target.N-s.target.T+1), func(n *node) bool { return n.busy.Swap(true) })
+	sleepUntil(s.Close - 5)
+	var resumes []func()
+	for _, n := range slow {
+		resumes = append(resumes, n.pause())
+	}
+	wake := func() {
+		for i, resume := range resumes {
+			resume()
+			slow[i].busy.Store(false)
+		}
+	}
+	for until := now() + 1500; now() < until; nap(20) {
+		if job := s.job(); len(job.GetShares()) > 0 {
+			go func() { nap(100); wake() }()
+			return []*node{s.member(job, int(job.Shares[0].Member-1))}
+		}
+	}
+	wake() // ballots were still in line, so there was no seal
+	for until := now() + 3000; now() < until; nap(2) {
+		if job := s.job(); len(job.GetShares()) > 0 && job.Final == nil {
+			return []*node{s.member(job, int(job.Shares[0].Member-1))}
+		}
+	}
+	return nil
+}
+
+func (s *strike) run(verb, victims string, at int64) {
+	sleepUntil(at - 150)
+	nodes := whom[victims](s)
+	if len(nodes) == 0 {
+		return
+	}
+	// One fault at a time among the replicas, and one among the gateways.
+	alone := verb != "starve" && verb != "flaky"
+	if lock := s.locks[nodes[0].role]; lock != nil && alone {
+		if !lock.TryLock() {
+			return
+		}
+		defer lock.Unlock()
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || alone && n.busy.Swap(true) })
+	sleepUntil(at)
+	at = now()
+	s.record(func() {
+		s.From, s.To, s.Landed = at, at+s.hold, len(nodes) > 0
+		for _, n := range nodes {
+			s.Nodes = append(s.Nodes, n.name)
+		}
+	})
+	each(nodes, 999, func(n *node) {
+		if alone {
+			defer n.busy.Store(false)
+		}
+		if *doomed { // to refuse to start is one right answer
+			n.mayExit.Store(true)
+		}
+		heal := how[verb](s, n)
+		sleepUntil(at + s.hold)
+		if heal(); verb == "manifest" {
+			nap(7000) // a replica takes 5 s to see that nobody signs with it
+		}
+		if n.role == "ledger" && alone && !*doomed && ready([]*node{n}, 30_000) != nil {
+			s.alarm("P36: %s is not ready 30 s after %s%s: %s %s", n.name, s.Name, s.Detail, n.readyz(), n.lastWords())
+			wipe(s, n)() // the runbook's cure
+			if nap(7000); ready([]*node{n}, 13_000) != nil {
+				s.alarm("P36: nor is %s ready once its data folder has been deleted: %s %s", n.name, n.readyz(), n.lastWords())
+			}
+		}
+	})
+}

@@ -1,0 +1,79 @@
+//go:build linux
+
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+func public(key ed25519.PrivateKey) string { return hex.EncodeToString(key[32:]) }
+
+func newKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil)
+	return key
+}
+
+// found follows docs/runbook.md, with the default prices and windows. Each poll has a requester of its own, who could afford it several times.
+func (w *world) found(script []*plan) {
+	founding := filepath.Join(w.root, "founding")
+	w.genesis = filepath.Join(founding, "genesis.json")
+	args := []string{"found", "alone", founding, "--allow-private", "--min-committee", "5", "--stake-delay", "2s", "--signers", fmt.Sprint(w.Signers)}
+	for i := range *replicas {
+		n := w.newNode("ledger", i+1)
+		w.replicas, w.Replicas, args = append(w.replicas, n), append(w.Replicas, n.name), append(args, "--replica", n.ip+port)
+	}
+	for i := range *gateways {
+		n := w.newNode("gateway", i+1)
+		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.url()+","+n.ip+membersPort)
+	}
+	for i := range *operators {
+		n := w.newNode("operator", i+1)
+		w.operators, w.Operators[n.key], w.Funds[n.key] = append(w.operators, n), n.name, 2000
+	}
+	if *whale {
+		w.Funds[w.operators[0].key] = 1_001_000
+	}
+	for _, p := range script {
+		w.Polls, w.Funds[p.Requester] = append(w.Polls, p.Poll), 3*p.Fee+5000
+	}
+	for _, funds := range []int64{1e6, 1e6, 1e6, 3000, 3000} { // the first three pay the sink, and the others each other
+		key := newKey()
+		w.payers, w.Funds[public(key)] = append(w.payers, key), funds
+	}
+	w.Sink, w.treasury = public(newKey()), w.mustCLI("key", "new", filepath.Join(w.root, "treasury.key"))
+	w.Funds[w.Sink], w.Funds[w.treasury] = 1, 1e9
+	for key, amount := range w.Funds {
+		args = append(args, "--fund", fmt.Sprint(key, "=", amount))
+	}
+	w.mustCLI(args...)
+	for i, n := range w.replicas {
+		for _, folder := range []string{"keys", "data"} {
+			must(0, os.Rename(filepath.Join(founding, fmt.Sprint("replica-", i+1), folder), n.path(folder)))
+		}
+		copyFolder(n.path("keys"), n.path("old-keys")) // the offline copy
+	}
+	w.servers = slices.Concat(w.replicas, w.gateways)
+	for _, n := range w.all {
+		n.configure(w.Funds[n.key] - 1000)
+		n.start()
+	}
+	if n := ready(w.all, 60_000); n != nil {
+		panic(n.name + " did not start: " + n.lastWords())
+	}
+	var status api.GetStatusResponse
+	var genesis struct{ Replicas []struct{ Key string } }
+	w.persist("GetStatus", 2000, &api.GetStatusRequest{}, &status)
+	must(0, json.Unmarshal(must(os.ReadFile(w.genesis)), &genesis))
+	for _, r := range genesis.Replicas {
+		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
+	}
+	w.network = status.Network
+}

@@ -1,0 +1,136 @@
+//go:build linux
+
+package main
+
+import (
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A History is all that clients sent and got back, and all that was done to the
+// processes. The checker reads nothing else. Times are Unix milliseconds.
+type History struct {
+	Args        string
+	Began, Calm int64 // Calm is when the last poll and fault were over
+	Signers     int
+	Doomed      bool
+	Replicas    []string
+	ReplicaKeys []string
+	Gateways    []string
+	Operators   map[string]string // hex key → node
+	Funds       map[string]int64  // the genesis: hex key → amount
+	Sink        string            // an account that only receives
+
+	Polls     []*Poll
+	Casts     []*Cast
+	Revokes   []*Revoke
+	Transfers []*Transfer
+	Reads     []Read
+	ReadCount int
+	Spans     []*Span
+	Strikes   []*Strike
+	Heads     map[string]bool // signed checkpoints, from reads and receipts
+	Alarms    []string        // what the driver saw for itself, already in "promise: text" form
+	Stalls    []Stall         // of the machine, so that a slow host is not taken for a bug
+
+	Jobs     int64            // at the end
+	Holdings map[string]int64 // at the end: balance + stake
+	Log      [][]byte         // at the end
+}
+
+// An Answer is what one node said to a signed write: "ok" with a number, or a refusal.
+type Answer struct {
+	Via, Says  string
+	Number     int64
+	Sent, Done int64
+}
+
+type Poll struct {
+	Kind, Requester       string
+	N, T, Min             int
+	Groups, GroupMin      int
+	Fee, MaxWeight        int64
+	Close, KeyWin, DecWin int64
+	Answers               []Answer // to the one signed request
+	ID                    int64
+	Cancel                []Answer
+	Finals                map[string]string // reader → hash of the final record
+	Job                   *api.Job
+	Batches               []*api.Batch
+	Audit                 int // exit code of "quorumglass audit"
+	AuditAt               int64
+	AuditSays             string
+	Result                *Result // from the public Go client
+}
+
+type Result struct {
+	Err     string
+	Picks   []int64
+	ShutOut []string
+}
+
+// A Cast is one submission, retried until it had a receipt or a lasting refusal.
+type Cast struct {
+	Job, Serial, Weight int64
+	Group               int
+	Vote                []int64
+	Digest              string
+	Bad, Again          bool
+	Path                string // "client" is the product's own; "curl…" is plain HTTP
+	First               string // the first gateway that it was sent to
+	Sent, Done          int64
+	InLine, Refusals    []Word
+	Outcome             string // "receipt" or a reason
+	Index               int64  // of the receipt's leaf
+	Leaf                string // and its hash
+}
+
+type Word struct {
+	Gateway, Says string
+	At            int64
+}
+
+type Revoke struct {
+	Job, Serial int64
+	Answers     []Answer
+}
+
+type Transfer struct {
+	ID, From, To string
+	Amount       int64
+	Answers      []Answer
+}
+
+// A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "ballots/ID" or "receipt/ID/SERIAL".
+// It is recorded unless it equals the highest so far. A Floor is a confirmed write, which later reads must not fall below.
+type Read struct {
+	Key, Via        string
+	From, To, Value int64
+	Floor           bool `json:",omitempty"`
+}
+
+// A Span is a time in which a node was "dead", "paused", "cut" off or "starved"; or had a bad
+// "disk"; or had lost its "keys"; or was in "doubt": neither surely live nor surely not.
+type Span struct {
+	Node, Kind string
+	From, To   int64
+}
+
+type Strike struct {
+	Name, Detail    string
+	Nodes           []string
+	Close, From, To int64
+	Landed          bool
+}
+
+type Stall struct {
+	What   string
+	At, Ms int64
+}
+
+const forever = int64(1) << 60
+
+func now() int64          { return time.Now().UnixMilli() }
+func sleepUntil(ms int64) { time.Sleep(time.Until(time.UnixMilli(ms))) }
+func nap(ms int64)        { time.Sleep(time.Duration(ms) * time.Millisecond) }

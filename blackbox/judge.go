@@ -1,0 +1,74 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+var (
+	plant  = flag.Bool("plant", false, "also plant lies in the first history, each of which the checker must catch")
+	strict = flag.Bool("strict", false, "take the README at its word: a starved node is live, and a ballot in line is owed even if the ledger is out until the close + G")
+	show   = flag.Int("show", 4, "violations to print for each promise and run")
+)
+
+func read(file string) *History {
+	h := new(History)
+	return must(h, json.Unmarshal(must(os.ReadFile(file)), h))
+}
+
+// judge prints the violations, some figures, and last a summary. It returns the exit code.
+func judge(files []string) int {
+	var polls, ballots, strikes, reads, violations, told, caught int
+	sections, figures := map[string]int{}, map[string]int{}
+	for i, file := range files {
+		h := read(file)
+		c, name := check(h), filepath.Base(filepath.Dir(file))
+		for _, v := range c.violations {
+			promise, _, _ := strings.Cut(v, ":")
+			if sections[name+"/"+promise]++; sections[name+"/"+promise] <= *show {
+				fmt.Printf("VIOLATION in %s: %s\n", name, v)
+			}
+		}
+		if violations += len(c.violations); *plant && i == 0 {
+			told, caught = len(lies), tellLies(file, c.violations)
+		}
+		digests := map[string]bool{}
+		for _, s := range h.Strikes {
+			if s.Landed {
+				strikes++
+			}
+		}
+		for _, p := range h.Polls {
+			if p.Job.GetFinal() != nil {
+				polls++
+				figures[strings.Replace(p.Job.Final.Failure.String()[len("FAILURE_"):], "UNSPECIFIED", "COMPLETE", 1)]++
+				figures[fmt.Sprint("audit exit ", p.Audit)]++
+			}
+		}
+		for _, cast := range h.Casts {
+			digests[cast.Digest] = true
+		}
+		for what, n := range c.tally {
+			figures[what] += n
+		}
+		ballots, reads, figures["stalls of the host"] = ballots+len(digests), reads+h.ReadCount, figures["stalls of the host"]+len(h.Stalls)
+	}
+	verdict, code := "PASS", 0
+	if violations > 0 || caught < told || ballots+reads == 0 {
+		verdict, code = "FAIL", 1
+	}
+	for _, what := range slices.Sorted(maps.Keys(figures)) {
+		fmt.Printf("%s: %d; ", what, figures[what])
+	}
+	fmt.Printf("\nblackbox %s: %d violations %s; %d runs, %d polls, %d ballots, %d reads, %d faults; %d of %d planted lies caught\n",
+		verdict, violations, fmt.Sprint(sections)[3:], len(files), polls, ballots, reads, strikes, caught, told)
+	return code
+}

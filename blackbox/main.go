@@ -1,0 +1,215 @@
+//go:build linux
+
+// Command blackbox plays one run against real quorumglass processes and judges it, or judges saved histories.
+package main
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/quorumglass/quorumglass/client"
+)
+
+var (
+	bin       = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
+	out       = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
+	seed      = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
+	replicas  = flag.Int("replicas", 3, "")
+	signers   = flag.Int("signers", 0, "Q; a majority by default")
+	gateways  = flag.Int("gateways", 2, "")
+	operators = flag.Int("operators", 20, "")
+	rounds    = flag.Int("rounds", 8, "closing instants")
+	period    = flag.Duration("period", 12*time.Second, "between closing instants")
+	load      = flag.Int64("load", 100, "voters, in percent")
+	rush      = flag.Int("rush", 0, "more polls in each round but the first, requested at the close before")
+	whale     = flag.Bool("whale", false, "give operator 1 nearly all of the stake")
+	epoch     = flag.Duration("epoch", 30*time.Second, "of operators' keys")
+	logMiB    = flag.Int("log-mib", 256, "of recent log at each replica")
+	windows   = flag.String("windows", "10s,16s", "the lengths of key and decryption windows")
+	faults    = flag.String("faults", "crash", "menus, or faults as HOW-WHOM, with commas; A+B strikes both at once; none is a round with no fault")
+	second    = flag.Float64("second", 0, "the chance of a second fault in a round")
+	lead      = flag.Duration("lead", -1, "how long before the close faults strike, if not at random")
+	hold      = flag.Duration("hold", 0, "how long they last, if not at random")
+	delay     = flag.Duration("delay", 0, "one way, between any two nodes")
+	doomed    = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
+	keep      = flag.Bool("keep", false, "leave the nodes' folders behind")
+)
+
+type world struct {
+	History
+	bin, root, genesis, subnet, treasury        string
+	network                                     []byte
+	proxied                                     bool
+	all, replicas, gateways, operators, servers []*node
+	names                                       map[string]string
+	locks                                       map[string]*sync.Mutex
+	making, mu                                  sync.Mutex
+	calm, over                                  atomic.Bool
+	highest                                     map[string]int64
+	lastReceipt                                 *Cast
+	payers                                      []ed25519.PrivateKey
+	later                                       []func()
+}
+
+func (w *world) record(do func()) { w.mu.Lock(); defer w.mu.Unlock(); do() }
+
+func (w *world) alarm(format string, args ...any) {
+	w.record(func() {
+		if text := fmt.Sprintf(format, args...); !slices.Contains(w.Alarms, text) {
+			w.Alarms = append(w.Alarms, text)
+		}
+	})
+}
+
+func (w *world) begin(node, kind string) *Span {
+	s := &Span{node, kind, now(), forever}
+	w.record(func() { w.Spans = append(w.Spans, s) })
+	return s
+}
+
+func (w *world) end(spans ...*Span) {
+	for _, s := range spans {
+		if s != nil {
+			w.record(func() { s.To = now() })
+		}
+	}
+}
+
+func (w *world) connect() *client.Network { return must(client.Connect(w.genesis, w.urls()...)) }
+
+func main() {
+	flag.Parse()
+	files := flag.Args()
+	if *bin != "" {
+		files = []string{run()}
+	}
+	os.Exit(judge(files))
+}
+
+func run() (file string) {
+	rng := rand.New(rand.NewPCG(*seed, 1))
+	var menu []string
+	for _, name := range strings.Split(*faults, ",") {
+		if list, ok := menus[name]; ok {
+			name = list
+		}
+		menu = append(menu, strings.Fields(name)...)
+	}
+	if *seed > 0 {
+		rng.Shuffle(len(menu), func(i, j int) { menu[i], menu[j] = menu[j], menu[i] })
+	}
+	w := &world{
+		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
+		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
+		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}},
+	}
+	all := strings.Join(menu, " ")
+	w.proxied = *delay > 0 || slices.ContainsFunc([]string{"cut-", "split-", "blind-", "hide-", "mute-", "deaf-", "flaky-"}, func(s string) bool { return strings.Contains(all, s) })
+	must(0, os.Mkdir(w.root, 0o700))
+	script := plans(rng)
+	w.found(script)
+
+	w.Began = now()
+	var group, bank sync.WaitGroup
+	for _, n := range w.servers {
+		go w.observe(n)
+	}
+	go w.watch(w.replicas)
+	go w.watch(w.gateways)
+	go w.probe()
+	bank.Go(w.payByCommand)
+	for i := range w.payers {
+		payer := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		bank.Go(func() { w.pay(i, payer) })
+	}
+	for _, p := range script {
+		group.Go(func() { w.play(p) })
+		for i := 0; p.Kind == "target" && i < 2; i++ {
+			names, twice := menu[p.round%len(menu)], rng.Float64() < *second
+			if i == 1 {
+				if names = pick(rng, menu...); !twice {
+					break
+				}
+			}
+			before, lasts := pick[int64](rng, 6000, 4000, 2500, 1500, 800, 400, 150, 40, 0, -15, -40), pick[int64](rng, 300, 1000, 2500, 4500, 7000)
+			if rng.IntN(4) > 0 { // mostly, the fault spans the close
+				lasts = max(lasts, before+200)
+			}
+			if strings.Contains(names, "toomany") && rng.IntN(2) == 0 { // or the whole decryption window
+				before, lasts = 100, p.DecWin+600
+			}
+			if *lead != -1 {
+				before = lead.Milliseconds()
+			}
+			if *hold != 0 {
+				lasts = hold.Milliseconds()
+			}
+			for _, name := range strings.Split(strings.TrimPrefix(names, "none"), "+") {
+				if name == "" {
+					continue
+				}
+				s := &strike{w, &Strike{Name: name, Close: w.Began + closeOf(p.round)}, rand.New(rand.NewPCG(rng.Uint64(), 0)), p.Poll, lasts}
+				verb, victims, _ := strings.Cut(name, "-")
+				if w.Strikes = append(w.Strikes, s.Strike); how[verb] == nil || whom[victims] == nil {
+					panic("no such fault: " + name)
+				}
+				group.Go(func() { s.run(verb, victims, s.Close-before) })
+			}
+		}
+	}
+	nap(5000)
+	if strings.Contains(all, "old") || strings.Contains(all, "blackout") {
+		for _, n := range slices.Concat(w.replicas, w.operators) {
+			resume := n.pause() // or the copy would be torn, and seen to be damaged
+			nap(10)
+			copyFolder(n.path("data"), n.path("old-data"))
+			resume()
+		}
+	}
+	if w.Doomed = *doomed; *doomed {
+		sleepUntil(w.Began + closeOf(0) + 20_000)
+	} else {
+		group.Wait()
+		w.settle(script, &bank)
+	}
+
+	w.over.Store(true)
+	var text []byte
+	w.record(func() { text = must(json.Marshal(w.History)) })
+	each(w.all, 64, func(n *node) {
+		n.kill(syscall.SIGKILL)
+		for _, folder := range []string{"data", "keys", "old-data", "old-keys"} {
+			if !*keep {
+				os.RemoveAll(n.path(folder))
+			}
+		}
+	})
+	file = filepath.Join(w.root, "history.json")
+	return must(file, os.WriteFile(file, text, 0o600))
+}
+
+// probe notes when this machine, and not the system, was slow: to wake a sleeper, or to sync a block.
+func (w *world) probe() {
+	f := must(os.Create(filepath.Join(w.root, "probe")))
+	timed := func(what string, allowed int64, do func()) {
+		at := now()
+		if do(); now()-at > allowed {
+			w.record(func() { w.Stalls = append(w.Stalls, Stall{what, at, now() - at}) })
+		}
+	}
+	for !w.over.Load() {
+		timed("sleep", 300, func() { nap(100) })
+		timed("fsync", 200, func() { f.WriteAt(make([]byte, 4096), 0); f.Sync() })
+	}
+}

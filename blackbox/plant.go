@@ -1,0 +1,111 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Each lie is told about a complete poll, one of its counted ballots, and a transfer that was confirmed.
+var lies = []struct {
+	name, caught string
+	tell         func(h *History, p *Poll, c *Cast, t *Transfer)
+}{
+	{"a vote moved in the tally", "tally is", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Final.Counts[0]++; p.Job.Final.Counts[1]-- }},
+	{"a vote changed", "tally is", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Vote[10]++ }},
+	{"the client's result changed", "from the Go client", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Result.Picks[0]++ }},
+	{"an acknowledged batch dropped", "not in the ledger's list", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = p.Batches[1:] }},
+	{"a stranger's ballot added", "nobody could get a receipt", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		p.Batches[0].Certificate.Entries = append(p.Batches[0].Certificate.Entries, &api.Certificate_Entry{Serial: 9999, Weight: 1, BallotDigest: []byte{1}})
+	}},
+	{"a voter counted twice", "twice", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Batches = append(p.Batches, p.Batches[0]) }},
+	{"an invalid ballot acknowledged", "invalid, revoked or late", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Bad = true }},
+	{"counted and refused", "both counted and refused", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Refusals = []Word{{"g", "TooLate", p.Close}} }},
+	{"two receipts", "two different leaves", func(h *History, p *Poll, c *Cast, t *Transfer) { d := *c; d.Index++; h.Casts = append(h.Casts, &d) }},
+	{"a receipt lost from the log", "does not bear out", func(h *History, p *Poll, c *Cast, t *Transfer) { c.Leaf = "x" }},
+	{"a false refusal", "P19", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Outcome: "AlreadyVoted", Again: true})
+	}},
+	{"an owed ballot refused", "owed", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Casts = nil, append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 1100, Done: p.Close, Outcome: "TooLate"})
+	}},
+	{"a ballot in line lost with its gateway", "gateway that was struck", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Strikes = []*Span{{c.First, "dead", p.Close - 50, p.Close + 900}}, nil
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
+	}},
+	{"cut short with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Sealed.CutShort, p.Result.ShutOut = true, nil }},
+	{"a revoked pass counted", "P23", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Revokes = append(h.Revokes, &Revoke{p.ID, c.Serial, []Answer{{Says: "ok"}}})
+	}},
+	{"a cancelled poll completed", "P24", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Cancel = []Answer{{Says: "ok"}} }},
+	{"a final record changed", "more than one final record", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Finals["later"] = "x" }},
+	{"a watch missed the end", "P28", func(h *History, p *Poll, c *Cast, t *Transfer) { delete(p.Finals, "a watch of gateways") }},
+	{"a job reopened", "stale read", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Reads = append(h.Reads, Read{fmt.Sprint("stage/", p.ID), "x", h.Calm + 9000, h.Calm + 9000, 3, false})
+	}},
+	{"an old balance", "stale read", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Reads = append(h.Reads, Read{"sink", "x", h.Calm, h.Calm, 2, false})
+	}},
+	{"a job hung", "never ended", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Final = nil }},
+	{"the ledger stood still", "logged nothing", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Reads = nil, slices.DeleteFunc(h.Reads, func(r Read) bool { return r.Key == "log" && r.To > h.Calm-7000 })
+	}},
+	{"a request made two jobs", "requests made", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Jobs++ }},
+	{"the log rewritten", "does not extend", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Log[3] = h.Log[4] }},
+	{"a fee paid and refunded", "holds", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Holdings[p.Requester] += p.Fee }},
+	{"a fee paid to a stranger", "who earned", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Payment.Payouts[0].Account = []byte{1} }},
+	{"a confirmed transfer lost", "was confirmed at leaf", func(h *History, p *Poll, c *Cast, t *Transfer) { t.ID = "x" }},
+	{"a transfer made and refused", "answered both", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		t.Answers = append(t.Answers, Answer{Says: "InsufficientFunds"})
+	}},
+	{"a share before the seal", "decrypted early", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Shares[0].TimeMs = p.Close - 1 }},
+	{"decrypted below the minimum", "P32", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Min = 9999 }},
+	{"failed with all live", "members live", func(h *History, p *Poll, c *Cast, t *Transfer) { timeOut(h, p, 0) }},
+	{"failed early", "before its deadline", func(h *History, p *Poll, c *Cast, t *Transfer) { timeOut(h, p, -1) }},
+	{"failed late", "seen only after", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		timeOut(h, p, 0)
+		for i, r := range h.Reads {
+			if r.Key == fmt.Sprint("stage/", p.ID) && r.Value >= int64(api.Stage_STAGE_COMPLETE) {
+				h.Reads[i].To = p.Close + p.DecWin + 3000
+			}
+		}
+	}},
+	{"completed with all dead", "ever live", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		for _, name := range h.Operators {
+			h.Spans = append(h.Spans, &Span{name, "dead", p.Close - 100, p.Close + p.DecWin + 100})
+		}
+	}},
+	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
+	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
+}
+
+func timeOut(h *History, p *Poll, late int64) {
+	h.Spans, p.Job.Stage, p.Job.Final.Failure, p.Job.Final.TimeMs = nil, api.Stage_STAGE_FAILED, api.Failure_FAILURE_DECRYPTION_TIMEOUT, p.Close+p.DecWin+late
+}
+
+// tellLies returns how many lies were caught.
+func tellLies(file string, honest []string) (caught int) {
+	for _, lie := range lies {
+		h := read(file)
+		at := slices.IndexFunc(h.Polls, func(p *Poll) bool {
+			return p.Job.GetStage() == api.Stage_STAGE_COMPLETE && len(p.Batches) > 10 && p.Audit == 0 && len(p.Result.Picks) > 0
+		})
+		if at < 0 {
+			fmt.Println("no poll to tell lies about in", file)
+			return 0
+		}
+		p := h.Polls[at]
+		c := h.Casts[slices.IndexFunc(h.Casts, func(c *Cast) bool { return c.Job == p.ID && c.Outcome == "receipt" && c.Path == "client" })]
+		lie.tell(h, p, c, h.Transfers[slices.IndexFunc(h.Transfers, func(t *Transfer) bool { return t.To == h.Sink })])
+		if slices.ContainsFunc(check(h).violations, func(v string) bool { return strings.Contains(v, lie.caught) && !slices.Contains(honest, v) }) {
+			caught++
+		} else {
+			fmt.Println("CHECKER MISSED a planted lie:", lie.name)
+		}
+	}
+	return caught
+}

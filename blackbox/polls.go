@@ -1,0 +1,186 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A plan is one poll's script. Its times are counted back from its close.
+type plan struct {
+	*Poll
+	rng          *rand.Rand
+	key          ed25519.PrivateKey
+	round        int
+	lead, voters int64
+}
+
+// A vote picks one of four, rates two options from 0 to 2, and gives a number up to 9.
+const counters = 4 + 2*3 + 1
+
+var questions = []*api.Question{
+	{Text: "one", Options: []string{"a", "b", "c", "d"}, Min: 1, Max: 1},
+	{Text: "scale", Kind: api.Question_KIND_SCALE, Options: []string{"x", "y"}, Max: 2},
+	{Text: "number", Kind: api.Question_KIND_NUMBER, Max: 9},
+}
+
+func pick[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }
+
+// plans has several polls close at each round's instant. The "target" is the one whose members and first gateway are struck.
+func plans(rng *rand.Rand) (all []*plan) {
+	window := func() int64 {
+		return must(time.ParseDuration(pick(rng, strings.Split(*windows, ",")...))).Milliseconds()
+	}
+	add := func(round int, kind string, lead, voters int64) {
+		size := pick(rng, [2]int{11, 6}, [2]int{11, 6}, [2]int{10, 6}, [2]int{5, 3}, [2]int{5, 5}, [2]int{13, 7})
+		if kind == "target" || kind == "long" || kind == "rush" {
+			size = [2]int{11, 6}
+		}
+		key := newKey()
+		all = append(all, &plan{
+			rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), key: key, round: round, lead: min(lead, closeOf(round)), voters: voters * *load / 100,
+			Poll: &Poll{
+				Kind: kind, Requester: public(key), N: size[0], T: size[1], Min: pick(rng, 1, 1, 3), Fee: 500 + rng.Int64N(5000),
+				Groups: pick(rng, 0, 3), GroupMin: pick(rng, 2, 5, 20), KeyWin: window(), DecWin: window(), Finals: map[string]string{},
+			},
+		})
+	}
+	for r := range *rounds {
+		add(r, "target", 14000+rng.Int64N(10000), 100)
+		add(r, pick(rng, "plain", "plain", "plain", "empty"), 12000+rng.Int64N(25000), pick[int64](rng, 2, 10, 40, 40, 100))
+		// This one is requested about the previous close, so that its key is made under that round's fault.
+		add(r, "keyed-in-fault", period.Milliseconds()+rng.Int64N(600)-300, 20)
+		add(r, pick(rng, "cancel-at-close", "cancel-at-ballot", "capped"), 15000, 12)
+		for range *rush * min(r, 1) {
+			add(r, "rush", period.Milliseconds(), 12)
+		}
+	}
+	add(*rounds-1, "long", forever, 100)
+	add(*rounds/2, "long", forever, 100)
+	return all
+}
+
+// closeOf returns a round's instant, from the start of the run.
+func closeOf(round int) int64 { return 15000 + int64(round)*period.Milliseconds() }
+
+func (w *world) play(p *plan) {
+	rng := p.rng
+	if p.Kind == "empty" {
+		p.voters = 0
+	}
+	p.Close, p.MaxWeight = w.Began+closeOf(p.round), 500*(p.voters+3)
+	if p.Kind == "capped" {
+		p.MaxWeight = 100*p.voters + 500
+	}
+	spec := &api.JobSpec{
+		Title: p.Kind, Questions: questions, Committee: uint32(p.N), Threshold: uint32(p.T), Registrar: p.key[32:], MaxVoters: uint32(p.voters + 3), MaxWeight: uint64(p.MaxWeight),
+		MinBallots: uint32(p.Min), ClosesMs: p.Close, KeygenWindowMs: p.KeyWin, DecryptWindowMs: p.DecWin, Fee: uint64(p.Fee),
+	}
+	if p.Groups > 0 {
+		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
+		spec.Groups, spec.GroupMinimum = []string{"north", "south", "west"}, uint32(p.GroupMin)
+	}
+	sleepUntil(p.Close - p.lead)
+	a := w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
+	if w.record(func() { p.ID = a.Number }); p.ID == 0 {
+		return
+	}
+	w.saw(Read{"jobs", a.Via, a.Sent, a.Done, p.ID, true})
+	w.saw(Read{fmt.Sprint("stage/", p.ID), a.Via, a.Sent, a.Done, 1, true})
+
+	var group sync.WaitGroup
+	defer group.Wait()
+	// Two voters in five come at any time, some in one burst, a few too late, and the rest in the last 8 s, ever denser.
+	span := p.lead - 1000
+	burst, leads := rng.Int64N(span), make([]int64, p.voters)
+	for i := range leads {
+		switch x := rng.Float64(); {
+		case x < 0.04:
+			leads[i] = -1 - rng.Int64N(1500)
+		case x < 0.5:
+			leads[i] = int64(10 * math.Pow(800, rng.Float64()))
+		case x < 0.6:
+			leads[i] = burst + rng.Int64N(100)
+		default:
+			leads[i] = rng.Int64N(span)
+		}
+	}
+	if cancelAt := p.Close; strings.HasPrefix(p.Kind, "cancel") {
+		if cancelAt += rng.Int64N(60) - 45; p.Kind == "cancel-at-ballot" {
+			cancelAt -= 1000 + rng.Int64N(5000)
+		}
+		leads = leads[:min(len(leads), rng.IntN(6))]
+		for i := range leads {
+			leads[i] = p.Close - cancelAt + rng.Int64N(120) - 30
+		}
+		group.Go(func() {
+			sleepUntil(cancelAt)
+			w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: uint64(p.ID)}}}), &p.Cancel)
+		})
+	}
+	slices.SortFunc(leads, func(a, b int64) int { return cmp.Compare(b, a) })
+
+	b := w.openBooth(p.ID, p.Close)
+	if b == nil {
+		return
+	}
+	for serial, lead := range leads {
+		at, voter := p.Close-lead, Cast{Job: p.ID, Serial: int64(serial), Weight: pick[int64](rng, 1, 1, 2, 7, 500)}
+		if p.Groups > 0 {
+			voter.Group = pick(rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
+		}
+		sleepUntil(at - 3000 - int64(serial%50)*100)
+		pass, make := b.pass(p.key, voter)
+		choose := func() (Cast, [][]int) {
+			c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
+			c.Vote = slices.Repeat([]int64{0}, counters)
+			c.Vote[one], c.Vote[4+x], c.Vote[7+y], c.Vote[10] = 1, 1, 1, int64(number)
+			return c, [][]int{{one}, {x, y}, {number}}
+		}
+		send := func(c Cast, data []byte, path string, gateway int) {
+			group.Go(func() { sleepUntil(at); b.send(c, data, path, gateway) })
+		}
+		c, answers := choose()
+		x, g := rng.Float64(), rng.IntN(len(w.gateways))
+		if x > 0.98 && lead > 2000 {
+			after := rng.Int64N(300)
+			group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
+			continue
+		}
+		switch data := make(answers...); {
+		case x < 0.06: // two different ballots of one voter, at two gateways at once
+			other, otherAnswers := choose()
+			send(c, data, "curl-twin", g)
+			send(other, make(otherAnswers...), pick(rng, "curl-twin", "client"), g+1)
+		case x < 0.10: // one ballot at two gateways at once
+			send(c, data, "curl-copy", g)
+			send(c, data, "curl-copy", g+1)
+		case x < 0.13: // a spoilt ballot, which must not stand in the way of the good one
+			bad, spoilt := c, slices.Clone(data)
+			bad.Bad = true
+			spoilt[len(spoilt)/2+rng.IntN(len(spoilt)/2)] ^= 1 << rng.IntN(8)
+			send(bad, spoilt, "curl", g)
+			send(c, data, "client", 0)
+		case x < 0.20: // the pass is revoked while its ballot is on its way
+			r, after := &Revoke{Job: p.ID, Serial: c.Serial}, pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
+			send(c, data, "client", 0)
+			group.Go(func() {
+				sleepUntil(at + after)
+				w.record(func() { w.Revokes = append(w.Revokes, r) })
+				w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
+			})
+		default:
+			send(c, data, "client", 0)
+		}
+	}
+}

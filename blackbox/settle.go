@@ -1,0 +1,192 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// settle waits for the polls' ends, audits them, cuts the power of all replicas and gateways, sends everything again, and reads everything.
+func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
+	polls := slices.DeleteFunc(slices.Clone(w.Polls), func(p *Poll) bool { return p.ID == 0 })
+	for until, open := now()+25_000, true; open && now() < until; nap(100) {
+		w.record(func() {
+			open = slices.ContainsFunc(polls, func(p *Poll) bool { return w.highest[fmt.Sprint("stage/", p.ID)] < int64(api.Stage_STAGE_COMPLETE) })
+		})
+	}
+	w.calm.Store(true)
+	w.record(func() { w.Calm = now() })
+	bank.Wait()
+	if n := ready(w.servers, 30_000); n != nil {
+		w.alarm("P7: the network never came back; %s says: %s %s", n.name, n.readyz(), n.lastWords())
+		return
+	}
+	readFinals := func(when string) {
+		if n := ready(w.all, 30_000); n != nil {
+			w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
+		}
+		each(w.servers, 8, func(n *node) {
+			until := now() + 15_000
+			for _, p := range polls {
+				reason := w.readFinal(p, n, when)
+				for ; passing(reason) && now() < until; nap(100) {
+					reason = w.readFinal(p, n, when)
+				}
+				if reason != "" {
+					w.alarm("P1: %s answers %s for job %d %s", n.name, reason, p.ID, when)
+				}
+			}
+		})
+	}
+	until := now() + 90_000
+	for _, n := range w.operators {
+		for n.leaving.Load() && !n.left.Load() && now() < until {
+			nap(100)
+		}
+		if n.leaving.Load() && !n.left.Load() {
+			w.alarm("P37: %s has not left 90 s after the last poll ended: %s", n.name, n.lastWords())
+		}
+	}
+	readFinals("after the faults")
+	network, heal := w.connect(), w.loseThree()
+	each(polls, 4, func(p *Poll) {
+		says, code := w.cli("audit", fmt.Sprint(p.ID), "--timeout", "20s")
+		if p.Audit, p.AuditAt = code, now(); code != 0 {
+			p.AuditSays = strings.Join(strings.Fields(says), " ")
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		defer cancel()
+		if r, err := network.Result(ctx, uint64(p.ID)); err != nil {
+			p.Result = &Result{Err: err.Error()}
+		} else {
+			p.Result = &Result{Picks: r.Questions[0].Totals, ShutOut: r.ShutOut}
+		}
+	})
+	heal()
+	w.erased()
+
+	each(w.servers, 16, func(n *node) { n.kill(syscall.SIGKILL) })
+	each(w.servers, 16, (*node).start)
+	readFinals("after a power cut")
+	each(w.later, 16, func(do func()) { do() })
+	if says, code := w.cli("audit", "log", "--timeout", "20s"); code != 0 {
+		w.alarm("P16: audit log exits with %d: %.300s", code, says)
+	}
+	each(w.operators, 64, func(n *node) { n.kill(syscall.SIGKILL) })
+	nap(500)
+	get := func(reason, what string) {
+		if reason != "" {
+			w.alarm("run: %s: %s", what, reason)
+		}
+	}
+	for _, p := range polls {
+		for more := true; more; {
+			var r api.ListBatchesResponse
+			get(w.persist("ListBatches", 5000, &api.ListBatchesRequest{Job: uint64(p.ID), From: uint32(len(p.Batches)), Limit: 500}, &r), "ListBatches")
+			p.Batches, more = append(p.Batches, r.Batches...), len(r.Batches) > 0
+		}
+	}
+	for key := range w.Funds {
+		var account api.GetAccountResponse
+		var operator api.GetOperatorResponse
+		get(w.persist("GetAccount", 5000, &api.GetAccountRequest{Account: must(hex.DecodeString(key))}, &account), "GetAccount")
+		if name := w.Operators[key]; name != "" {
+			get(w.persist("GetOperator", 5000, &api.GetOperatorRequest{Identity: must(hex.DecodeString(key))}, &operator), "GetOperator")
+			if o := operator.Operator; w.node(name).left.Load() && (!o.GetLeft() || o.GetStake() != 0) {
+				w.alarm("P37: %s exited with 0, but has not got its stake back: %v", name, o)
+			}
+		}
+		w.Holdings[key] = int64(account.Balance + operator.Operator.GetStake())
+	}
+	var head api.ListJobsResponse
+	if get(w.persist("ListJobs", 5000, &api.ListJobsRequest{Limit: 1}, &head), "ListJobs"); len(head.Jobs) > 0 {
+		w.Jobs = int64(head.Jobs[0].Id)
+	}
+	w.over.Store(true)
+	nap(1200) // for the observers' last checkpoints
+	for more := true; more; {
+		var r api.GetLeavesResponse
+		w.persist("GetLeaves", 5000, &api.GetLeavesRequest{From: uint64(len(w.Log)), Limit: 1000}, &r)
+		for _, leaf := range r.Proof.GetLeaves() {
+			w.Log = append(w.Log, leaf.Data)
+		}
+		more = len(r.Proof.GetLeaves()) > 0
+	}
+}
+
+// loseThree wipes the three operators that keep most, and holds them down through the audits. So any repair or hand-over must really have been made.
+func (w *world) loseThree() (heal func()) {
+	kept := map[*node]int64{}
+	for _, n := range w.operators {
+		for _, file := range must(filepath.Glob(n.path("data/*/*"))) {
+			if info, err := os.Stat(file); err == nil {
+				kept[n] += info.Size()
+			}
+		}
+	}
+	var heals []func()
+	for _, n := range slices.SortedFunc(slices.Values(w.operators), func(a, b *node) int { return int(kept[b] - kept[a]) })[:3] {
+		heals = append(heals, wipe(&strike{world: w}, n))
+	}
+	return func() { each(heals, 3, func(do func()) { do() }) }
+}
+
+func (w *world) node(name string) *node {
+	return w.all[slices.IndexFunc(w.all, func(n *node) bool { return n.name == name })]
+}
+
+// erased waits until no operator keeps the secret of a poll, all of which have ended, and one that has left keeps no lattice key at all.
+func (w *world) erased() {
+	for _, n := range w.operators {
+		pattern := "keys/poll-*"
+		if n.left.Load() {
+			pattern = "keys/[ep]*.key"
+		}
+		files := must(filepath.Glob(n.path(pattern)))
+		for until := w.Calm + 45_000; len(files) > 0 && now() < until; nap(200) {
+			files = must(filepath.Glob(n.path(pattern)))
+		}
+		if len(files) > 0 {
+			w.alarm("P44: 45 s after the last poll ended, %s still has %s", n.name, filepath.Base(files[0]))
+		}
+	}
+}
+
+// resetLedger follows "Reset the network" with all the keys folders and one data folder.
+func (w *world) resetLedger(copy *node) {
+	var floors []string
+	step := func(n *node, args ...string) string {
+		says, code := w.cli(slices.Concat([]string{"ledger", "reset"}, args, []string{"--config", n.path("conf")})...)
+		if code != 0 {
+			w.alarm("P40: reset %s at %s exits with %d: %.300s", args[0], n.name, code, says)
+		}
+		return says
+	}
+	for _, n := range w.replicas {
+		floors = append(floors, n.path("floor.json"))
+		os.Remove(n.path("floor.json"))
+		step(n, "floor", n.path("floor.json"))
+	}
+	for _, n := range w.replicas {
+		if n != copy {
+			os.RemoveAll(n.path("data"))
+		}
+	}
+	plan := filepath.Join(w.root, "plan.json")
+	os.Remove(plan)
+	step(copy, append([]string{"plan", plan}, floors...)...)
+	for _, n := range w.replicas {
+		step(n, "apply", plan)
+	}
+}

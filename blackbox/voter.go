@@ -1,0 +1,74 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	inner "github.com/quorumglass/quorumglass/internal/net/client"
+)
+
+// This is the only file that reaches inside the product. The public client's Vote makes and casts in one call, and shows neither the
+// ballot nor "in line". So the two halves are taken from the package that it wraps.
+
+// A booth is a voter's device that has opened one poll.
+type booth struct {
+	*world
+	client *inner.Client
+	poll   *inner.Poll
+}
+
+func (w *world) openBooth(id, until int64) *booth {
+	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(until))
+	defer cancel()
+	b := &booth{world: w, client: inner.Of(w.connect())}
+	var err error
+	if b.poll, err = b.client.Open(ctx, uint64(id)); err != nil {
+		return nil
+	}
+	return b
+}
+
+// pass returns the text of a new pass, and a maker of ballots for it.
+func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]int) []byte) {
+	pass := b.client.IssueInGroup(registrar, uint64(c.Job), uint32(c.Serial), uint64(c.Weight), uint32(c.Group))
+	return pass.Text(), func(answers ...[]int) []byte {
+		var given []inner.Answer
+		for _, a := range answers {
+			given = append(given, a)
+		}
+		b.making.Lock()
+		defer b.making.Unlock()
+		return must(b.poll.Make(pass, given)).Data
+	}
+}
+
+func digestOf(ballot []byte) string { return fmt.Sprintf("%x", inner.BallotDigest(ballot)) }
+
+func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
+	defer cancel()
+	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, inner.CastTrace{
+		Sent: func(url string) {
+			if c.First == "" {
+				c.First = b.names[url]
+			}
+		},
+		InLine: func(url string) { c.InLine = append(c.InLine, Word{b.names[url], "", now()}) },
+		Refused: func(url string, r api.Reason) {
+			if !passing(r.Name()) {
+				c.Refusals = append(c.Refusals, Word{b.names[url], r.Name(), now()})
+			}
+		},
+	}), ballot)
+	if err == nil {
+		return receipt, ""
+	} else if r := api.ReasonOf(err); r != api.Reason_REASON_UNSPECIFIED {
+		return nil, r.Name()
+	}
+	return nil, "unnamed " + err.Error()
+}
