@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,6 +18,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
 )
 
 // A replica's certificate is self-signed, so this is curl -k.
@@ -32,20 +35,40 @@ func post(ctx context.Context, url, kind string, body []byte) (*http.Response, e
 
 // call makes one call, and returns "" or the reason for its refusal.
 func call(n *node, method string, timeoutMs int64, request, response proto.Message) string {
+	reason, _ := callFor(n, method, timeoutMs, request, response)
+	return reason
+}
+
+// callFor also returns the refusal itself, if there was one.
+func callFor(n *node, method string, timeoutMs int64, request, response proto.Message) (string, *api.Refusal) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMs)*time.Millisecond)
 	defer cancel()
 	r, err := post(ctx, n.url()+"/quorumglass.v1.LedgerService/"+method, "application/proto", must(proto.Marshal(request)))
 	if err != nil {
-		return "Unavailable"
+		return "Unavailable", nil
 	}
 	defer r.Body.Close()
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
-		return "Unavailable"
+		return "Unavailable", nil
 	} else if r.StatusCode == 200 {
-		return must("", proto.Unmarshal(body, response))
+		return must("", proto.Unmarshal(body, response)), nil
 	}
-	return n.reason(method, r.StatusCode, body)
+	return n.reason(method, r.StatusCode, body), refusalIn(body)
+}
+
+// refusalIn returns the first detail of an error, or nil.
+func refusalIn(body []byte) *api.Refusal {
+	var failure struct{ Details []struct{ Value string } }
+	if json.Unmarshal(body, &failure) != nil || len(failure.Details) == 0 {
+		return nil
+	}
+	data, _ := base64.RawStdEncoding.DecodeString(strings.TrimRight(failure.Details[0].Value, "="))
+	refusal := new(api.Refusal)
+	if proto.Unmarshal(data, refusal) != nil {
+		return nil
+	}
+	return refusal
 }
 
 // reason reads a refusal, whose message begins with its name.
@@ -95,7 +118,7 @@ func (w *world) mustCLI(args ...string) string {
 
 func (w *world) urls() (urls []string) {
 	for _, g := range w.gateways {
-		urls = append(urls, g.url())
+		urls = append(urls, g.listedURL())
 	}
 	return urls
 }

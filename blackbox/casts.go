@@ -38,7 +38,7 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 		}
 		var counted int64
 		b.record(func() {
-			b.Heads[receipt.Proof.Checkpoint], b.lastReceipt = true, &c
+			b.Heads[receipt.Proof.Checkpoint], b.lastReceipt, b.lastBallot = true, &c, data
 			if key := fmt.Sprint("counted/", c.Job, "/", c.Serial); b.highest[key] == 0 {
 				b.highest[key]++
 				b.highest[fmt.Sprint("counted/", c.Job)]++

@@ -27,6 +27,9 @@ const liveFor, seenWithin, repairTime, tick, slack = 5000, 2000, 30_000, 20, 30
 // A ledger that has a quorum must log something within this time. No document gives a figure; this one is generous.
 const servesWithin = 6000
 
+// minWindow is the least time from a request to its close: docs/settings.md.
+const minWindow = 10_000
+
 type checker struct {
 	*History
 	violations []string
@@ -39,7 +42,7 @@ type checker struct {
 	roots            map[[2]int][]byte
 }
 
-// A violation begins with the number of its promise in promises.md.
+// A violation begins with the number of its promise in docs/promise-list.md.
 func (c *checker) fail(format string, args ...any) {
 	c.violations = append(c.violations, fmt.Sprintf(format, args...))
 }
@@ -75,8 +78,8 @@ func check(h *History) *checker {
 	c.service()
 	due, jobs := maps.Clone(h.Funds), int64(0)
 	for _, p := range h.Polls {
-		// A request that is held up until its close has passed cannot be run.
-		if a := c.oneAnswer("a request", p.Answers); a.Says != "ok" && (a.Says != "InvalidJob" && a.Says != "TooLate" || a.Done < p.Close-slack) {
+		a := c.oneAnswer("a request", p.Answers)
+		if a.Says != "ok" && !heldUp(p, a) {
 			c.fail("P25: a sound request was answered %v", p.Answers)
 		}
 		if p.ID == 0 {
@@ -96,11 +99,17 @@ func check(h *History) *checker {
 		} else {
 			keys[key] = true
 		}
+		if u := p.Unopened; u != nil && u.At+slack < min(p.Close, p.Job.Final.TimeMs) {
+			c.fail("P7: job %d could not be opened at %+d ms, under %s: %s", p.ID, u.At-p.Close, c.context(u.At), u.Says)
+		}
 		c.finality(p)
 		c.ballots(p, casts[p.ID])
 		c.deadlines(p)
 		c.fee(p, due)
 		c.audit(p)
+	}
+	for _, e := range h.Errands {
+		jobs += c.errand(e)
 	}
 	if jobs != h.Jobs {
 		c.fail("P25: %d requests made %d jobs", jobs, h.Jobs)
@@ -111,20 +120,39 @@ func check(h *History) *checker {
 	return c
 }
 
-// oneAnswer returns the first lasting answer to a signed write, which all others must equal.
+// heldUp is true of a request that was refused since it came too near its close, or after.
+func heldUp(p *Poll, a Answer) bool {
+	return a.expired() || (a.Says == "InvalidJob" && a.Done+slack >= p.Close-minWindow) || (a.Says == "TooLate" && a.Done+slack >= p.Close)
+}
+
+// oneAnswer returns the first lasting answer to a signed write, which all others must equal. But once it has expired, one that was
+// refused may be refused for that instead.
 func (c *checker) oneAnswer(what string, answers []Answer) Answer {
 	answers = slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return passing(a.Says) })
 	if len(answers) == 0 {
 		c.fail("P7: %s had no answer in 90 s", what)
 		return Answer{}
 	}
+	first := answers[max(0, slices.IndexFunc(answers, func(a Answer) bool { return !a.expired() }))]
 	for _, a := range answers {
-		if a.Says != answers[0].Says || a.Number != answers[0].Number {
-			c.fail("P25: %s, signed once, was answered both %v and %v", what, answers[0], a)
+		c.signed(what, a)
+		same := a.Says == first.Says && a.Number == first.Number
+		if !same && (first.Says == "ok" || !a.expired()) {
+			c.fail("P25: %s, signed once, was answered both %v and %v", what, first, a)
 			break
 		}
 	}
-	return answers[0]
+	return first
+}
+
+// expired is true of a write that was refused as Expired when it had.
+func (a Answer) expired() bool { return a.Says == "Expired" && a.Done+slack >= a.Expires }
+
+// signed checks that a gateway's refusal is final: docs/api.md, "Writes".
+func (c *checker) signed(what string, a Answer) {
+	if a.Says != "ok" && slices.Contains(c.Gateways, a.Via) && a.Signers < c.Signers {
+		c.fail("P25: %s refused %s as %s with only %d signatures", a.Via, what, a.Says, a.Signers)
+	}
 }
 
 func sizeOf(checkpoint string) int64 {
@@ -173,6 +201,17 @@ func (c *checker) freshness() {
 			} else if a.Says == "ok" {
 				places[a.Number] = t
 			}
+		}
+	}
+	for _, r := range c.reads["sink"] {
+		most := c.Funds[c.Sink]
+		for _, t := range c.Transfers {
+			if t.To == c.Sink && t.Signed <= r.To {
+				most += t.Amount
+			}
+		}
+		if r.Value > most {
+			c.fail("P7: %s gave a balance of %d, when at most %d had been sent", r.Via, r.Value, most)
 		}
 	}
 	for key, reads := range c.reads {
@@ -248,7 +287,7 @@ func (c *checker) finality(p *Poll) {
 	if len(p.Cancel) > 0 {
 		a := c.oneAnswer(fmt.Sprint("the cancellation of job ", p.ID), p.Cancel)
 		tooLate := final.TimeMs <= a.Done+slack || len(p.Batches) > 0 && p.Batches[0].TimeMs <= a.Done+slack || a.Done+slack >= p.Close
-		if (a.Says == "ok") != cancelled || a.Says != "ok" && (a.Says != "TooLate" || !tooLate) {
+		if (a.Says == "ok") != cancelled || a.Says != "ok" && !a.expired() && (a.Says != "TooLate" || !tooLate) {
 			c.fail("P24: job %d's cancellation was answered %s at %+d ms, and it ended as %s %s", p.ID, a.Says, a.Done-p.Close, job.Stage, final.Failure)
 		}
 	}

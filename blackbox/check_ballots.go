@@ -49,7 +49,9 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 				continue
 			}
 			closed, first := a.Done+slack >= min(p.Close, job.Final.TimeMs), a == r.Answers[0]
+			c.signed("a revocation", a)
 			switch {
+			case a.expired() && !revoked[r.Serial]:
 			case a.Says == "ok" && revoked[r.Serial] && counted[r.Serial] == "":
 			case a.Says == "AlreadyVoted" && counted[r.Serial] != "" && !revoked[r.Serial], a.Says == "TooLate" && closed && !revoked[r.Serial]:
 			case a.Says == "TooLate" && closed && !first:
@@ -197,7 +199,8 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 			return ms >= 3000 || ms >= end-cast.Sent
 		}
 		owed := early >= 1050 || told
-		if cast.First == "" || c.faulty(cast.First, cast.Sent-slack, cast.Done) {
+		misled := cast.First == c.Liar && cast.Path == "client"
+		if cast.First == "" || misled || c.faulty(cast.First, cast.Sent-slack, cast.Done) {
 			owed = early >= 3000
 		}
 		promise := ""

@@ -80,7 +80,7 @@ func (c *checker) money(due map[string]int64) {
 		a := c.oneAnswer("a transfer", t.Answers)
 		if c.tally["transfer "+a.Says]++; a.Says == "ok" && !slices.Equal(logged[t.ID], []int64{a.Number}) {
 			c.fail("P9: a transfer was confirmed at leaf %d, and the log has it at %v", a.Number, logged[t.ID])
-		} else if a.Says != "ok" && a.Says != "" && (len(logged[t.ID]) > 0 || a.Says != "InsufficientFunds" || t.To == c.Sink) {
+		} else if a.Says != "ok" && a.Says != "" && (len(logged[t.ID]) > 0 || !a.expired() && (a.Says != "InsufficientFunds" || t.To == c.Sink)) {
 			c.fail("P25: a transfer was refused as %s, and the log has it at %v", a.Says, logged[t.ID])
 		}
 		if len(logged[t.ID]) > 0 {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"encoding/hex"
-	"flag"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -81,12 +80,20 @@ var how = map[string]func(*strike, *node) (heal func()){
 		return func() { limit(unix.RLIM_INFINITY); s.end(span); nap(500); n.mayExit.Store(false) }
 	},
 	// These two keep their victims down, and meanwhile restart one more replica, on its own disk or an empty one.
-	"short":     short(func(*node) {}),
-	"shortwipe": short(func(n *node) { os.RemoveAll(n.path("data")) }),
-	"wipe":      wipe,
-	"old":       tamper("disk", func(s *strike, n *node) { n.rollBack() }),
-	"flip":      tamper("disk", func(s *strike, n *node) { s.damage(n, "data", true) }),
-	"chop":      tamper("disk", func(s *strike, n *node) { s.damage(n, "data", false) }),
+	"short":       short(func(*node) {}),
+	"shortwipe":   short(func(n *node) { os.RemoveAll(n.path("data")) }),
+	"hang":        hangDisk,
+	"eio":         failDisk,
+	"power":       cutPower,
+	"ahead":       skew(1, false),
+	"behind":      skew(-1, false),
+	"startahead":  skew(1, true),
+	"startbehind": skew(-1, true),
+	"flood":       flood,
+	"wipe":        wipe,
+	"old":         tamper("disk", func(s *strike, n *node) { n.rollBack() }),
+	"flip":        tamper("disk", func(s *strike, n *node) { s.damage(n, "data", true) }),
+	"chop":        tamper("disk", func(s *strike, n *node) { s.damage(n, "data", false) }),
 	"manifest": func(s *strike, n *node) func() { // it refills an empty disk and works for a while; then one bit flips in the middle of its database's manifest
 		wipe(s, n)()
 		ready([]*node{n}, 20_000)
@@ -194,6 +201,10 @@ var menus = map[string]string{
 	"keys":    "lostkeys-spares lostkeys-toomany lostkeys-member",
 	"cuts":    "cut-leader cut-spare cut-follower split-leader split-follower mute-leader deaf-leader flaky-leader flaky-all cut-ledger hide-spares cut-spares",
 	"gray":    "stutter-leader stutter-spares stutter-follower",
+	"syncs":   "hang-leader hang-follower hang-spares hang-ledger eio-leader eio-follower eio-ledger eio-spares eio-committee",
+	"power":   "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
+	"clocks":  "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
+	"floods":  "flood-gateway flood-gateways flood-leader flood-ledger",
 	"outages": "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
 }
 
@@ -208,9 +219,14 @@ func tamper(kind string, change func(*strike, *node)) func(*strike, *node) func(
 
 var wipe = tamper("disk", func(s *strike, n *node) { must(0, os.RemoveAll(n.path("data"))) })
 
-func flagged(flag *atomic.Bool, heal func()) func() {
-	flag.Store(true)
-	return func() { heal(); flag.Store(false) }
+func (s *strike) doubt(n *node) (end func()) {
+	span := s.begin(n.name, "doubt")
+	return func() { s.end(span) }
+}
+
+func flagged(on *atomic.Bool, heal func()) func() {
+	on.Store(true)
+	return func() { on.Store(false); heal() }
 }
 
 func flap(change func(*node)) func(*strike, *node) func() {

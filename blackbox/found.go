@@ -32,7 +32,7 @@ func (w *world) found(script []*plan) {
 	}
 	for i := range *gateways {
 		n := w.newNode("gateway", i+1)
-		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.url()+","+n.ip+membersPort)
+		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.listedURL()+","+n.ip+membersPort)
 	}
 	for i := range *operators {
 		n := w.newNode("operator", i+1)
@@ -50,6 +50,7 @@ func (w *world) found(script []*plan) {
 	}
 	w.Sink, w.treasury = public(newKey()), w.mustCLI("key", "new", filepath.Join(w.root, "treasury.key"))
 	w.Funds[w.Sink], w.Funds[w.treasury] = 1, 1e9
+	w.Funds[w.mustCLI("key", "new", filepath.Join(w.root, "organiser.key"))] = 1e9
 	for key, amount := range w.Funds {
 		args = append(args, "--fund", fmt.Sprint(key, "=", amount))
 	}
@@ -75,5 +76,5 @@ func (w *world) found(script []*plan) {
 	for _, r := range genesis.Replicas {
 		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
 	}
-	w.network = status.Network
+	w.Network = status.Network
 }

@@ -20,18 +20,22 @@ type History struct {
 	Gateways    []string
 	Operators   map[string]string // hex key → node
 	Funds       map[string]int64  // the genesis: hex key → amount
-	Sink        string            // an account that only receives
+	Network     []byte
+	Liar        string // the gateway, if any, whose listed address lies
+	Sink        string // an account that only receives
 
 	Polls     []*Poll
 	Casts     []*Cast
 	Revokes   []*Revoke
 	Transfers []*Transfer
+	Errands   []*Errand
 	Reads     []Read
 	ReadCount int
 	Spans     []*Span
 	Strikes   []*Strike
 	Heads     map[string]bool // signed checkpoints, from reads and receipts
 	Alarms    []string        // what the driver saw for itself, already in "promise: text" form
+	Figures   map[string]int  // of what the driver did
 	Stalls    []Stall         // of the machine, so that a slow host is not taken for a bug
 
 	Jobs     int64            // at the end
@@ -44,6 +48,8 @@ type Answer struct {
 	Via, Says  string
 	Number     int64
 	Sent, Done int64
+	Expires    int64 // when the write does
+	Signers    int   // how many replicas truly signed the refusal
 }
 
 type Poll struct {
@@ -55,6 +61,7 @@ type Poll struct {
 	Answers               []Answer // to the one signed request
 	ID                    int64
 	Cancel                []Answer
+	Unopened              *Word             // why a voter could not open it
 	Finals                map[string]string // reader → hash of the final record
 	Job                   *api.Job
 	Batches               []*api.Batch
@@ -97,9 +104,23 @@ type Revoke struct {
 }
 
 type Transfer struct {
-	ID, From, To string
-	Amount       int64
-	Answers      []Answer
+	ID, From, To   string
+	Amount, Signed int64
+	Answers        []Answer
+}
+
+// An Errand is a poll that was made with the command, given more voters and new passes, and cancelled.
+type Errand struct {
+	Title, Failure     string
+	Began, Job         int64
+	Voters             []string
+	Passes             []Pass // in all the files that were written
+	Replaced, RollSize int
+}
+
+type Pass struct {
+	Serial int64
+	Voter  string
 }
 
 // A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "ballots/ID" or "receipt/ID/SERIAL".

@@ -3,9 +3,12 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -20,8 +23,11 @@ var (
 )
 
 func read(file string) *History {
-	h := new(History)
-	return must(h, json.Unmarshal(must(os.ReadFile(file)), h))
+	h, text := new(History), must(os.ReadFile(file))
+	if strings.HasSuffix(file, ".gz") {
+		text = must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(text)))))
+	}
+	return must(h, json.Unmarshal(text, h))
 }
 
 // judge prints the violations, some figures, and last a summary. It returns the exit code.
@@ -56,6 +62,7 @@ func judge(files []string) int {
 		for _, cast := range h.Casts {
 			digests[cast.Digest] = true
 		}
+		maps.Copy(c.tally, h.Figures)
 		for what, n := range c.tally {
 			figures[what] += n
 		}

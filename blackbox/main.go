@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command blackbox plays one run against real quorumglass processes and judges it, or judges saved histories.
+// Command blackbox plays one run against real quorumglass processes and judges it, or judges saved histories. See docs/blackbox.md.
 package main
 
 import (
@@ -43,14 +43,15 @@ var (
 	hold      = flag.Duration("hold", 0, "how long they last, if not at random")
 	delay     = flag.Duration("delay", 0, "one way, between any two nodes")
 	doomed    = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
+	lying     = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout; it takes three gateways")
+	errands   = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
 	keep      = flag.Bool("keep", false, "leave the nodes' folders behind")
 )
 
 type world struct {
 	History
 	bin, root, genesis, subnet, treasury        string
-	network                                     []byte
-	proxied                                     bool
+	proxied, watchesDisks                       bool
 	all, replicas, gateways, operators, servers []*node
 	names                                       map[string]string
 	locks                                       map[string]*sync.Mutex
@@ -58,11 +59,14 @@ type world struct {
 	calm, over                                  atomic.Bool
 	highest                                     map[string]int64
 	lastReceipt                                 *Cast
+	lastBallot                                  []byte // that got a receipt
 	payers                                      []ed25519.PrivateKey
 	later                                       []func()
 }
 
 func (w *world) record(do func()) { w.mu.Lock(); defer w.mu.Unlock(); do() }
+
+func (w *world) count(what string) { w.record(func() { w.Figures[what]++ }) }
 
 func (w *world) alarm(format string, args ...any) {
 	w.record(func() {
@@ -112,10 +116,16 @@ func run() (file string) {
 	w := &world{
 		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
 		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
-		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}},
+		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
 	all := strings.Join(menu, " ")
-	w.proxied = *delay > 0 || slices.ContainsFunc([]string{"cut-", "split-", "blind-", "hide-", "mute-", "deaf-", "flaky-"}, func(s string) bool { return strings.Contains(all, s) })
+	uses := func(verbs ...string) bool {
+		return slices.ContainsFunc(verbs, func(verb string) bool { return strings.Contains(all, verb+"-") })
+	}
+	w.proxied, w.watchesDisks = *delay > 0 || uses("cut", "split", "blind", "hide", "mute", "deaf", "flaky"), uses("hang", "eio", "power")
+	if *lying {
+		w.Liar = "gateway-1"
+	}
 	must(0, os.Mkdir(w.root, 0o700))
 	script := plans(rng)
 	w.found(script)
@@ -128,7 +138,11 @@ func run() (file string) {
 	go w.watch(w.replicas)
 	go w.watch(w.gateways)
 	go w.probe()
-	bank.Go(w.payByCommand)
+	users := rand.New(rand.NewPCG(*seed, 2))
+	bank.Go(w.newUser(users).pay)
+	if *errands {
+		bank.Go(w.newUser(users).organise)
+	}
 	for i := range w.payers {
 		payer := rand.New(rand.NewPCG(rng.Uint64(), 0))
 		bank.Go(func() { w.pay(i, payer) })

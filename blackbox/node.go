@@ -28,6 +28,7 @@ type node struct {
 
 	busy, mayExit, leaving, left atomic.Bool
 	mute, deaf, flaky            atomic.Bool
+	disk                         *disk // if the run has faults that need one
 	cutFrom                      atomic.Pointer[[]*node]
 
 	life   sync.Mutex
@@ -42,7 +43,14 @@ func (w *world) newNode(role string, i int) *node {
 	n := &node{world: w, role: role, name: fmt.Sprintf("%s-%d", role, i), ip: fmt.Sprintf("%s.%d", w.subnet, len(w.all)+1)}
 	n.dir = filepath.Join(w.root, n.name)
 	must(0, os.MkdirAll(n.dir, 0o700))
-	w.all, w.names[n.url()] = append(w.all, n), n.name
+	must(0, os.WriteFile(n.path("clock"), make([]byte, 9), 0o600))
+	w.all, w.names[n.listedURL()] = append(w.all, n), n.name
+	if w.watchesDisks {
+		n.disk = newDisk()
+	}
+	if n.name == w.Liar {
+		n.lie()
+	}
 	if role != "ledger" {
 		must(0, os.Mkdir(n.path("keys"), 0o700))
 		n.key = w.mustCLI("key", "new", n.path("keys/identity.key"))
@@ -52,11 +60,21 @@ func (w *world) newNode(role string, i int) *node {
 
 func (n *node) path(name string) string { return filepath.Join(n.dir, name) }
 
+// listedURL is where a gateway's clients are sent, and url where it really is.
+func (n *node) listedURL() string { return "http://" + n.ip + port }
+
+func (n *node) listen() string {
+	if n.name == n.Liar {
+		return n.ip + backPort
+	}
+	return n.ip + port
+}
+
 func (n *node) url() string {
 	if n.role == "ledger" {
-		return "https://" + n.ip + port
+		return "https://" + n.listen()
 	}
-	return "http://" + n.ip + port
+	return "http://" + n.listen()
 }
 
 // configure writes the node's file as docs/runbook.md does.
@@ -66,7 +84,7 @@ func (n *node) configure(stake int64) {
 	case "ledger":
 		text += fmt.Sprintf("listen = %s\ndata = %s\nlog-mib = %d\nscrub-rest = 5s\n", n.ip+port, n.path("data"), *logMiB)
 	case "gateway":
-		text += fmt.Sprintf("listen = %s\nlisten-members = %s\n", n.ip+port, n.ip+membersPort)
+		text += fmt.Sprintf("listen = %s\nlisten-members = %s\n", n.listen(), n.ip+membersPort)
 	case "operator":
 		text += fmt.Sprintf("data = %s\nstake = %d\nepoch = %s\n", n.path("data"), stake, *epoch)
 	}
@@ -92,11 +110,15 @@ func (n *node) spawn() {
 	defer log.Close()
 	fmt.Fprintln(log, "--- started at", now())
 	cmd := exec.Command(n.bin, append([]string{n.role, "--config", n.path("conf")}, n.extra...)...)
-	cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, []string{}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, []string{"BLACKBOX_CLOCK=" + n.path("clock")}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if n.role == "operator" {
-		cmd.Env = []string{"GOMAXPROCS=1"}
+		cmd.Env = append(cmd.Env, "GOMAXPROCS=1")
 	}
-	must(0, cmd.Start())
+	if n.disk != nil {
+		must(0, n.disk.launch(n, cmd))
+	} else {
+		must(0, cmd.Start())
+	}
 	exited := make(chan struct{})
 	n.end(n.dead)
 	n.cmd, n.exited, n.dead = cmd, exited, nil

@@ -79,6 +79,25 @@ var lies = []struct {
 			h.Spans = append(h.Spans, &Span{name, "dead", p.Close - 100, p.Close + p.DecWin + 100})
 		}
 	}},
+	{"an expired transfer made and refused", "answered both", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		t.Answers = append(t.Answers, Answer{Says: "Expired", Done: h.Calm, Expires: h.Began})
+	}},
+	{"a transfer refused as expired too soon", "was refused as Expired", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Transfers = append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Says: "Expired", Done: h.Began, Expires: h.Calm}}})
+	}},
+	{"a refusal that one replica signed", "only 1 signatures", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Transfers = append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Via: h.Gateways[0], Says: "InsufficientFunds", Signers: 1}}})
+	}},
+	{"a balance that is too high", "at most", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Reads = append(h.Reads, Read{"sink", "x", h.Calm + 9000, h.Calm + 9000, 1e6, false})
+	}},
+	{"an open poll not found", "could not be opened", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Unopened = &Word{At: p.Close - 1000} }},
+	{"a pass given to two voters", "two voters have", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Passes: []Pass{{1, "a"}, {1, "b"}}})
+	}},
+	{"two passes given to one voter", "2 good passes", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Voters: []string{"a"}, Passes: []Pass{{1, "a"}, {2, "a"}}})
+	}},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
 }
@@ -100,7 +119,7 @@ func tellLies(file string, honest []string) (caught int) {
 		}
 		p := h.Polls[at]
 		c := h.Casts[slices.IndexFunc(h.Casts, func(c *Cast) bool { return c.Job == p.ID && c.Outcome == "receipt" && c.Path == "client" })]
-		lie.tell(h, p, c, h.Transfers[slices.IndexFunc(h.Transfers, func(t *Transfer) bool { return t.To == h.Sink })])
+		lie.tell(h, p, c, h.Transfers[slices.IndexFunc(h.Transfers, func(t *Transfer) bool { return t.To == h.Sink && t.Answers[0].Says == "ok" })])
 		if slices.ContainsFunc(check(h).violations, func(v string) bool { return strings.Contains(v, lie.caught) && !slices.Contains(honest, v) }) {
 			caught++
 		} else {

@@ -73,6 +73,14 @@ func plans(rng *rand.Rand) (all []*plan) {
 // closeOf returns a round's instant, from the start of the run.
 func closeOf(round int) int64 { return 15000 + int64(round)*period.Milliseconds() }
 
+// expiry has the writes of every other round's polls expire soon after their close.
+func (p *plan) expiry() int64 {
+	if p.round%2 == 0 {
+		return min(p.Close+3000, now()+longLife)
+	}
+	return now() + longLife
+}
+
 func (w *world) play(p *plan) {
 	rng := p.rng
 	if p.Kind == "empty" {
@@ -91,7 +99,7 @@ func (w *world) play(p *plan) {
 		spec.Groups, spec.GroupMinimum = []string{"north", "south", "west"}, uint32(p.GroupMin)
 	}
 	sleepUntil(p.Close - p.lead)
-	a := w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
+	a := w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
 	if w.record(func() { p.ID = a.Number }); p.ID == 0 {
 		return
 	}
@@ -125,12 +133,12 @@ func (w *world) play(p *plan) {
 		}
 		group.Go(func() {
 			sleepUntil(cancelAt)
-			w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: uint64(p.ID)}}}), &p.Cancel)
+			w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: uint64(p.ID)}}}), &p.Cancel)
 		})
 	}
 	slices.SortFunc(leads, func(a, b int64) int { return cmp.Compare(b, a) })
 
-	b := w.openBooth(p.ID, p.Close)
+	b := w.openBooth(p.Poll)
 	if b == nil {
 		return
 	}
@@ -177,7 +185,7 @@ func (w *world) play(p *plan) {
 			group.Go(func() {
 				sleepUntil(at + after)
 				w.record(func() { w.Revokes = append(w.Revokes, r) })
-				w.submit(w.sign(p.key, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
+				w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
 			})
 		default:
 			send(c, data, "client", 0)

@@ -22,12 +22,14 @@ type booth struct {
 	poll   *inner.Poll
 }
 
-func (w *world) openBooth(id, until int64) *booth {
-	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(until))
+func (w *world) openBooth(p *Poll) *booth {
+	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(p.Close))
 	defer cancel()
 	b := &booth{world: w, client: inner.Of(w.connect())}
 	var err error
-	if b.poll, err = b.client.Open(ctx, uint64(id)); err != nil {
+	b.poll, err = b.client.Open(ctx, uint64(p.ID))
+	if err != nil {
+		w.record(func() { p.Unopened = &Word{"the client", err.Error(), now()} })
 		return nil
 	}
 	return b
@@ -58,9 +60,14 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 				c.First = b.names[url]
 			}
 		},
-		InLine: func(url string) { c.InLine = append(c.InLine, Word{b.names[url], "", now()}) },
+		// What a liar says is not judged, only what the client makes of it.
+		InLine: func(url string) {
+			if b.names[url] != b.Liar {
+				c.InLine = append(c.InLine, Word{b.names[url], "", now()})
+			}
+		},
 		Refused: func(url string, r api.Reason) {
-			if !passing(r.Name()) {
+			if !passing(r.Name()) && b.names[url] != b.Liar {
 				c.Refusals = append(c.Refusals, Word{b.names[url], r.Name(), now()})
 			}
 		},

@@ -7,10 +7,9 @@ import (
 	"crypto/ed25519"
 	crand "crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -18,22 +17,47 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
+// longLife is nearly the ten minutes that a write may have.
+const longLife = 590_000
+
 // sign makes a write as docs/api.md says.
-func (w *world) sign(key ed25519.PrivateKey, write *api.Write) *api.SubmitRequest {
-	write.Network, write.Nonce, write.ExpiresMs = w.network, []byte(crand.Text()[:16]), now()+590_000
+func (w *world) sign(key ed25519.PrivateKey, expires int64, write *api.Write) *api.SubmitRequest {
+	write.Network, write.Nonce, write.ExpiresMs = w.Network, []byte(crand.Text()[:16]), expires
 	data := must(proto.Marshal(write))
 	return &api.SubmitRequest{Write: &api.SignedWrite{Signer: key[32:], Write: data, Signature: ed25519.Sign(key, append([]byte("quorumglass write v1\n"), data...))}}
 }
 
-// submit sends one signed write to two nodes at once, and on to others until each has a lasting answer. It is sent again at the end of the run.
+func idOf(write *api.SubmitRequest) []byte {
+	id := sha256.Sum256(slices.Concat(write.Write.Signer, write.Write.Write))
+	return id[:]
+}
+
+// signers counts the replicas that signed the refusal of a write, as docs/formats.md says.
+func (w *world) signers(write *api.SubmitRequest, refusal *api.Refusal) int {
+	text := binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.Network, idOf(write)), uint32(refusal.GetReason()))
+	signed := map[uint32]bool{}
+	for _, s := range refusal.GetSignatures() {
+		if s.Replica >= 1 && int(s.Replica) <= len(w.ReplicaKeys) && ed25519.Verify(must(hex.DecodeString(w.ReplicaKeys[s.Replica-1])), text, s.Signature) {
+			signed[s.Replica] = true
+		}
+	}
+	return len(signed)
+}
+
+// submit sends one signed write to two nodes at once, and on to others until each has a lasting answer.
+// At the end of the run it is sent again, if it has expired by then, and often if not.
 func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
-	expires, first := now()+580_000, make(chan Answer, 3)
+	var signed api.Write
+	must(0, proto.Unmarshal(write.Write.Write, &signed))
+	first := make(chan Answer, 3)
 	send := func(at int) {
-		a := Answer{Says: "Unavailable", Sent: now()}
+		a := Answer{Says: "Unavailable", Sent: now(), Expires: signed.ExpiresMs}
 		var r api.SubmitResponse
 		for until := now() + 90_000; passing(a.Says) && now() < until; at++ {
 			n := w.servers[at%len(w.servers)]
-			if a.Via, a.Says = n.name, cmp.Or(call(n, "Submit", 1000+(now()-a.Sent)/4, write, &r), "ok"); passing(a.Says) {
+			reason, refusal := callFor(n, "Submit", 1000+(now()-a.Sent)/4, write, &r)
+			a.Via, a.Says, a.Signers = n.name, cmp.Or(reason, "ok"), w.signers(write, refusal)
+			if passing(a.Says) {
 				nap(50)
 			}
 		}
@@ -46,7 +70,7 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 	go send(at + 1 + int(write.Write.Signature[1])%(len(w.servers)-1))
 	w.record(func() {
 		w.later = append(w.later, func() {
-			if now() < expires && (write.Write.Signature[2] < 64 || len(write.Write.Write) > 120) {
+			if now() > signed.ExpiresMs || write.Write.Signature[2] < 64 || len(write.Write.Write) > 120 {
 				send(at + 2)
 			}
 		})
@@ -54,31 +78,20 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 	return <-first
 }
 
-// pay makes transfers, one after another. The poor payers often ask for more than they have.
+// pay makes transfers, one after another. The poor payers often ask for more than they have, and one transfer in four expires on its way or soon after.
 func (w *world) pay(i int, rng *rand.Rand) {
 	for ; !w.calm.Load(); nap(200 + rng.Int64N(400)) {
-		t := &Transfer{From: public(w.payers[i]), To: w.Sink, Amount: 1}
+		t := &Transfer{From: public(w.payers[i]), To: w.Sink, Amount: 1, Signed: now()}
 		if i >= 3 {
 			t.To, t.Amount = public(w.payers[7-i]), 1+rng.Int64N(4000)
 		}
-		write := w.sign(w.payers[i], &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: must(hex.DecodeString(t.To)), Amount: uint64(t.Amount)}}})
-		t.ID = fmt.Sprintf("%x", sha256.Sum256(slices.Concat(write.Write.Signer, write.Write.Write)))
+		write := w.sign(w.payers[i], now()+pick(rng, longLife, longLife, longLife, pick[int64](rng, 5, 30, 300, 3000)), &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: must(hex.DecodeString(t.To)), Amount: uint64(t.Amount)}}})
+		t.ID = hex.EncodeToString(idOf(write))
 		w.record(func() { w.Transfers = append(w.Transfers, t) })
 		if a := w.submit(write, &t.Answers); a.Says == "ok" && t.To == w.Sink {
 			var paid int64
 			w.record(func() { w.highest["paid"]++; paid = w.highest["paid"] })
 			w.saw(Read{"sink", a.Via, a.Sent, now(), w.Funds[w.Sink] + paid, true})
 		}
-	}
-}
-
-// payByCommand does the same with "quorumglass transfer", which has the client's own retries.
-func (w *world) payByCommand() {
-	for amount := int64(1); !w.calm.Load(); amount++ {
-		t, sent := &Transfer{From: w.treasury, To: public(w.payers[0]), Amount: amount}, now()
-		says, code := w.cli("transfer", t.To, fmt.Sprint(amount), "--key", filepath.Join(w.root, "treasury.key"))
-		t.Answers = []Answer{{Via: says, Says: fmt.Sprint(code), Sent: sent, Done: now()}}
-		w.record(func() { w.Transfers = append(w.Transfers, t) })
-		nap(700)
 	}
 }

@@ -13,7 +13,7 @@ const module = "github.com/quorumglass/quorumglass/"
 // layers lists the folders from the top down. A package may import those of its
 // own layer and of any layer below.
 var layers = [][]string{
-	{"cmd", "examples", "deploy", "web/browsertest", "web/moduletest"},
+	{"cmd", "blackbox", "examples", "deploy", "web/browsertest", "web/moduletest"},
 	{"internal/lab", "workloads"},
 	{"internal/cli"},
 	{"audit"},

@@ -1,0 +1,154 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"encoding/csv"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A user runs commands that are often killed halfway. As the manual says, they run one again unless it has reported its outcome.
+type user struct {
+	*world
+	rng    *rand.Rand
+	dir    string
+	lasted map[string]time.Duration // the last time, by command
+}
+
+const notKnownYet = 4 // an exit code
+
+func (u *user) run(name string, args ...string) (says string, code int) {
+	args = slices.Concat(strings.Fields(name), args, []string{"--json"})
+	if u.lasted[name] > 0 && u.rng.IntN(3) > 0 {
+		says, code = u.once(args, time.Duration(u.rng.Int64N(int64(u.lasted[name]))))
+		if code >= 0 && code != notKnownYet {
+			return says, code
+		}
+		u.count("commands cut short")
+	}
+	for range 3 {
+		began := time.Now()
+		says, code = u.once(args, 5*time.Minute)
+		u.lasted[name] = time.Since(began)
+		if code != notKnownYet {
+			break
+		}
+	}
+	return says, code
+}
+
+// once returns -1 if the command was killed before it printed a result.
+func (u *user) once(args []string, killAfter time.Duration) (says string, code int) {
+	var result, notes strings.Builder
+	cmd := u.command(args...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = u.dir, &result, &notes
+	must(0, cmd.Start())
+	defer time.AfterFunc(killAfter, func() { cmd.Process.Kill() }).Stop()
+	cmd.Wait()
+	code = cmd.ProcessState.ExitCode()
+	if code < 0 && result.Len() > 0 {
+		code = 0
+	}
+	return strings.TrimSpace(result.String() + notes.String()), code
+}
+
+func (w *world) newUser(rng *rand.Rand) *user {
+	return &user{w, rand.New(rand.NewPCG(rng.Uint64(), 0)), w.root, map[string]time.Duration{}}
+}
+
+// pay makes transfers of amounts that all differ, and reads a balance after each.
+func (u *user) pay() {
+	for amount := int64(1); !u.calm.Load(); amount++ {
+		t, sent := &Transfer{From: u.treasury, To: public(u.payers[0]), Amount: amount}, now()
+		says, code := u.run("transfer", t.To, fmt.Sprint(amount), "--key", filepath.Join(u.root, "treasury.key"))
+		t.Answers = []Answer{{Via: says, Says: fmt.Sprint(code), Sent: sent, Done: now()}}
+		u.record(func() { u.Transfers = append(u.Transfers, t) })
+		u.readBalance()
+		nap(700)
+	}
+}
+
+func (u *user) readBalance() {
+	var shown struct{ Balance int64 }
+	asked := now()
+	says, code := u.once([]string{"balance", u.Sink, "--json"}, 5*time.Minute)
+	switch {
+	case code == notKnownYet:
+	case code != 0:
+		u.alarm("P7: balance exits with %d: %.200s", code, says)
+	case strings.Contains(says, "its word alone"):
+		u.count("balances labelled as one gateway's word")
+	default:
+		must(0, json.NewDecoder(strings.NewReader(says)).Decode(&shown))
+		u.saw(Read{"sink", "the balance command", asked, now(), shown.Balance, false})
+	}
+}
+
+// organise creates polls one after another. To each it adds voters and replaces passes, and then cancels it.
+func (u *user) organise() {
+	for i := 0; !u.calm.Load(); i++ {
+		e := &Errand{Title: fmt.Sprint("errand ", i), Began: now()}
+		u.dir = filepath.Join(u.root, fmt.Sprint("errand-", i))
+		must(0, os.Mkdir(u.dir, 0o700))
+		u.errand(e)
+		u.record(func() { u.Errands = append(u.Errands, e) })
+		nap(500)
+	}
+}
+
+func (u *user) errand(e *Errand) {
+	step := func(name string, args ...string) bool {
+		says, code := u.run(name, append(args, "--key", filepath.Join(u.root, "organiser.key"))...)
+		if code != 0 {
+			e.Failure = fmt.Sprintf("%s %v exits with %d: %.400s", name, args, code, says)
+		}
+		return code == 0
+	}
+	newVoter := func() (roll string) {
+		e.Voters = append(e.Voters, fmt.Sprintf("voter%d@example.org", len(e.Voters)))
+		must(0, os.WriteFile(filepath.Join(u.dir, "roll.csv"), []byte("email\n"+e.Voters[len(e.Voters)-1]+"\n"), 0o600))
+		return "roll.csv"
+	}
+	ok := step("poll create", "--title", e.Title, "--option", "a", "--option", "b", "--roll", newVoter(), "--spare", "20", "--committee", "5", "--no-wait")
+	if !ok {
+		return
+	}
+	register := must(filepath.Glob(filepath.Join(u.dir, "poll-*-register-*.json")))[0]
+	id := strings.Split(filepath.Base(register), "-")[1]
+	e.Job = must(strconv.ParseInt(id, 10, 64))
+	for i := 0; i < 8 && ok; i++ {
+		if i%2 == 0 {
+			ok = step("poll issue", id, "--roll", newVoter())
+		} else { // each voter only once, so that no command is the same as an earlier one
+			ok, e.Replaced = step("poll issue", id, "--replace", e.Voters[i/2]), e.Replaced+1
+		}
+	}
+	e.Passes = passesIn(u.dir)
+	var r api.GetJobResponse
+	u.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(e.Job)}, &r)
+	e.RollSize = int(r.Job.GetRoll().GetSize())
+	u.lasted["poll cancel"] = 0 // nothing is promised of one that is killed
+	step("poll cancel", id)
+}
+
+// passesIn reads every file of passes in a folder.
+func passesIn(dir string) (passes []Pass) {
+	for _, file := range must(filepath.Glob(filepath.Join(dir, "poll-*-credentials*.csv"))) {
+		rows, _ := csv.NewReader(bytes.NewReader(must(os.ReadFile(file)))).ReadAll()
+		for _, row := range rows[min(1, len(rows)):] {
+			passes = append(passes, Pass{must(strconv.ParseInt(row[0], 10, 64)), row[slices.Index(rows[0], "email")]})
+		}
+	}
+	return passes
+}

@@ -1,0 +1,222 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"cmp"
+	crand "crypto/rand"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A liar answers at a gateway's listed address, so the command and the Go client take it for that gateway. The real one is behind it,
+// where the checker's own calls go. It has no key: it withholds, replays, edits and invents.
+type liar struct {
+	*node
+	memory     sync.Mutex
+	replies    map[string][]byte // the first to each request, and the last to each method
+	receipt    *api.Receipt
+	signatures []*api.Refusal_Signature // of the last write that was truly refused
+}
+
+const backPort = ":27404"
+
+var falseReasons = []api.Reason{
+	api.Reason_REASON_NOT_FOUND, api.Reason_REASON_GONE, api.Reason_REASON_EXPIRED, api.Reason_REASON_INSUFFICIENT_FUNDS, api.Reason_REASON_TOO_LATE,
+	api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_NOT_COUNTED, api.Reason_REASON_REVOKED, api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_BAD_PROOF,
+}
+
+func anyOf[T any](from ...T) T { return from[rand.IntN(len(from))] }
+
+func (n *node) lie() {
+	go http.Serve(must(net.Listen("tcp", n.ip+port)), &liar{node: n, replies: map[string][]byte{}})
+}
+
+func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	lie := anyOf("none", "refuse", "do and refuse", "stall", "replay", "swap", "edit", "edit", "edit", "empty")
+	if r.URL.Path == "/cast" {
+		lie = anyOf("none", "refuse", "do and refuse", "stall", "swallow", "swallow and refuse", "forge")
+	} else if strings.HasSuffix(r.URL.Path, "/WatchJobs") {
+		lie = anyOf("none", "refuse", "stall")
+	}
+	l.count("lies of a gateway: " + lie)
+	switch lie {
+	case "none":
+		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(l.url())))
+		proxy.FlushInterval, proxy.ErrorHandler = -1, func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(502) }
+		proxy.ServeHTTP(w, r)
+	case "stall":
+		linger(r, 20*time.Second)
+	case "do and refuse":
+		l.forward(r, body)
+		l.refuse(w)
+	case "refuse":
+		l.refuse(w)
+	case "swallow", "swallow and refuse", "forge":
+		l.cast(w, r, body, lie)
+	default:
+		l.answer(w, r, body, lie)
+	}
+}
+
+func linger(r *http.Request, most time.Duration) {
+	select {
+	case <-r.Context().Done():
+	case <-time.After(most):
+	}
+}
+
+// forward returns the real gateway's answer, if that is no refusal.
+func (l *liar) forward(r *http.Request, body []byte) (reply []byte, ok bool) {
+	request := must(http.NewRequestWithContext(r.Context(), r.Method, l.url()+r.URL.RequestURI(), bytes.NewReader(body)))
+	request.Header = r.Header
+	response, err := web.Do(request)
+	if err != nil {
+		return nil, false
+	}
+	defer response.Body.Close()
+	reply, err = io.ReadAll(response.Body)
+	l.memory.Lock()
+	defer l.memory.Unlock()
+	var cast api.CastResponse
+	if signatures := refusalIn(reply).GetSignatures(); signatures != nil {
+		l.signatures = signatures
+	} else if r.URL.Path == "/cast" && proto.Unmarshal(reply, &cast) == nil {
+		l.receipt = cmp.Or(cast.Receipt, l.receipt)
+	}
+	return reply, err == nil && response.StatusCode < 300
+}
+
+func (l *liar) refusal() *api.Refusal {
+	l.memory.Lock()
+	defer l.memory.Unlock()
+	return &api.Refusal{Reason: anyOf(falseReasons...), Message: "so says the liar", Signatures: l.signatures}
+}
+
+func (l *liar) refuse(w http.ResponseWriter) {
+	refusal := l.refusal()
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(http.StatusBadRequest)
+	fmt.Fprintf(w, `{"code": "failed_precondition", "message": "%s: %s", "details": [{"type": "quorumglass.v1.Refusal", "value": %q}]}`,
+		refusal.Reason.Name(), refusal.Message, base64.RawStdEncoding.EncodeToString(must(proto.Marshal(refusal))))
+}
+
+// cast says "in line" of a ballot that goes nowhere. Then it says nothing, refuses it, or gives it another's receipt.
+func (l *liar) cast(w http.ResponseWriter, r *http.Request, ballot []byte, lie string) {
+	w.Header().Set("Quorumglass-Ticket", crand.Text())
+	w.WriteHeader(http.StatusAccepted)
+	w.Write(must(proto.Marshal(&api.CastResponse{InLine: true})))
+	w.(http.Flusher).Flush()
+	switch lie {
+	case "swallow":
+		linger(r, time.Minute)
+	case "forge":
+		l.memory.Lock()
+		defer l.memory.Unlock()
+		receipt := &api.Receipt{Job: l.receipt.GetJob(), Serial: l.receipt.GetSerial(), Proof: l.receipt.GetProof(), BallotDigest: must(hex.DecodeString(digestOf(ballot)))}
+		w.Write(must(proto.Marshal(&api.CastResponse{Receipt: receipt})))
+	default:
+		w.Write(must(proto.Marshal(&api.CastResponse{Refusal: l.refusal()})))
+	}
+}
+
+// answer gives an old reply, that to another request, an edited one or an empty one.
+func (l *liar) answer(w http.ResponseWriter, r *http.Request, body []byte, lie string) {
+	reply, ok := l.forward(r, body)
+	method, request := r.URL.Path, r.URL.RequestURI()+" "+string(body)
+	l.memory.Lock()
+	first, last := l.replies[request], l.replies[method]
+	if ok {
+		l.replies[method] = reply
+	}
+	if ok && first == nil && len(reply) < 1<<16 {
+		l.replies[request] = reply
+	}
+	l.memory.Unlock()
+	switch {
+	case lie == "replay" && first != nil:
+		reply = first
+	case lie == "swap" || lie == "replay":
+		reply = last
+	case lie == "edit" && ok:
+		reply = edited(method, reply)
+	default:
+		reply = nil
+	}
+	w.Header().Set("Content-Type", "application/proto")
+	w.Write(reply)
+}
+
+func edited(method string, reply []byte) []byte {
+	kind, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName("quorumglass.v1." + path.Base(method) + "Response"))
+	if err != nil {
+		return nil
+	}
+	m := kind.New()
+	must(0, proto.Unmarshal(reply, m.Interface()))
+	edit(m)
+	return must(proto.Marshal(m.Interface()))
+}
+
+// edit drops or changes one field, at any depth.
+func edit(m protoreflect.Message) {
+	var set []protoreflect.FieldDescriptor
+	m.Range(func(f protoreflect.FieldDescriptor, _ protoreflect.Value) bool { set = append(set, f); return true })
+	if len(set) == 0 {
+		return
+	}
+	switch f := anyOf(set...); {
+	case f.IsMap() || rand.IntN(5) == 0:
+		m.Clear(f)
+	case !f.IsList():
+		m.Set(f, changed(m.Get(f)))
+	case rand.IntN(3) == 0:
+		m.Get(f).List().Truncate(m.Get(f).List().Len() - 1)
+	default:
+		list := m.Get(f).List()
+		at := rand.IntN(list.Len())
+		list.Set(at, changed(list.Get(at)))
+	}
+}
+
+func changed(value protoreflect.Value) protoreflect.Value {
+	switch v := value.Interface().(type) {
+	case protoreflect.Message:
+		edit(v)
+	case uint64:
+		return protoreflect.ValueOf(anyOf(v+1, v-1, v*1000))
+	case uint32:
+		return protoreflect.ValueOf(anyOf(v+1, v-1, v*1000))
+	case int64:
+		return protoreflect.ValueOf(v + anyOf[int64](-3_600_000, -1, 3_600_000))
+	case protoreflect.EnumNumber:
+		return protoreflect.ValueOf(v + anyOf[protoreflect.EnumNumber](-1, 1))
+	case string:
+		return protoreflect.ValueOf("x" + v)
+	case []byte:
+		if len(v) > 0 {
+			v[rand.IntN(len(v))] ^= 1
+		}
+	}
+	return value
+}
