@@ -2,16 +2,21 @@ package ledgerclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
-// agreementTimeout bounds the wait for replicas that never answer.
-const agreementTimeout = 30 * time.Second
+const (
+	// agreementTimeout bounds the wait for replicas that never answer.
+	agreementTimeout = 30 * time.Second
+	// askAgainAfter is the first of the pauses, which double, before replicas are asked again.
+	askAgainAfter = 250 * time.Millisecond
+)
 
-// Agreed asks every replica once, and returns an answer whose key Q of them share,
+// Agreed asks every replica, and returns an answer whose key Q of them share,
 // or a refusal whose reason Q of them share. Otherwise its error is Unavailable.
 // It is for what the log cannot prove, such as an absence or a list. Only what
 // goes into the key has been agreed: the rest of the answer is one replica's word.
@@ -20,40 +25,80 @@ const agreementTimeout = 30 * time.Second
 // and those then answer honestly and wrongly. Among any Q, one that is honest has
 // signed the latest checkpoint.
 //
+// An election, or a write between two replicas' reads, can leave the outcome to a replica
+// that is paused. While that one is waited for, those that have answered are asked again.
+//
 // ask must make its calls through c, with the context that it is given.
 func Agreed[T any, K comparable](ctx context.Context, c *Client, ask func(context.Context) (T, error), key func(T) K) (T, error) {
 	type reply struct {
-		value T
-		err   error
-	}
-	type opinion struct {
-		key     K
-		refusal api.Reason
+		replica int
+		value   T
+		err     error
 	}
 	ctx, cancel := context.WithTimeout(ctx, agreementTimeout)
 	defer cancel()
 	replies := make(chan reply, c.Pool.Len())
-	for replica := range c.Pool.Len() {
-		go func() {
-			value, err := ask(hedge.Pin(ctx, replica))
-			replies <- reply{value, err}
-		}()
-	}
-	sharing, most := map[opinion]int{}, 0
-	for left := c.Pool.Len(); most+left >= c.quorum; left-- {
-		r := <-replies
-		o := opinion{refusal: api.ReasonOf(r.err)}
-		if r.err == nil {
-			o.key = key(r.value)
-		} else if o.refusal.Retryable() || o.refusal == api.Reason_REASON_UNSPECIFIED {
-			continue
+	askEach := func(replicas []int) {
+		for _, replica := range replicas {
+			go func() {
+				value, err := ask(hedge.Pin(ctx, replica))
+				replies <- reply{replica, value, err}
+			}()
 		}
-		sharing[o]++
-		most = max(most, sharing[o])
-		if most == c.quorum {
-			return r.value, r.err
+	}
+	askEach(c.Pool.From(0))
+	heard, pause := newOpinions[K](), askAgainAfter
+	var again <-chan time.Time
+	for heard.most+c.Pool.Len()-len(heard.answered) >= c.quorum {
+		select {
+		case <-again:
+			askEach(heard.idle)
+			heard.idle, again, pause = nil, nil, 2*pause
+		case r := <-replies:
+			o := opinion[K]{refusal: api.ReasonOf(r.err)}
+			if r.err == nil {
+				o.key = key(r.value)
+			}
+			heard.add(r.replica, o, r.err)
+			if heard.most == c.quorum {
+				return r.value, r.err
+			}
+			if again == nil && len(heard.answered) >= c.quorum {
+				again = time.After(pause)
+			}
 		}
 	}
 	var none T
 	return none, api.Refuse(api.Reason_REASON_UNAVAILABLE, "fewer than %d replicas gave the same answer", c.quorum)
+}
+
+// An opinion is the key of an answer, or the reason for a refusal.
+type opinion[K comparable] struct {
+	key     K
+	refusal api.Reason
+}
+
+// opinions is what the replicas have said to one question.
+type opinions[K comparable] struct {
+	holders map[opinion[K]][]int
+	// most is the number of replicas that share the commonest one.
+	most     int
+	answered map[int]bool
+	// idle has the replicas that have answered since they were last asked.
+	idle []int
+}
+
+func newOpinions[K comparable]() *opinions[K] {
+	return &opinions[K]{holders: map[opinion[K]][]int{}, answered: map[int]bool{}}
+}
+
+// add takes a replica's reply. An error that may pass is no opinion.
+func (all *opinions[K]) add(replica int, o opinion[K], err error) {
+	all.answered[replica], all.idle = true, append(all.idle, replica)
+	mayPass := err != nil && (o.refusal.Retryable() || o.refusal == api.Reason_REASON_UNSPECIFIED)
+	if mayPass || slices.Contains(all.holders[o], replica) {
+		return
+	}
+	all.holders[o] = append(all.holders[o], replica)
+	all.most = max(all.most, len(all.holders[o]))
 }

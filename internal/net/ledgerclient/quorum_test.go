@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -65,5 +66,41 @@ func TestAgreedWantsAQuorumOfDistinctReplicas(t *testing.T) {
 				t.Errorf("got %d and the error %v, want %d and %v", account.GetBalance(), err, test.balance, test.reason)
 			}
 		})
+	}
+}
+
+// An earner has been paid between its first answer and its second.
+type earner struct {
+	apiconnect.UnimplementedLedgerServiceHandler
+	asked atomic.Int64
+}
+
+func (r *earner) GetAccount(context.Context, *api.GetAccountRequest) (*api.GetAccountResponse, error) {
+	return &api.GetAccountResponse{Balance: min(5+uint64(r.asked.Add(1)), 7)}, nil
+}
+
+func TestAPausedReplicaDoesNotKeepTheOthersFromAgreeing(t *testing.T) {
+	c := clientOf(t, banker{says: hangs}, new(earner), banker{says: 7}, banker{says: 7})
+	c.quorum = 3
+	account, err := Agreed(t.Context(), c, func(ctx context.Context) (*api.GetAccountResponse, error) {
+		return c.GetAccount(ctx, new(api.GetAccountRequest))
+	}, (*api.GetAccountResponse).GetBalance)
+	if account.GetBalance() != 7 {
+		t.Errorf("got %d and the error %v", account.GetBalance(), err)
+	}
+}
+
+func TestAReplicaThatIsAskedAgainCountsOnce(t *testing.T) {
+	twice := new(earner)
+	c := clientOf(t, banker{says: hangs}, twice, banker{says: 7}, banker{says: fails})
+	c.quorum = 3
+	ctx, cancel := context.WithTimeout(t.Context(), 10*askAgainAfter)
+	defer cancel()
+	twice.asked.Store(1)
+	_, err := Agreed(ctx, c, func(ctx context.Context) (*api.GetAccountResponse, error) {
+		return c.GetAccount(ctx, new(api.GetAccountRequest))
+	}, (*api.GetAccountResponse).GetBalance)
+	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("two replicas agreed, and the error is %v", err)
 	}
 }
