@@ -1192,9 +1192,12 @@ type GetJobRequest struct {
 	// one answers without asking a quorum.
 	AtLeast Stage `protobuf:"varint,6,opt,name=at_least,json=atLeast,proto3,enum=quorumglass.v1.Stage" json:"at_least,omitempty"`
 	// The answer is then always up to date.
-	WithKeepers   bool `protobuf:"varint,40,opt,name=with_keepers,json=withKeepers,proto3" json:"with_keepers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithKeepers bool `protobuf:"varint,40,opt,name=with_keepers,json=withKeepers,proto3" json:"with_keepers,omitempty"`
+	// A gateway then gives the roll that Q replicas give, or says Unavailable. It is
+	// for whoever gives out voter numbers: a roll has no proof until its job has ended.
+	WithAgreedRoll bool `protobuf:"varint,41,opt,name=with_agreed_roll,json=withAgreedRoll,proto3" json:"with_agreed_roll,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetJobRequest) Reset() {
@@ -1272,6 +1275,13 @@ func (x *GetJobRequest) GetAtLeast() Stage {
 func (x *GetJobRequest) GetWithKeepers() bool {
 	if x != nil {
 		return x.WithKeepers
+	}
+	return false
+}
+
+func (x *GetJobRequest) GetWithAgreedRoll() bool {
+	if x != nil {
+		return x.WithAgreedRoll
 	}
 	return false
 }
@@ -2756,7 +2766,7 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"c\n" +
 	"\x15ListOperatorsResponse\x126\n" +
 	"\toperators\x18\x01 \x03(\v2\x18.quorumglass.v1.OperatorR\toperators\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"\xf0\x01\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"\x9a\x02\n" +
 	"\rGetJobRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -2766,7 +2776,8 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"with_total\x18\x04 \x01(\bR\twithTotal\x12!\n" +
 	"\fwith_serials\x18\x05 \x01(\bR\vwithSerials\x120\n" +
 	"\bat_least\x18\x06 \x01(\x0e2\x15.quorumglass.v1.StageR\aatLeast\x12!\n" +
-	"\fwith_keepers\x18( \x01(\bR\vwithKeepers\"\x8b\x02\n" +
+	"\fwith_keepers\x18( \x01(\bR\vwithKeepers\x12(\n" +
+	"\x10with_agreed_roll\x18) \x01(\bR\x0ewithAgreedRoll\"\x8b\x02\n" +
 	"\x0eGetJobResponse\x12%\n" +
 	"\x03job\x18\x01 \x01(\v2\x13.quorumglass.v1.JobR\x03job\x12.\n" +
 	"\x05proof\x18\x02 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12\x10\n" +

@@ -161,6 +161,10 @@ func (b bookkeeper) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJo
 	return &api.ListJobsResponse{Jobs: []*api.Job{{Id: b.number}}}, nil
 }
 
+func (b bookkeeper) GetSlices(context.Context, *api.GetSlicesRequest) (*api.GetSlicesResponse, error) {
+	return &api.GetSlicesResponse{Slices: [][]byte{{byte(b.number)}}}, nil
+}
+
 func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 	const truth = 7
 	var replicas []http.Handler
@@ -172,7 +176,7 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 	for range 2 * len(replicas) {
 		account, _ := public.GetAccount(ctx, new(api.GetAccountRequest))
 		quote, _ := public.GetQuote(ctx, new(api.GetQuoteRequest))
-		job, _ := public.GetJob(ctx, &api.GetJobRequest{WithProof: true})
+		job, _ := public.GetJob(ctx, &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
 		page, _ := public.ListJobs(ctx, &api.ListJobsRequest{Requester: []byte{1}})
 		got := []uint64{account.GetBalance(), quote.GetCharge(), uint64(job.GetJob().GetRoll().GetSize())}
 		for _, listed := range page.GetJobs() {
@@ -180,6 +184,45 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 		}
 		if !slices.Equal(got, []uint64{truth, truth, truth, truth}) {
 			t.Errorf("the balance, the charge, the roll and the poll are %v", got)
+		}
+	}
+}
+
+// Pages, audits and commands all read polls so, and check the proof themselves.
+func TestAReadWithAProofTakesOneReplica(t *testing.T) {
+	_, up := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
+	down := refusing(api.Reason_REASON_UNAVAILABLE)
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 4, up, up, up, down, down)), rpc.ClientOptions())
+	if _, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true}); err != nil {
+		t.Errorf("with a majority up: %v", err)
+	}
+	_, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
+	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("a roll that only three replicas gave: %v", err)
+	}
+}
+
+// A mute answers a question on a poll with no record, which a client reads as a roll that has never grown.
+type mute struct{ bookkeeper }
+
+func (mute) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
+	return new(api.GetJobResponse), nil
+}
+
+func TestOneReplicaCannotHideARollOrFalsifySlices(t *testing.T) {
+	_, liar := apiconnect.NewLedgerServiceHandler(mute{bookkeeper{number: 99}}, rpc.HandlerOptions())
+	_, honest := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 2, liar, honest, honest)), rpc.ClientOptions())
+	for range 3 { // calls begin at the replicas in turn
+		job, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
+		if size := job.GetJob().GetRoll().GetSize(); size != 7 {
+			t.Errorf("the roll has %d voters, and the error is %v", size, err)
+		}
+	}
+	for range 3 {
+		response, err := public.GetSlices(t.Context(), new(api.GetSlicesRequest))
+		if got := bytes.Join(response.GetSlices(), nil); !bytes.Equal(got, []byte{7}) {
+			t.Errorf("the slices are %v, and the error is %v", got, err)
 		}
 	}
 }
