@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
@@ -166,4 +168,31 @@ func TestAnEnlargementIsToldWhetherItRaisedTheRoll(t *testing.T) {
 	check("when sent again")
 	c.accept(p.cancel(c.treasury))
 	check("once the poll has ended")
+}
+
+// A refusal adds no leaf, so the head in the floor does not show that it has been lost.
+func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3} {
+		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, size, nil)
+			payer := newKey()
+			c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+			payment := c.signed(payer, transfer(newKey(), 50), nil)
+			c.loseDataOf(func() {
+				_, err := c.settled(payment)
+				wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
+			})
+			c.startAll()
+
+			ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+			defer cancel()
+			c.client.Submit(ctx, c.signed(c.treasury, transfer(payer, 100), nil))
+			if _, err := c.client.Submit(ctx, payment); err == nil {
+				t.Fatal("a payment was made after Q replicas had signed that it never would be")
+			}
+			c.awaitReason(0, "confirmed entries may be lost")
+		})
+	}
 }

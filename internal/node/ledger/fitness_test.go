@@ -63,6 +63,17 @@ func (c *cluster) wantNoAnswers(i int) {
 // puts back the data folders that they had before it.
 func (c *cluster) rollBack(down ...int) {
 	c.pay(1)
+	c.loseDataOf(func() {
+		for _, i := range down {
+			c.replicas[i].stop()
+		}
+		c.pay(1000)
+		c.checkpoint()
+	})
+}
+
+// loseDataOf stops the replicas after some work, and puts back the data folders that they had before it.
+func (c *cluster) loseDataOf(work func()) {
 	c.checkpoint()
 	c.stopAll()
 	for i := range c.replicas {
@@ -70,11 +81,7 @@ func (c *cluster) rollBack(down ...int) {
 	}
 	c.startAll()
 	c.settle()
-	for _, i := range down {
-		c.replicas[i].stop()
-	}
-	c.pay(1000)
-	c.checkpoint()
+	work()
 	c.stopAll()
 	for i := range c.replicas {
 		must(0, os.RemoveAll(c.path(i, "data")))

@@ -1,0 +1,15 @@
+# A payment was made after Q replicas had signed that it never would be
+
+**Showed.** A transfer was refused as `InsufficientFunds`, with Q signatures. Every replica's data folder was then put back from a copy that was seconds old. The ledger
+started as if nothing had happened, the payer was funded, and a copy of the refused transfer was made. A lone replica that is restored from a backup is enough.
+
+**Cause.** A remembered refusal adds no leaf, and nor does the time that makes a write expire. The floor was written only when the log grew, so it did not show that those entries were lost.
+
+**Fix.** Before a replica signs a refusal, its floor notes the last entry that it has applied. The gate already opens on no log that ends before that entry, so such a ledger now waits for a reset,
+as it does when it has lost a payment.
+
+**Cost.** A signed refusal waits 25 ms for a write of the floor that is coming anyway, and then makes one. Strangers can so cause up to 40 syncs a second.
+The floor has the entry's number and not its contents: a replica that lies at the gate, together with 2Q - n - 1 that have lost their data, is not covered. That was not tried.
+A reset forgets the refusals of the entries that it gives up.
+
+**Test.** `go test ./internal/node/ledger -run TestOldDisksDoNotUndoASignedRefusal`.
