@@ -139,13 +139,13 @@ func responsive(set spans, window Span) bool {
 
 // members counts those that owed an answer to a task, and those that could possibly
 // have given one. One is owed after long enough from when the task could begin, or
-// after the whole of its window, unless the close left next to none.
+// after the whole of its window, unless the ledger admits that it left next to none.
 func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
 		inReach := intersection(l.live[member], l.quorum)
 		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
 		throughout := inReach.within(t.window) >= t.window.length()-tolerance
-		if longEnough || (throughout && !t.squeezed) {
+		if longEnough || (throughout && !t.forgiven) {
 			owed++
 		}
 		if l.live[member].within(t.window) > 0 {

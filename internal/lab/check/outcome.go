@@ -27,8 +27,8 @@ type task struct {
 	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
-	// squeezed is set if the draw came less than leastKeyWindow before the close.
-	squeezed bool
+	// forgiven is set if the draw came less than leastKeyWindow before the close, and the ledger took the blame.
+	forgiven bool
 }
 
 // leastKeyWindow is in seconds. At 80 ms round trips a key takes about that long, with no fault.
@@ -36,7 +36,8 @@ const leastKeyWindow = 1.0
 
 func (p *Poll) keyGen() task {
 	drawn := *p.Record.Drawn
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, p.Closes-drawn < leastKeyWindow}
+	forgiven := p.Closes-drawn < leastKeyWindow && p.Record.Failure == ledgerUnavailable
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, forgiven}
 }
 
 func (j *judge) decryption(p *Poll) task {

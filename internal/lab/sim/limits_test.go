@@ -122,6 +122,10 @@ func TestLimitsAfterATotalOutage(t *testing.T) {
 		limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(back)},
 		limit{"the tally, from that return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - back }},
 	)
+	// In a few of these a gateway is left with only copies of ballots that another has had counted.
+	holdTo(t, slices.Repeat(sizes[4:], 15), 40, outage,
+		limit{"the seal, from the last receipt", 0.15, 6, func(p *check.Poll) float64 { return *p.Record.Sealed - back - receiptWait(back)(p) }},
+	)
 }
 
 // As in the runbook's test, every node restarts in turn while polls start and close.

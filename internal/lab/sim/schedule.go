@@ -22,6 +22,8 @@ type Schedule struct {
 	// Line is the places at each gateway, and Disk the longest that a sync takes.
 	Line int
 	Disk time.Duration
+	// LeastWindow is the network's min-window, if over a millisecond. It changes the network's id, and so the draws.
+	LeastWindow time.Duration
 }
 
 // A Fault strikes up to Count machines, and heals. Its times are in seconds.

@@ -59,7 +59,7 @@ func Run(s *Schedule, trace io.Writer) (result Result) {
 func newWorld(s *Schedule, trace io.Writer) *world {
 	size := s.Workload.Network
 	w := &world{
-		Schedule: s, network: networkOf(size), rand: rand.New(rand.NewPCG(s.Seed, 2)), trace: trace,
+		Schedule: s, network: networkOf(size, s.LeastWindow), rand: rand.New(rand.NewPCG(s.Seed, 2)), trace: trace,
 		replicas: make([]*replica, size.Ledgers), gateways: make([]*gateway, size.Gateways), members: make([]*member, size.Operators),
 		commands: commands{passed: map[any]bool{}},
 		clock:    history.NewClock(bigBang),

@@ -4,8 +4,10 @@ import (
 	"context"
 	"flag"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
@@ -123,5 +125,20 @@ func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
 	for _, s := range []*Schedule{starved, alone} {
 		s.Workload.Polls[0].MinBallots, s.Workload.Polls[0].Windows.Decrypt = 2, 120
 		passes(t, s)
+	}
+}
+
+// In each of these an outage holds a request up until just before its close. A network with
+// no least window takes it, though nobody could draw its committee or make its key in time.
+func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
+	for _, seed := range []uint64{6270, 6966, 13385, 26898} {
+		s := Draw(seed)
+		s.LeastWindow = 2 * time.Second
+		for i := range s.Faults {
+			s.Faults[i].For *= 4
+		}
+		if got := Run(s, nil).Violations; !slices.Equal(got, []string{"run: too little traffic: no poll began"}) {
+			t.Errorf("%v%s", s, strings.Join(got, "\n"))
+		}
 	}
 }

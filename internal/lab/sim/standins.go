@@ -77,20 +77,20 @@ var (
 	networks sync.Map
 )
 
-func networkOf(size workload.Network) *network {
+func networkOf(size workload.Network, leastWindow time.Duration) *network {
 	size.RoundTripMs = 0
-	found, _ := networks.LoadOrStore(size, sync.OnceValue(func() *network { return found(size) }))
+	found, _ := networks.LoadOrStore([2]any{size, leastWindow}, sync.OnceValue(func() *network { return found(size, leastWindow) }))
 	return found.(func() *network)()
 }
 
 func newKey(parts ...any) ed25519.PrivateKey { return ed25519.NewKeyFromSeed(hashOf(parts...)) }
 func public(key ed25519.PrivateKey) []byte   { return key.Public().(ed25519.PublicKey) }
 
-func found(size workload.Network) *network {
+func found(size workload.Network, leastWindow time.Duration) *network {
 	g := genesis.New("simulation", profile.String())
 	// The network's id decides every draw, and so what each seed stands for. This keeps it from changing with the edition.
 	g.Edition = 0
-	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, 1
+	g.Signers, g.MinStake, g.MinWindowMs = size.Quorum(), 1, max(leastWindow.Milliseconds(), 1)
 	g.Accounts = []genesis.Account{{Key: requester, Balance: funds}}
 	n := &network{genesis: g}
 	for i := range size.Ledgers {

@@ -14,15 +14,21 @@ type Report struct {
 
 func (Report) action() {}
 
+// redial is how long a live member may take to notice that a gateway has restarted, and to open a new stream.
+const redial = 3 * time.Second
+
 // report names the members that have no stream, that have failed, or that have long owed an answer.
 // A starved gateway may have such an answer, unread.
 func (l *lane) report(now time.Time) {
 	if !l.closed || l.waiting == 0 || l.released || l.reported || l.ended || l.room < l.MaxWeight {
 		return
 	}
-	halfway := l.Closes.Add(l.SealsBy.Sub(l.Closes) / 2)
-	if now.Before(halfway) {
-		l.wakeAt(now, halfway)
+	due := l.Closes.Add(l.SealsBy.Sub(l.Closes) / 2)
+	if due.Before(l.redialledBy) {
+		due = l.redialledBy
+	}
+	if now.Before(due) {
+		l.wakeAt(now, due)
 		return
 	}
 	var members []int

@@ -33,3 +33,20 @@ func TestALaneThatCannotReleaseNamesItsMembers(t *testing.T) {
 		}
 	}
 }
+
+// Two such reports would count a miss against each member.
+func TestARestartedGatewayNamesNobodyWhoHasHadNoTimeToDialIt(t *testing.T) {
+	b := &bench{T: t, Lines: New(roomy), now: epoch.Add(65 * time.Second)}
+	poll := Poll{ID: 1, Members: 3, Threshold: 2, Closes: epoch.Add(time.Minute), SealsBy: epoch.Add(70 * time.Second), MaxWeight: 1000, Restarted: true}
+	b.Open(b.now, poll, []time.Time{epoch.Add(59 * time.Second)})
+	b.Admit(b.now, 1, true, &Ballot{Serial: 1, Weight: 1, Digest: digest(1, 0)})
+	b.until(65*time.Second + redial - 1)
+	if got := b.drain(); slices.Contains(got, "report [1 2 3]") {
+		t.Fatalf("just after its start: %q", got)
+	}
+	b.Member(b.now, 1, 3, true)
+	b.until(69 * time.Second)
+	if got := b.drain(); !slices.Contains(got, "report [1 2]") {
+		t.Errorf("once they have had their time: %q", got)
+	}
+}
