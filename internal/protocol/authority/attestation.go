@@ -13,6 +13,7 @@ import (
 const (
 	attachmentLabel = "quorumglass/v2/attachment"
 	silenceLabel    = "quorumglass/v2/silence"
+	spellLabel      = "quorumglass/v2/swamped"
 	editionLabel    = "quorumglass/v2/edition"
 )
 
@@ -69,6 +70,15 @@ func (c *Checker) SilenceStatement(silence *rulespb.Silence) Statement {
 		chain.Absorb(operator)
 	}
 	return statementOf(silenceLabel, chain)
+}
+
+// SpellStatement returns what a replica says of a time in which it was swamped.
+func (c *Checker) SpellStatement(spell *rulespb.Spell) Statement {
+	chain := transcript.New(spellLabel)
+	chain.Absorb(c.network[:])
+	chain.AbsorbUint(uint64(spell.GetSinceMs()))
+	chain.AbsorbUint(uint64(spell.GetUntilMs()))
+	return statementOf(spellLabel, chain)
 }
 
 // EditionStatement returns what a replica says of an edition of the rules: "I can run it".

@@ -43,6 +43,8 @@ func (c *Checker) demandsOf(command *rulespb.Command, jobs Jobs) ([]demand, erro
 		return c.demandsOfSeal(kind.Seal, jobs)
 	case *rulespb.Command_Away:
 		return c.demandsOfAway(kind.Away)
+	case *rulespb.Command_Swamped:
+		return c.demandsOfSwamped(kind.Swamped)
 	case *rulespb.Command_Unheard:
 		if len(c.genesis.Replicas) > 1 {
 			return nil, api.Refuse(api.Reason_REASON_NOT_ALLOWED, "a replica with peers knows when it is cut off")
@@ -111,6 +113,15 @@ func (c *Checker) demandsOfAway(away *rulespb.Away) ([]demand, error) {
 		attestations[i] = silence.GetAttestation()
 	}
 	return c.demandsOfReplicas(c.genesis.Attesters(), attestations, func(i int) Statement { return c.SilenceStatement(silences[i]) })
+}
+
+func (c *Checker) demandsOfSwamped(swamped *rulespb.Swamped) ([]demand, error) {
+	spells := swamped.GetSpells()
+	var attestations []*rulespb.Attestation
+	for _, spell := range spells {
+		attestations = append(attestations, spell.GetAttestation())
+	}
+	return c.demandsOfReplicas(c.genesis.Attesters(), attestations, func(i int) Statement { return c.SpellStatement(spells[i]) })
 }
 
 // demandsOfReplicas wants k attestations or more, each by another replica.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // fireDeadlines ends the stages whose time has come, earliest first. A deadline
@@ -67,16 +68,26 @@ func (s *State) chargeOutage(ms int64) {
 	}
 }
 
-// chargeSilence books as an outage a time in which nobody reached the only replica. That is
-// reported again and again as it grows, so it does not add to what a window has lost.
-func (s *State) chargeSilence(since int64) {
+// chargeSpell books as an outage a time in which the log went on, but callers could not get through.
+// That is reported again and again as it grows, so it does not add to what a window has lost.
+func (s *State) chargeSpell(began, ended int64) {
 	for _, j := range s.agenda {
 		from, until := j.window()
-		if overlap := min(until, s.step.now) - max(from, since); overlap > j.lostMs {
-			j.lostMs = overlap
+		from, until = max(from, began), min(until, ended)
+		if from < until && until-from > j.lostMs {
+			j.lostMs = until - from
 			s.changed.counters = true
 		}
 	}
+}
+
+// commonTo returns the time up to now that every spell covers.
+func commonTo(spells []*rulespb.Spell, now int64) (since, until int64) {
+	until = now
+	for _, spell := range spells {
+		since, until = max(since, spell.GetSinceMs()), min(until, spell.GetUntilMs())
+	}
+	return since, until
 }
 
 // window returns the span in which the job next needs the ledger to be there.

@@ -9,6 +9,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // A workplace has four operators, and polls that seat them all.
@@ -266,5 +267,34 @@ func TestAReportIsNoMissForOneThatWorksElsewhere(t *testing.T) {
 	w.apply(nil, 0)
 	if idle, busy := w.state.Operator(keyOf("op3")).Misses, w.state.Operator(keyOf("op4")).Misses; idle != 1 || busy != 0 {
 		t.Errorf("the idle member has %d misses, and the busy one %d", idle, busy)
+	}
+}
+
+func TestAWindowThatTheLedgerWasSwampedThroughBlamesNobody(t *testing.T) {
+	// The spells are in tenths of the key window, from its start.
+	for _, test := range []struct {
+		spells [][2]int64
+		want   api.Failure
+	}{
+		{[][2]int64{{-20, 9}, {3, 9}}, api.Failure_FAILURE_LEDGER_UNAVAILABLE},
+		{[][2]int64{{-20, 9}, {5, 9}}, api.Failure_FAILURE_KEYGEN_TIMEOUT},
+		{[][2]int64{{-20, 4}, {-20, 900}}, api.Failure_FAILURE_KEYGEN_TIMEOUT},
+		{[][2]int64{{5, 900}, {5, 900}}, api.Failure_FAILURE_KEYGEN_TIMEOUT},
+	} {
+		w := newWorkplace(t)
+		job, swamped := w.drawn(nil), new(rulespb.Swamped)
+		at := func(tenths int64) int64 { return job.Drawn.TimeMs + tenths*(job.DeadlineMs-job.Drawn.TimeMs)/10 }
+		for _, spell := range test.spells {
+			swamped.Spells = append(swamped.Spells, &rulespb.Spell{SinceMs: at(spell[0]), UntilMs: at(spell[1])})
+		}
+		w.now = time.UnixMilli(at(9))
+		for range 3 { // to repeat it adds nothing
+			w.must(&rulespb.Command{Kind: &rulespb.Command_Swamped{Swamped: swamped}})
+		}
+		w.now = time.UnixMilli(job.DeadlineMs)
+		w.apply(nil, 0)
+		if final := w.disk.job(job.Id).Final; final.GetFailure() != test.want {
+			t.Errorf("after spells of %v the poll ended as %v", test.spells, final)
+		}
 	}
 }

@@ -174,7 +174,11 @@ func (s *State) plan(command *rulespb.Command, former *api.Operator, now int64) 
 		return s.planEdition(kind.Edition)
 	case *rulespb.Command_Unheard:
 		if s.edition >= SecondEdition {
-			return will(0, func() { s.chargeSilence(kind.Unheard.GetSinceMs()) }), nil
+			return will(0, func() { s.chargeSpell(kind.Unheard.GetSinceMs(), now) }), nil
+		}
+	case *rulespb.Command_Swamped:
+		if s.edition >= SecondEdition {
+			return will(0, func() { s.chargeSpell(commonTo(kind.Swamped.GetSpells(), now)) }), nil
 		}
 	}
 	return refuse(api.Reason_REASON_MALFORMED, "the command is of no known kind")

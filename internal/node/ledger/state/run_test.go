@@ -154,6 +154,13 @@ func (s *script) forgeVoting() {
 	s.refuse("a silence with a name added", longer, badSignature)
 	s.accept(s.away(1, 2, 3))
 
+	stretched := s.swamped(1, 2, 3)
+	stretched.GetSwamped().Spells[2].SinceMs--
+	s.refuse("a spell of k - 1", s.swamped(1, 2), badSignature)
+	s.refuse("a spell told twice", s.swamped(1, 2, 1), badSignature)
+	s.refuse("a spell made longer", stretched, badSignature)
+	s.accept(s.swamped(1, 2, 3))
+
 	s.refuse("a share before the close", s.share(), api.Reason_REASON_TOO_EARLY)
 	s.now = s.now.Add(time.Hour + 6*time.Minute)
 	s.add(nil)

@@ -187,3 +187,13 @@ func (s *script) away(replicas ...int) *rulespb.Command {
 	}
 	return &rulespb.Command{Kind: &rulespb.Command_Away{Away: away}}
 }
+
+func (s *script) swamped(replicas ...int) *rulespb.Command {
+	swamped := new(rulespb.Swamped)
+	for _, number := range replicas {
+		spell := &rulespb.Spell{SinceMs: s.now.UnixMilli() - 1, UntilMs: s.now.UnixMilli()}
+		spell.Attestation = authority.Attest(keyOf(replicaNames[number-1]), number, s.checker.SpellStatement(spell))
+		swamped.Spells = append(swamped.Spells, spell)
+	}
+	return &rulespb.Command{Kind: &rulespb.Command_Swamped{Swamped: swamped}}
+}

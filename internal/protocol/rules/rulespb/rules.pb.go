@@ -38,6 +38,7 @@ type Command struct {
 	//	*Command_Away
 	//	*Command_Edition
 	//	*Command_Unheard
+	//	*Command_Swamped
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -143,6 +144,15 @@ func (x *Command) GetUnheard() *Unheard {
 	return nil
 }
 
+func (x *Command) GetSwamped() *Swamped {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Swamped); ok {
+			return x.Swamped
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -175,6 +185,10 @@ type Command_Unheard struct {
 	Unheard *Unheard `protobuf:"bytes,51,opt,name=unheard,proto3,oneof"`
 }
 
+type Command_Swamped struct {
+	Swamped *Swamped `protobuf:"bytes,52,opt,name=swamped,proto3,oneof"`
+}
+
 func (*Command_Write) isCommand_Kind() {}
 
 func (*Command_Batch) isCommand_Kind() {}
@@ -188,6 +202,8 @@ func (*Command_Away) isCommand_Kind() {}
 func (*Command_Edition) isCommand_Kind() {}
 
 func (*Command_Unheard) isCommand_Kind() {}
+
+func (*Command_Swamped) isCommand_Kind() {}
 
 // Write carries a signed write. Checked: its signature and network and, if it has
 // an attachment, k replicas' attestations.
@@ -766,6 +782,113 @@ func (x *Unheard) GetSinceMs() int64 {
 	return 0
 }
 
+// Swamped books as an outage the time that all of its spells have in common. Checked: that
+// there are k or more, each attested by another replica.
+type Swamped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spells        []*Spell               `protobuf:"bytes,1,rep,name=spells,proto3" json:"spells,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swamped) Reset() {
+	*x = Swamped{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swamped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swamped) ProtoMessage() {}
+
+func (x *Swamped) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swamped.ProtoReflect.Descriptor instead.
+func (*Swamped) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Swamped) GetSpells() []*Spell {
+	if x != nil {
+		return x.Spells
+	}
+	return nil
+}
+
+// Spell is a replica's word that it had more callers than it could serve, throughout some time.
+type Spell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SinceMs       int64                  `protobuf:"varint,1,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"`
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"`
+	Attestation   *Attestation           `protobuf:"bytes,3,opt,name=attestation,proto3" json:"attestation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spell) Reset() {
+	*x = Spell{}
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spell) ProtoMessage() {}
+
+func (x *Spell) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spell.ProtoReflect.Descriptor instead.
+func (*Spell) Descriptor() ([]byte, []int) {
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Spell) GetSinceMs() int64 {
+	if x != nil {
+		return x.SinceMs
+	}
+	return 0
+}
+
+func (x *Spell) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Spell) GetAttestation() *Attestation {
+	if x != nil {
+		return x.Attestation
+	}
+	return nil
+}
+
 // Edition begins the next edition of the rules. Checked: that Q replicas attest that they can run it.
 type Edition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -777,7 +900,7 @@ type Edition struct {
 
 func (x *Edition) Reset() {
 	*x = Edition{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +912,7 @@ func (x *Edition) String() string {
 func (*Edition) ProtoMessage() {}
 
 func (x *Edition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[11]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +925,7 @@ func (x *Edition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edition.ProtoReflect.Descriptor instead.
 func (*Edition) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{11}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Edition) GetNumber() uint32 {
@@ -831,7 +954,7 @@ type Amended struct {
 
 func (x *Amended) Reset() {
 	*x = Amended{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +966,7 @@ func (x *Amended) String() string {
 func (*Amended) ProtoMessage() {}
 
 func (x *Amended) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[12]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +979,7 @@ func (x *Amended) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amended.ProtoReflect.Descriptor instead.
 func (*Amended) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{12}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Amended) GetNumber() uint64 {
@@ -898,7 +1021,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +1033,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[13]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1046,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetJobs() uint64 {
@@ -990,7 +1113,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1125,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[14]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1138,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{14}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetId() []byte {
@@ -1064,7 +1187,7 @@ type Seal_Job struct {
 
 func (x *Seal_Job) Reset() {
 	*x = Seal_Job{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1199,7 @@ func (x *Seal_Job) String() string {
 func (*Seal_Job) ProtoMessage() {}
 
 func (x *Seal_Job) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[15]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1239,7 @@ type Lapses_Entry struct {
 
 func (x *Lapses_Entry) Reset() {
 	*x = Lapses_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1251,7 @@ func (x *Lapses_Entry) String() string {
 func (*Lapses_Entry) ProtoMessage() {}
 
 func (x *Lapses_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[16]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1291,7 @@ type Draw_Entry struct {
 
 func (x *Draw_Entry) Reset() {
 	*x = Draw_Entry{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1303,7 @@ func (x *Draw_Entry) String() string {
 func (*Draw_Entry) ProtoMessage() {}
 
 func (x *Draw_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[17]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1344,7 @@ type Counters_Loss struct {
 
 func (x *Counters_Loss) Reset() {
 	*x = Counters_Loss{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1356,7 @@ func (x *Counters_Loss) String() string {
 func (*Counters_Loss) ProtoMessage() {}
 
 func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[18]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1369,7 @@ func (x *Counters_Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Loss.ProtoReflect.Descriptor instead.
 func (*Counters_Loss) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 0}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *Counters_Loss) GetJob() uint64 {
@@ -1275,7 +1398,7 @@ type Counters_Booking struct {
 
 func (x *Counters_Booking) Reset() {
 	*x = Counters_Booking{}
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1410,7 @@ func (x *Counters_Booking) String() string {
 func (*Counters_Booking) ProtoMessage() {}
 
 func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[19]
+	mi := &file_quorumglass_rules_v1_rules_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1423,7 @@ func (x *Counters_Booking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters_Booking.ProtoReflect.Descriptor instead.
 func (*Counters_Booking) Descriptor() ([]byte, []int) {
-	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{13, 1}
+	return file_quorumglass_rules_v1_rules_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *Counters_Booking) GetDay() int64 {
@@ -1328,7 +1451,7 @@ var File_quorumglass_rules_v1_rules_proto protoreflect.FileDescriptor
 
 const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\n" +
-	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\x87\x03\n" +
+	" quorumglass/rules/v1/rules.proto\x12\x14quorumglass.rules.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"\xc2\x03\n" +
 	"\aCommand\x123\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.rules.v1.WriteH\x00R\x05write\x123\n" +
 	"\x05batch\x18\x02 \x01(\v2\x1b.quorumglass.rules.v1.BatchH\x00R\x05batch\x120\n" +
@@ -1336,7 +1459,8 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x04draw\x18\x03 \x01(\v2\x1a.quorumglass.rules.v1.DrawH\x00R\x04draw\x120\n" +
 	"\x04away\x18\x04 \x01(\v2\x1a.quorumglass.rules.v1.AwayH\x00R\x04away\x129\n" +
 	"\aedition\x182 \x01(\v2\x1d.quorumglass.rules.v1.EditionH\x00R\aedition\x129\n" +
-	"\aunheard\x183 \x01(\v2\x1d.quorumglass.rules.v1.UnheardH\x00R\aunheardB\x06\n" +
+	"\aunheard\x183 \x01(\v2\x1d.quorumglass.rules.v1.UnheardH\x00R\aunheard\x129\n" +
+	"\aswamped\x184 \x01(\v2\x1d.quorumglass.rules.v1.SwampedH\x00R\aswampedB\x06\n" +
 	"\x04kind\"\x94\x02\n" +
 	"\x05Write\x123\n" +
 	"\x06signed\x18\x06 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x06signed\x12\x19\n" +
@@ -1383,7 +1507,13 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\toperators\x18\x02 \x03(\fR\toperators\x12C\n" +
 	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"$\n" +
 	"\aUnheard\x12\x19\n" +
-	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\"h\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\">\n" +
+	"\aSwamped\x123\n" +
+	"\x06spells\x18\x01 \x03(\v2\x1b.quorumglass.rules.v1.SpellR\x06spells\"\x82\x01\n" +
+	"\x05Spell\x12\x19\n" +
+	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12C\n" +
+	"\vattestation\x18\x03 \x01(\v2!.quorumglass.rules.v1.AttestationR\vattestation\"h\n" +
 	"\aEdition\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12E\n" +
 	"\fattestations\x18\x02 \x03(\v2!.quorumglass.rules.v1.AttestationR\fattestations\"Q\n" +
@@ -1426,7 +1556,7 @@ func file_quorumglass_rules_v1_rules_proto_rawDescGZIP() []byte {
 	return file_quorumglass_rules_v1_rules_proto_rawDescData
 }
 
-var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_quorumglass_rules_v1_rules_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Command)(nil),          // 0: quorumglass.rules.v1.Command
 	(*Write)(nil),            // 1: quorumglass.rules.v1.Write
@@ -1439,23 +1569,25 @@ var file_quorumglass_rules_v1_rules_proto_goTypes = []any{
 	(*Away)(nil),             // 8: quorumglass.rules.v1.Away
 	(*Silence)(nil),          // 9: quorumglass.rules.v1.Silence
 	(*Unheard)(nil),          // 10: quorumglass.rules.v1.Unheard
-	(*Edition)(nil),          // 11: quorumglass.rules.v1.Edition
-	(*Amended)(nil),          // 12: quorumglass.rules.v1.Amended
-	(*Counters)(nil),         // 13: quorumglass.rules.v1.Counters
-	(*Answer)(nil),           // 14: quorumglass.rules.v1.Answer
-	(*Seal_Job)(nil),         // 15: quorumglass.rules.v1.Seal.Job
-	(*Lapses_Entry)(nil),     // 16: quorumglass.rules.v1.Lapses.Entry
-	(*Draw_Entry)(nil),       // 17: quorumglass.rules.v1.Draw.Entry
-	(*Counters_Loss)(nil),    // 18: quorumglass.rules.v1.Counters.Loss
-	(*Counters_Booking)(nil), // 19: quorumglass.rules.v1.Counters.Booking
-	(*api.SignedWrite)(nil),  // 20: quorumglass.v1.SignedWrite
-	(*api.Write)(nil),        // 21: quorumglass.v1.Write
-	(*api.Certificate)(nil),  // 22: quorumglass.v1.Certificate
-	(*api.Outcome)(nil),      // 23: quorumglass.v1.Outcome
-	(*api.Refusal)(nil),      // 24: quorumglass.v1.Refusal
-	(*api.Hold)(nil),         // 25: quorumglass.v1.Hold
-	(*api.Lapse)(nil),        // 26: quorumglass.v1.Lapse
-	(*api.Beacon)(nil),       // 27: quorumglass.v1.Beacon
+	(*Swamped)(nil),          // 11: quorumglass.rules.v1.Swamped
+	(*Spell)(nil),            // 12: quorumglass.rules.v1.Spell
+	(*Edition)(nil),          // 13: quorumglass.rules.v1.Edition
+	(*Amended)(nil),          // 14: quorumglass.rules.v1.Amended
+	(*Counters)(nil),         // 15: quorumglass.rules.v1.Counters
+	(*Answer)(nil),           // 16: quorumglass.rules.v1.Answer
+	(*Seal_Job)(nil),         // 17: quorumglass.rules.v1.Seal.Job
+	(*Lapses_Entry)(nil),     // 18: quorumglass.rules.v1.Lapses.Entry
+	(*Draw_Entry)(nil),       // 19: quorumglass.rules.v1.Draw.Entry
+	(*Counters_Loss)(nil),    // 20: quorumglass.rules.v1.Counters.Loss
+	(*Counters_Booking)(nil), // 21: quorumglass.rules.v1.Counters.Booking
+	(*api.SignedWrite)(nil),  // 22: quorumglass.v1.SignedWrite
+	(*api.Write)(nil),        // 23: quorumglass.v1.Write
+	(*api.Certificate)(nil),  // 24: quorumglass.v1.Certificate
+	(*api.Outcome)(nil),      // 25: quorumglass.v1.Outcome
+	(*api.Refusal)(nil),      // 26: quorumglass.v1.Refusal
+	(*api.Hold)(nil),         // 27: quorumglass.v1.Hold
+	(*api.Lapse)(nil),        // 28: quorumglass.v1.Lapse
+	(*api.Beacon)(nil),       // 29: quorumglass.v1.Beacon
 }
 var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	1,  // 0: quorumglass.rules.v1.Command.write:type_name -> quorumglass.rules.v1.Write
@@ -1463,30 +1595,33 @@ var file_quorumglass_rules_v1_rules_proto_depIdxs = []int32{
 	4,  // 2: quorumglass.rules.v1.Command.seal:type_name -> quorumglass.rules.v1.Seal
 	7,  // 3: quorumglass.rules.v1.Command.draw:type_name -> quorumglass.rules.v1.Draw
 	8,  // 4: quorumglass.rules.v1.Command.away:type_name -> quorumglass.rules.v1.Away
-	11, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
+	13, // 5: quorumglass.rules.v1.Command.edition:type_name -> quorumglass.rules.v1.Edition
 	10, // 6: quorumglass.rules.v1.Command.unheard:type_name -> quorumglass.rules.v1.Unheard
-	20, // 7: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
-	2,  // 8: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
-	21, // 9: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
-	22, // 10: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
-	15, // 11: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
-	16, // 12: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
-	17, // 13: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
-	9,  // 14: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
-	2,  // 15: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
-	2,  // 16: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
-	18, // 17: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
-	19, // 18: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
-	23, // 19: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
-	24, // 20: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
-	25, // 21: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
-	26, // 22: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
-	27, // 23: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 7: quorumglass.rules.v1.Command.swamped:type_name -> quorumglass.rules.v1.Swamped
+	22, // 8: quorumglass.rules.v1.Write.signed:type_name -> quorumglass.v1.SignedWrite
+	2,  // 9: quorumglass.rules.v1.Write.attestations:type_name -> quorumglass.rules.v1.Attestation
+	23, // 10: quorumglass.rules.v1.Write.write:type_name -> quorumglass.v1.Write
+	24, // 11: quorumglass.rules.v1.Batch.certificate:type_name -> quorumglass.v1.Certificate
+	17, // 12: quorumglass.rules.v1.Seal.jobs:type_name -> quorumglass.rules.v1.Seal.Job
+	18, // 13: quorumglass.rules.v1.Lapses.entries:type_name -> quorumglass.rules.v1.Lapses.Entry
+	19, // 14: quorumglass.rules.v1.Draw.entries:type_name -> quorumglass.rules.v1.Draw.Entry
+	9,  // 15: quorumglass.rules.v1.Away.silences:type_name -> quorumglass.rules.v1.Silence
+	2,  // 16: quorumglass.rules.v1.Silence.attestation:type_name -> quorumglass.rules.v1.Attestation
+	12, // 17: quorumglass.rules.v1.Swamped.spells:type_name -> quorumglass.rules.v1.Spell
+	2,  // 18: quorumglass.rules.v1.Spell.attestation:type_name -> quorumglass.rules.v1.Attestation
+	2,  // 19: quorumglass.rules.v1.Edition.attestations:type_name -> quorumglass.rules.v1.Attestation
+	20, // 20: quorumglass.rules.v1.Counters.losses:type_name -> quorumglass.rules.v1.Counters.Loss
+	21, // 21: quorumglass.rules.v1.Counters.bookings:type_name -> quorumglass.rules.v1.Counters.Booking
+	25, // 22: quorumglass.rules.v1.Answer.outcome:type_name -> quorumglass.v1.Outcome
+	26, // 23: quorumglass.rules.v1.Answer.refusal:type_name -> quorumglass.v1.Refusal
+	27, // 24: quorumglass.rules.v1.Seal.Job.holds:type_name -> quorumglass.v1.Hold
+	28, // 25: quorumglass.rules.v1.Lapses.Entry.lapse:type_name -> quorumglass.v1.Lapse
+	29, // 26: quorumglass.rules.v1.Draw.Entry.beacon:type_name -> quorumglass.v1.Beacon
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_rules_v1_rules_proto_init() }
@@ -1502,6 +1637,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 		(*Command_Away)(nil),
 		(*Command_Edition)(nil),
 		(*Command_Unheard)(nil),
+		(*Command_Swamped)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1509,7 +1645,7 @@ func file_quorumglass_rules_v1_rules_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_rules_v1_rules_proto_rawDesc), len(file_quorumglass_rules_v1_rules_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
