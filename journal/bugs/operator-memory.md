@@ -9,7 +9,7 @@ made up, with large totals, had it hold 1,028. Its unit kills it at 1 GiB.
 stage, and at most eight fetch at once. Of a proved one it keeps only the fields that it uses, and a total, up to 256 KiB each. A standing
 watch passes on each response as it comes. Made-up polls cannot keep a proved one from its seat.
 
-**Cost.** Own gateways that hoard can have a member refuse other polls' own gateways. The network's gateways, which every poll has, are not
+**Cost.** Own gateways can be refused when the room is full, though [not for hoarders](own-gateways-hoard-the-budget.md). The network's gateways, which every poll has, are not
 affected.
 
 **Test.** `HEAVY=1` `go test ./internal/node/operator -run 'TestBug.*OperatorsMemory'`. These always run:

@@ -47,7 +47,7 @@ type Link struct {
 	changed  func()
 
 	need    atomic.Int32
-	budget  atomic.Pointer[Budget]
+	tenancy tenancy
 	wake    chan struct{}
 	current atomic.Pointer[Stream]
 	failure atomic.Pointer[error]
@@ -67,7 +67,7 @@ func (l *Link) SetNeed(need Need) {
 }
 
 // SetBudget has the gateway's calls from now on draw on a budget.
-func (l *Link) SetBudget(budget *Budget) { l.budget.Store(budget) }
+func (l *Link) SetBudget(budget *Budget) { l.tenancy.budget.Store(budget) }
 
 // Stream returns the open stream, or nil.
 func (l *Link) Stream() *Stream { return l.current.Load() }
@@ -240,7 +240,7 @@ func (r *running) use(ctx context.Context, s *Stream) {
 	r.note(nil)
 	r.work.Go(func() {
 		defer context.AfterFunc(ctx, s.Close)()
-		s.shared = &r.budget
+		s.tenancy = &r.tenancy
 		s.Serve(r.handlers)
 	})
 	r.work.Go(func() {

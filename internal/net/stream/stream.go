@@ -27,7 +27,10 @@ import (
 // batch through a link of half a megabit.
 const frameTimeout = time.Minute
 
-var errClosed = errors.New("it was closed")
+var (
+	errClosed   = errors.New("it was closed")
+	errHoarding = errors.New("it held room that others needed, and was slow to use it")
+)
 
 // A Stream is one end of a connection. It is safe for concurrent use.
 type Stream struct {
@@ -38,8 +41,9 @@ type Stream struct {
 	ctx     context.Context
 	end     context.CancelCauseFunc
 	allowed func() bool
-	// shared, if set, holds the budget that calls draw on.
-	shared *atomic.Pointer[Budget]
+	// tenancy is that of the stream's link, if it has one, and broke counts the stream against it.
+	tenancy *tenancy
+	broke   sync.Once
 	// room is what is left of the windows for this end's calls.
 	room [methods]*semaphore.Weighted
 	// A pong is owed for any number of pings, and a ping that has yet to leave need not be repeated.
