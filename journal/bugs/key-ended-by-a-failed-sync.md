@@ -6,8 +6,8 @@ restarted.
 **Cause.** The file's syncs are shared, and once one has failed all later ones are taken to fail, since they say nothing of what was written
 before.
 
-**Fix.** After such a failure an answer is written afresh, in a new slot, and synced by itself. No share leaves unless that succeeds.
+**Fix.** After such a failure an answer is written afresh, and synced by itself. No share leaves unless that succeeds.
 
-**Cost.** Until the next restart, each answer on that key takes two slots of 128 bytes and a sync of its own.
+**Cost.** Until the next restart, each answer on that key takes two writes and a sync of its own.
 
 **Test.** `go test ./internal/node/operator/keyring -run TestBugOneFailedSyncDoesNotEndAKeysUse`.

@@ -204,3 +204,32 @@ func TestWhatAFailedTryLeftDoesNotStopTheNext(t *testing.T) {
 		}
 	}
 }
+
+// After a failed sync the kernel may go on showing a page that is not on the disk, take
+// it for clean, and drop it later. The operator is restarted in between.
+func TestBugAnAnswerFoundInTheFileIsWrittenAgain(t *testing.T) {
+	dir := t.TempDir()
+	first := open(dir)
+	key := must(first.Generate(1, time.Now()))
+	seat, onDisk := seatOf(key, 1), must(os.ReadFile(key.path))
+	check(t, first.Answer(seat, bfv.Digest{1}))
+
+	second := open(dir)
+	check(t, os.WriteFile(key.path, onDisk, 0o600))
+	check(t, second.Answer(seat, bfv.Digest{1}))
+	if err := open(dir).Answer(seat, bfv.Digest{2}); !errors.Is(err, ErrOtherTotal) {
+		t.Errorf("after a share of one total had left, another total got %v", err)
+	}
+}
+
+func TestAnswersThatAreRepeatedTakeNoMoreRoom(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(1, time.Now()))
+	key.syncs.Sync(func() error { return syscall.EIO })
+	for range 3 {
+		check(t, ring.Answer(seatOf(key, 1), bfv.Digest{1}))
+	}
+	if key.next != 2*slotSize {
+		t.Errorf("the key and one answer take %d slots", key.next/slotSize)
+	}
+}

@@ -50,8 +50,8 @@ func (r *Ring) Keep(seat Seat, opening *bfv.Opening) error {
 		return ErrNoSecret
 	}
 	k := r.newKept(seat, opening)
-	if total, ok := key.answered[seat.Digest]; ok {
-		k.answered[seat.Digest] = total
+	if answer, ok := key.answered[seat.Digest]; ok {
+		k.answered[seat.Digest] = answer
 	}
 	if err := r.Forget(seat.Job); err != nil { // a crash may have left half a file
 		return err
@@ -72,7 +72,7 @@ func (r *Ring) newKept(seat Seat, opening *bfv.Opening) *kept {
 	prefix := make([]byte, pollPrefixLen(len(data)))
 	copy(prefix, seal([]byte(pollMagic), r.network[:], seat.Digest[:], hash[:], length))
 	copy(prefix[slotSize:], data)
-	f := &file{path: r.path(pollFormat, seat.Job), prefix: prefix, answered: make(map[bfv.Digest]bfv.Digest)}
+	f := &file{path: r.path(pollFormat, seat.Job), prefix: prefix, answered: make(map[bfv.Digest]entry)}
 	return &kept{digest: seat.Digest, length: len(data), file: f}
 }
 
