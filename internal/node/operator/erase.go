@@ -7,10 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 )
+
+// searchPause is longer than it takes, as a rule, to anchor and to erase an epoch key.
+const searchPause = 10 * time.Second
 
 // errNotYet means that a key will be erased later, and that nothing is wrong.
 var errNotYet = errors.New("the key is still needed")
@@ -37,6 +42,30 @@ func (m *membership) dispensable(ctx context.Context, logged []*api.Freed) (leav
 		}
 	}
 	return leaves, nil
+}
+
+// findHiddenSeats gives each open job a seat, once an old key has been held for long. The replica
+// that is watched may have left one out, and the log frees no key until all its jobs are anchored.
+func (m *membership) findHiddenSeats(ctx context.Context) error {
+	epochs := m.keys.Epochs()
+	switch {
+	case len(epochs) < 2:
+		return nil
+	case epochs[0] != m.oldest:
+		m.oldest, m.searchAt = epochs[0], time.Now().Add(searchPause)
+	}
+	if time.Now().Before(m.searchAt) {
+		return nil
+	}
+	m.searchAt = time.Now().Add(searchPause)
+	jobs, err := m.openJobs(ctx)
+	known := m.seats.known()
+	for _, job := range jobs {
+		if !known[job.Id] {
+			m.seats.tell(job.Id, seat.News{Missed: true}, nil)
+		}
+	}
+	return err
 }
 
 func withAnchors(freed *api.Freed, anchors []*api.Freed_Anchored) *api.Freed {

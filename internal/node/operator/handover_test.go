@@ -1,14 +1,19 @@
 package operator_test
 
 import (
+	"context"
 	"crypto/ed25519"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/node/operator"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -186,4 +191,95 @@ func TestAnHeirThatRejoinsCountsOnlyOnceItHasItsPiecesAgain(t *testing.T) {
 	if !p.hasAllPieces(heir) {
 		t.Error("it does not have them")
 	}
+}
+
+// A slowLister is honest. Something happens between the others' lists of operators and its own.
+type slowLister struct {
+	relay
+	meanwhile func()
+}
+
+func (s slowLister) ListOperators(ctx context.Context, request *api.ListOperatorsRequest) (*api.ListOperatorsResponse, error) {
+	time.Sleep(300 * time.Millisecond)
+	s.meanwhile()
+	return s.relay.ListOperators(ctx, request)
+}
+
+// The leaver reaches two replicas of three, of which one is slow. Somebody raises a stake by one coin at a time.
+func TestBugAStakeThatKeepsRisingStopsNoHandOver(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3, FoundFlags: quickHeartbeats}, 3)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	leaver, raiser := p.members[0], p.members[1]
+	n.check(n.client.Transfer(n.ctx, n.Treasury, []byte(raiser.Identity), 10_000))
+	p.expectTally()
+
+	identity, raised := n.identity(raiser), new(atomic.Uint64)
+	raise := func() {
+		register := &api.Register{Stake: raiser.Stake + raised.Add(1)}
+		n.ledger.Write(n.ctx, identity, &api.Write{Action: &api.Write_Register{Register: register}}, nil)
+	}
+	var shut atomic.Bool
+	shut.Store(true)
+	*n.flags = []string{"--ledgers", strings.Join([]string{
+		n.Ledgers[0].Address,
+		n.serveAs(1, slowLister{relay{n.replicaClient(1)}, raise}, new(atomic.Bool)), n.serveAs(2, relay{n.replicaClient(2)}, &shut),
+	}, ",")}
+	n.restart(func(*devnet.Node) {}, leaver)
+	n.askToLeave(leaver)
+	n.seeOff(leaver)
+	if n.record(raiser).Stake == raiser.Stake {
+		t.Error("the test missed its case: the stake never rose")
+	}
+}
+
+// A firstEdition shows a keeper that has rejoined as the first edition of the rules did: with nothing to keep.
+type firstEdition struct{ relay }
+
+func (f firstEdition) GetOperator(ctx context.Context, request *api.GetOperatorRequest) (*api.GetOperatorResponse, error) {
+	response, err := f.relay.GetOperator(ctx, request)
+	if err == nil {
+		response.Operator.KeepsUntilMs, response.Operator.Entrusted = 0, 0
+	}
+	return response, err
+}
+
+// The ledger would let such a leaver go once the delay on its stake is over.
+func TestBugALeaverHandsOverWhatItsRecordHasForgotten(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 3)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 1)
+	p.expectTally()
+	n.serveAll(func(_ int32, truth relay) apiconnect.LedgerServiceHandler { return firstEdition{truth} })
+	n.restart(func(*devnet.Node) {}, p.members[0])
+	n.askToLeave(p.members[0])
+	n.eventually("the poll had two keepers", func() bool { return len(p.wholeKeepers()) == 2 })
+}
+
+// The unit is enabled, so every boot starts it unless its condition fails.
+func TestBugALeaversUnitDoesNotRejoinAtBoot(t *testing.T) {
+	n := start(t, devnet.Config{FoundFlags: quickHeartbeats}, 1)
+	node := n.Operators[0]
+	unit, err := os.ReadFile("../../../deploy/quorumglass-operator.service")
+	n.check(err)
+	condition := regexp.MustCompile(`(?m)^ConditionPathExists=!/var/lib/quorumglass-operator/keys/(.+)$`).FindSubmatch(unit)
+	if condition == nil {
+		t.Fatal("the unit starts at every boot")
+	}
+	wouldStart := func() bool {
+		_, err := os.Stat(filepath.Join(node.KeysDir, string(condition[1])))
+		return err != nil
+	}
+	node.Stop()
+	if !wouldStart() {
+		t.Error("it was only stopped, and a boot would not start it")
+	}
+	n.check(node.Start())
+	n.askToLeave(node)
+	n.seeOff(node)
+	if wouldStart() {
+		t.Error("it has left, and a boot would have it lock its stake again")
+	}
+	n.check(node.Start())
+	n.eventually("it rejoined by hand, and a boot would start it", func() bool { return !n.record(node).Left && wouldStart() })
 }

@@ -2,6 +2,7 @@ package operator_test
 
 import (
 	"context"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -385,4 +386,85 @@ func TestAnOperatorThatEveryReplicaRefusesStops(t *testing.T) {
 		n.check(err)
 	}, node)
 	n.expectExit(node, "InsufficientFunds")
+}
+
+// A mute tells in its watches of no poll, and never that it has told all.
+type mute struct{ relay }
+
+func (mute) WatchJobs(ctx context.Context, _ *api.WatchJobsRequest, out *connect.ServerStream[api.WatchJobsResponse]) error {
+	for ctx.Err() == nil && out.Send(new(api.WatchJobsResponse)) == nil {
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+// watchAMute has the operators that start from now on watch a mute. They can call the honest replicas.
+func (n *network) watchAMute(flags ...string) {
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler {
+		if number == 1 {
+			return mute{truth}
+		}
+		return honest{truth.LedgerServiceClient}
+	})
+	*n.flags = append(*n.flags, flags...)
+}
+
+// A member that does not know of a long poll sets no anchor, so the log never frees its key.
+func TestBugAPollThatOneReplicaHidesKeepsNoEpochKey(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	member := n.open(2, 2, time.Hour, patience).members[0]
+	n.watchAMute("--epoch", "3s")
+	n.restart(func(*devnet.Node) {}, member)
+	n.eventually("the first epoch's key was erased", func() bool { return n.ring(member).Key(1) == nil })
+	if len(n.ring(member).Polls()) != 1 {
+		t.Error("the poll's own secret was not kept")
+	}
+}
+
+func TestOneReplicaCannotKeepAnEndedPollsSecretOnTheDisk(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2, "--epoch", "1s")
+	p := n.open(2, 2, time.Hour, patience)
+	member := p.members[0]
+	n.eventually("the poll's secret was kept", func() bool { return len(n.ring(member).Polls()) == 1 })
+	n.watchAMute()
+	n.restart(func(*devnet.Node) { n.check(n.client.Cancel(n.ctx, n.Treasury, p.id)) }, member)
+	n.eventually("the poll's secret was erased", func() bool { return len(n.ring(member).Polls()) == 0 })
+}
+
+// A rambler says that a poll has billions of batches, and makes them up as it is asked, if it is the liar.
+type rambler struct {
+	relay
+	number int32
+	liar   *firstAsked
+}
+
+func (r rambler) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	response, err := r.relay.GetJob(ctx, request)
+	if err == nil && request.WithKeepers && r.liar.is(r.number) {
+		response.Job.Turnout.Batches = math.MaxUint32
+	}
+	return response, err
+}
+
+func (r rambler) ListBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	if !r.liar.is(r.number) {
+		return r.relay.ListBatches(ctx, request)
+	}
+	time.Sleep(100 * time.Millisecond)
+	response, err := r.relay.ListBatches(ctx, &api.ListBatchesRequest{Job: request.Job, Limit: 1})
+	for _, batch := range response.GetBatches() {
+		batch.Number = request.From
+	}
+	return response, err
+}
+
+// A check that never ends is never repeated at another replica.
+func TestBugAnEndlessListOfBatchesStopsNoRepair(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(1, 2)
+	liar := new(firstAsked)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return rambler{truth, number, liar} })
+	n.restart(n.wipe, p.members[0])
+	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
 }

@@ -4,6 +4,7 @@ package operator
 
 import (
 	"context"
+	"math/bits"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -99,7 +100,13 @@ func (n *node) openSeats(ctx context.Context, epoch uint64) (seats []*api.Freed_
 	return seats, err
 }
 
-// staying returns the stakes of the other operators that are present and not leaving.
+// openJobs lists the open jobs that this operator sits on.
+func (n *node) openJobs(ctx context.Context) ([]*api.Job, error) {
+	outline := func(job *api.Job) *api.Job { return &api.Job{Id: job.GetId()} }
+	return n.listJobs(ctx, &api.ListJobsRequest{Operator: n.public, OpenOnly: true, Brief: true}, outline, func(*api.Job) bool { return false })
+}
+
+// staying returns the rough stakes of the other operators that are present and not leaving.
 func (n *node) staying(ctx context.Context) (stakes map[string]uint64, err error) {
 	stakes = map[string]uint64{}
 	for request := new(api.ListOperatorsRequest); ; {
@@ -124,9 +131,16 @@ func (n *node) askWhoStays(request *api.ListOperatorsRequest) func(context.Conte
 		page := &api.ListOperatorsResponse{Next: response.GetNext()}
 		for _, op := range response.GetOperators() {
 			if !op.Away && op.AsideUntilMs == 0 && !op.Leaving && op.Stake > 0 {
-				page.Operators = append(page.Operators, &api.Operator{Identity: op.Identity, Stake: op.Stake})
+				page.Operators = append(page.Operators, &api.Operator{Identity: op.Identity, Stake: roughly(op.Stake)})
 			}
 		}
 		return page, err
 	}
+}
+
+// roughly rounds a stake down by less than a sixteenth. Replicas answer at different moments,
+// so with exact stakes, whoever raised one by a coin at a time could keep them from ever agreeing.
+func roughly(stake uint64) uint64 {
+	dropped := max(bits.Len64(stake)-5, 0)
+	return stake >> dropped << dropped
 }

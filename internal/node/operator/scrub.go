@@ -24,6 +24,9 @@ const (
 	rebuildTimeout = time.Minute
 	// batchesPerPage keeps the largest batches, with their proofs, well within one message.
 	batchesPerPage = 250
+	// A replica has listingPatience, and some more for each batch, to give all the pages of a list.
+	// Until a check has ended, the next replica does not get its turn.
+	listingPatience, patiencePerBatch = 5 * time.Minute, 10 * time.Millisecond
 )
 
 // A visitor is given an accepted batch, with a piece that lacks only its data.
@@ -127,24 +130,22 @@ const (
 )
 
 // eachBatch visits a job's accepted batches.
-func (r *repairer) eachBatch(ctx context.Context, job *api.Job, list listing, visit visitor) (err error) {
-	count, proved := job.Turnout.GetBatches(), list != hearsay
-	if proved {
-		job, err = r.provedJob(ctx, job.Id)
-	}
-	switch {
-	case err != nil:
+func (r *repairer) eachBatch(ctx context.Context, job *api.Job, list listing, visit visitor) error {
+	job, count, err := r.countBatches(ctx, job, list)
+	if err != nil {
 		return err
-	case list == provedWhole && job.GetFinal() == nil:
-		return errors.New("the log does not show that the job has ended")
-	case list == provedWhole:
-		count = job.Final.GetTurnout().GetBatches()
 	}
+	patience := listingPatience + time.Duration(count)*patiencePerBatch
 	for next := uint32(0); next < count; {
-		batches, err := r.page(ctx, job.Id, next, proved)
+		if patience < 0 {
+			return api.Refuse(api.Reason_REASON_UNAVAILABLE, "the ledger is too slow to list the job's batches")
+		}
+		asked := time.Now()
+		batches, err := r.page(ctx, job.Id, next, list != hearsay)
 		if err != nil {
 			return err
 		}
+		patience -= time.Since(asked)
 		for _, batch := range batches {
 			statement, err := records.Batch(job, batch.GetCertificate())
 			if err != nil || batch.Number != next {
@@ -159,6 +160,26 @@ func (r *repairer) eachBatch(ctx context.Context, job *api.Job, list listing, vi
 		}
 	}
 	return nil
+}
+
+// countBatches returns the record that a list is to be read by, and the list's length.
+func (r *repairer) countBatches(ctx context.Context, heard *api.Job, list listing) (job *api.Job, count uint32, err error) {
+	count = heard.Turnout.GetBatches()
+	if list == hearsay && count <= batchesPerPage {
+		return heard, count, nil
+	}
+	job, err = r.provedJob(ctx, heard.Id)
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case count > job.Spec().GetMaxVoters():
+		return nil, 0, errors.New("a replica says that this job has more batches than voters")
+	case list != provedWhole:
+		return job, count, nil
+	case job.Final == nil:
+		return nil, 0, errors.New("the log does not show that the job has ended")
+	}
+	return job, job.Final.GetTurnout().GetBatches(), nil
 }
 
 // page returns at least one batch.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -152,11 +153,26 @@ func (w *worker) work(ctx context.Context, task seat.Action) (err error) {
 
 // compute runs work in its turn, by the stage's deadline, and times it.
 func (w *worker) compute(ctx context.Context, task seat.Action, name string, work func() error) error {
-	class := sched.Urgent
-	if task.Stage == api.Stage_STAGE_VOTING {
-		class = sched.Background
+	work = w.metrics.timed(name, work)
+	switch {
+	case task.Kind == seat.Keep:
+		return w.amongBatches(ctx, work)
+	case task.Stage == api.Stage_STAGE_VOTING:
+		return w.cpu.DoBy(ctx, sched.Background, task.Deadline, work)
 	}
-	return w.cpu.DoBy(ctx, class, task.Deadline, w.metrics.timed(name, work))
+	return w.cpu.DoBy(ctx, sched.Urgent, task.Deadline, work)
+}
+
+// amongBatches is for work that an epoch key's erasure waits for, which no flood may put off. All
+// seats have such work at the same moment, so they get in line one at a time, and batches pass between.
+func (s *seats) amongBatches(ctx context.Context, work func() error) error {
+	select {
+	case s.keeping <- struct{}{}:
+		defer func() { <-s.keeping }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return s.cpu.DoBy(ctx, sched.Bulk, time.Now(), work)
 }
 
 func (w *worker) deal(ctx context.Context, task seat.Action) error {

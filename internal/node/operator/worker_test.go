@@ -1,12 +1,20 @@
 package operator
 
 import (
+	"context"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/crypto/field"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 func TestLittleIsKeptOfOneReplicasWord(t *testing.T) {
@@ -40,4 +48,28 @@ func TestTrueSharesAndTotalsAreNotTooLongToKeep(t *testing.T) {
 	if total := field.PackedLen(profile.Degree() + profile.MaxSlots()); max(shares, total) > maxHearsay {
 		t.Errorf("shares take %d bytes, and a total %d", shares, total)
 	}
+}
+
+// Any organiser's gateway can keep batches coming, and the epoch key stays until the poll's secret is kept.
+func TestBugAFloodOfBatchesDoesNotPutAnErasureOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{cpu: sched.New(1, func(int) {}), metrics: newMetrics(prometheus.NewRegistry())}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		defer cancel()
+		for range 4 {
+			flood.Go(func() {
+				for ctx.Err() == nil {
+					n.cpu.DoBy(ctx, sched.Bulk, time.Now(), func() error { return sleep.For(ctx, 10*time.Millisecond) })
+				}
+			})
+		}
+		synctest.Wait()
+		w := &worker{seats: newSeats(ctx, n, nil, nil)}
+		keep := seat.Action{Kind: seat.Keep, Stage: api.Stage_STAGE_VOTING, Deadline: time.Now().Add(time.Hour)}
+		if err := w.compute(ctx, keep, "anchor", func() error { return nil }); err != nil {
+			t.Errorf("after a minute the poll's secret has had no turn: %v", err)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -92,5 +93,21 @@ func TestBugPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 	if len(open) > 0 {
 		t.Errorf("%d of %d polls missed their deadline; they need %d shares, and %d were being made at once",
 			len(open), polls, polls*spec.Threshold, most)
+	}
+}
+
+// The promise is kept if a threshold of members are each live for 5 s after the seal.
+func TestBugAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	job := record(api.Stage_STAGE_DECRYPTING)
+	job.Requested.Spec.DecryptWindowMs = time.Minute.Milliseconds()
+	sealed := time.UnixMilli(records.SealsBy(job.Spec()))
+	job.Id, job.Closed.TimeMs = 63, sealed.UnixMilli()
+	m := &sharer{Seat: seatInRush(1)}
+	m.step(seat.News{Heard: job, Proved: job}, sealed)
+	if wait := m.Wake().Sub(sealed); m.task == 0 && wait > 4*time.Second {
+		t.Errorf("the first member in line does nothing until %v after the seal", wait)
 	}
 }

@@ -1,0 +1,16 @@
+# Shares were put off in a rush that was no overload
+
+**Showed.** By reading: after any 34 polls of 6 of 11 closed together, one that was held open to the last moment had its shares put off by up to a
+minute. The promise covers members that are live for only 5 s after the seal.
+
+**Cause.** Members took a replica's `rush` for an overload. It only says that 200 shares are about due, and the word that a member had was
+from the close, up to five minutes before.
+
+**Fix.** A replica must also have said, since the poll's close, that it is swamped.
+
+**Cost.** In a true overload the promise is still broken for such members, and one lying replica can say that there is one. It gains at most
+half of the time that is left, since after three quarters every spare goes unasked. To end that, the wait would have to be under 5 s, which
+is too short to take hundreds of polls in turn.
+
+**Test.** `go test ./internal/net/ledgerclient -run TestBugARushThatTheLedgerKeepsUpWith`. What is open:
+`go test ./internal/node/operator/seat -run TestBugAMemberThatIsLiveForFiveSeconds`.
