@@ -112,6 +112,9 @@ func (b *booth) voteByCommand(c Cast, pass string, a [][]int, killAfter int64) {
 	first.Process.Kill()
 	first.Wait()
 	says, code := b.cli(args...)
+	for code == notKnownYet && now() < c.Sent+90_000 {
+		says, code = b.cli(args...)
+	}
 	ballots, receipts := must(filepath.Glob(dir+"/*.ballot")), must(filepath.Glob(dir+"/*.receipt.json"))
 	var receipt api.Receipt
 	if code == 0 && len(receipts) == 1 {

@@ -148,9 +148,9 @@ func (c *checker) oneAnswer(what string, answers []Answer) Answer {
 // expired is true of a write that was refused as Expired when it had.
 func (a Answer) expired() bool { return a.Says == "Expired" && a.Done+slack >= a.Expires }
 
-// signed checks that a gateway's refusal is final: docs/api.md, "Writes".
+// signed checks that a gateway's refusal is final: docs/api.md, "Writes". Version 2.0 signed none.
 func (c *checker) signed(what string, a Answer) {
-	if a.Says != "ok" && slices.Contains(c.Gateways, a.Via) && a.Signers < c.Signers {
+	if a.Says != "ok" && a.Sent >= c.Upgraded && slices.Contains(c.Gateways, a.Via) && a.Signers < c.Signers {
 		c.fail("P25: %s refused %s as %s with only %d signatures", a.Via, what, a.Says, a.Signers)
 	}
 }

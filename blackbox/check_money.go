@@ -71,7 +71,9 @@ func (c *checker) money(due map[string]int64) {
 	for _, t := range c.Transfers {
 		if t.ID == "" { // by the command, whose amounts all differ
 			a, times := t.Answers[0], int64(len(logged[fmt.Sprint(t.From, " ", t.Amount)]))
-			if c.tally["transfer by command, exit "+a.Says]++; !(a.Says == "0" && times == 1 || a.Says == "4" && times <= 1) {
+			c.tally["transfer by command, exit "+a.Says]++
+			declined := a.Says != "0" && times == 0 && max(t.Skew, -t.Skew) > 240 // a clock that is four minutes off sends nothing
+			if !declined && !(a.Says == "0" && times == 1) && !(a.Says == "4" && times <= 1) {
 				c.fail("P25: quorumglass transfer exited with %s, and paid %d times, under %s: %s", a.Says, times, c.context(a.Sent), a.Via)
 			}
 			due[t.From], due[t.To] = due[t.From]-times*t.Amount, due[t.To]+times*t.Amount

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"syscall"
 )
 
@@ -38,4 +40,12 @@ func skew(sign int64, restart bool) func(*strike, *node) func() {
 		}
 		return func() { n.setClock(0) }
 	}
+}
+
+// setClock gives a command a clock that is wrong half of the time.
+func (u *user) setClock(cmd *exec.Cmd) {
+	u.skew = pick[int64](u.rng, 0, 1) * pick[int64](u.rng, -86400, -700, -200, 200, 700, 86400)
+	file := filepath.Join(u.root, "clock")
+	must(0, os.WriteFile(file, append(binary.NativeEndian.AppendUint64(nil, uint64(u.skew)), 0), 0o600))
+	cmd.Env = append(cmd.Env, "BLACKBOX_CLOCK="+file)
 }

@@ -24,6 +24,7 @@ type user struct {
 	rng    *rand.Rand
 	dir    string
 	lasted map[string]time.Duration // the last time, by command
+	skew   int64                    // of the clock of the last command, in seconds
 }
 
 const notKnownYet = 4 // an exit code
@@ -53,6 +54,9 @@ func (u *user) once(args []string, killAfter time.Duration) (says string, code i
 	var result, notes strings.Builder
 	cmd := u.command(args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = u.dir, &result, &notes
+	if *userClocks && args[0] == "transfer" {
+		u.setClock(cmd)
+	}
 	must(0, cmd.Start())
 	defer time.AfterFunc(killAfter, func() { cmd.Process.Kill() }).Stop()
 	cmd.Wait()
@@ -64,7 +68,7 @@ func (u *user) once(args []string, killAfter time.Duration) (says string, code i
 }
 
 func (w *world) newUser(rng *rand.Rand) *user {
-	return &user{w, rand.New(rand.NewPCG(rng.Uint64(), 0)), w.root, map[string]time.Duration{}}
+	return &user{w, rand.New(rand.NewPCG(rng.Uint64(), 0)), w.root, map[string]time.Duration{}, 0}
 }
 
 // pay makes transfers of amounts that all differ, and reads a balance after each.
@@ -73,6 +77,7 @@ func (u *user) pay() {
 		t, sent := &Transfer{From: u.treasury, To: public(u.payers[0]), Amount: amount}, now()
 		says, code := u.run("transfer", t.To, fmt.Sprint(amount), "--key", filepath.Join(u.root, "treasury.key"))
 		t.Answers = []Answer{{Via: says, Says: fmt.Sprint(code), Sent: sent, Done: now()}}
+		t.Skew = u.skew
 		u.record(func() { u.Transfers = append(u.Transfers, t) })
 		u.readBalance()
 		nap(700)

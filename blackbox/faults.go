@@ -89,6 +89,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"behind":      skew(-1, false),
 	"startahead":  skew(1, true),
 	"startbehind": skew(-1, true),
+	"amend":       amend,
 	"flood":       flood,
 	"wipe":        wipe,
 	"old":         tamper("disk", func(s *strike, n *node) { n.rollBack() }),

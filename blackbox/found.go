@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -54,7 +55,10 @@ func (w *world) found(script []*plan) {
 	for key, amount := range w.Funds {
 		args = append(args, "--fund", fmt.Sprint(key, "=", amount))
 	}
-	w.mustCLI(args...)
+	says, err := exec.Command(w.replicas[0].program(), args...).CombinedOutput()
+	if err != nil {
+		panic("found: " + string(says))
+	}
 	for i, n := range w.replicas {
 		for _, folder := range []string{"keys", "data"} {
 			must(0, os.Rename(filepath.Join(founding, fmt.Sprint("replica-", i+1), folder), n.path(folder)))

@@ -13,6 +13,7 @@ import (
 type History struct {
 	Args        string
 	Began, Calm int64 // Calm is when the last poll and fault were over
+	Upgraded    int64 // when the last node of an older build was gone
 	Signers     int
 	Doomed      bool
 	Replicas    []string
@@ -106,6 +107,7 @@ type Revoke struct {
 type Transfer struct {
 	ID, From, To   string
 	Amount, Signed int64
+	Skew           int64 // of the command's clock at its last try, in seconds
 	Answers        []Answer
 }
 

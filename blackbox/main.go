@@ -22,30 +22,32 @@ import (
 )
 
 var (
-	bin       = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
-	out       = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
-	seed      = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
-	replicas  = flag.Int("replicas", 3, "")
-	signers   = flag.Int("signers", 0, "Q; a majority by default")
-	gateways  = flag.Int("gateways", 2, "")
-	operators = flag.Int("operators", 20, "")
-	rounds    = flag.Int("rounds", 8, "closing instants")
-	period    = flag.Duration("period", 12*time.Second, "between closing instants")
-	load      = flag.Int64("load", 100, "voters, in percent")
-	rush      = flag.Int("rush", 0, "more polls in each round but the first, requested at the close before")
-	whale     = flag.Bool("whale", false, "give operator 1 nearly all of the stake")
-	epoch     = flag.Duration("epoch", 30*time.Second, "of operators' keys")
-	logMiB    = flag.Int("log-mib", 256, "of recent log at each replica")
-	windows   = flag.String("windows", "10s,16s", "the lengths of key and decryption windows")
-	faults    = flag.String("faults", "crash", "menus, or faults as HOW-WHOM, with commas; A+B strikes both at once; none is a round with no fault")
-	second    = flag.Float64("second", 0, "the chance of a second fault in a round")
-	lead      = flag.Duration("lead", -1, "how long before the close faults strike, if not at random")
-	hold      = flag.Duration("hold", 0, "how long they last, if not at random")
-	delay     = flag.Duration("delay", 0, "one way, between any two nodes")
-	doomed    = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
-	lying     = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout; it takes three gateways")
-	errands   = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
-	keep      = flag.Bool("keep", false, "leave the nodes' folders behind")
+	bin        = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
+	out        = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
+	seed       = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
+	replicas   = flag.Int("replicas", 3, "")
+	signers    = flag.Int("signers", 0, "Q; a majority by default")
+	gateways   = flag.Int("gateways", 2, "")
+	operators  = flag.Int("operators", 20, "")
+	rounds     = flag.Int("rounds", 8, "closing instants")
+	period     = flag.Duration("period", 12*time.Second, "between closing instants")
+	load       = flag.Int64("load", 100, "voters, in percent")
+	rush       = flag.Int("rush", 0, "more polls in each round but the first, requested at the close before")
+	whale      = flag.Bool("whale", false, "give operator 1 nearly all of the stake")
+	epoch      = flag.Duration("epoch", 30*time.Second, "of operators' keys")
+	logMiB     = flag.Int("log-mib", 256, "of recent log at each replica")
+	windows    = flag.String("windows", "10s,16s", "the lengths of key and decryption windows")
+	faults     = flag.String("faults", "crash", "menus, or faults as HOW-WHOM, with commas; A+B strikes both at once; none is a round with no fault")
+	second     = flag.Float64("second", 0, "the chance of a second fault in a round")
+	lead       = flag.Duration("lead", -1, "how long before the close faults strike, if not at random")
+	hold       = flag.Duration("hold", 0, "how long they last, if not at random")
+	delay      = flag.Duration("delay", 0, "one way, between any two nodes")
+	doomed     = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
+	lying      = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout")
+	errands    = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
+	from       = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
+	userClocks = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
+	keep       = flag.Bool("keep", false, "leave the nodes' folders behind")
 )
 
 type world struct {
@@ -60,6 +62,7 @@ type world struct {
 	highest                                     map[string]int64
 	lastReceipt                                 *Cast
 	lastBallot                                  []byte // that got a receipt
+	passes                                      []string
 	payers                                      []ed25519.PrivateKey
 	later                                       []func()
 }
@@ -140,6 +143,10 @@ func run() (file string) {
 	go w.probe()
 	users := rand.New(rand.NewPCG(*seed, 2))
 	bank.Go(w.newUser(users).pay)
+	if *from != "" {
+		w.Upgraded = forever
+		group.Go(func() { w.upgrade(rand.New(rand.NewPCG(*seed, 3))) })
+	}
 	if *errands {
 		bank.Go(w.newUser(users).organise)
 	}

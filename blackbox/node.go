@@ -27,7 +27,7 @@ type node struct {
 	name, role, ip, dir, key string
 
 	busy, mayExit, leaving, left atomic.Bool
-	mute, deaf, flaky            atomic.Bool
+	mute, deaf, flaky, upgraded  atomic.Bool
 	disk                         *disk // if the run has faults that need one
 	cutFrom                      atomic.Pointer[[]*node]
 
@@ -109,7 +109,7 @@ func (n *node) spawn() {
 	log := must(os.OpenFile(n.path("log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 	defer log.Close()
 	fmt.Fprintln(log, "--- started at", now())
-	cmd := exec.Command(n.bin, append([]string{n.role, "--config", n.path("conf")}, n.extra...)...)
+	cmd := exec.Command(n.program(), append([]string{n.role, "--config", n.path("conf")}, n.extra...)...)
 	cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, []string{"BLACKBOX_CLOCK=" + n.path("clock")}, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if n.role == "operator" {
 		cmd.Env = append(cmd.Env, "GOMAXPROCS=1")

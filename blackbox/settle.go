@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -75,6 +76,7 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	})
 	heal()
 	w.erased()
+	w.secretsInLogs()
 
 	each(w.servers, 16, func(n *node) { n.kill(syscall.SIGKILL) })
 	each(w.servers, 16, (*node).start)
@@ -188,5 +190,22 @@ func (w *world) resetLedger(copy *node) {
 	step(copy, append([]string{"plan", plan}, floors...)...)
 	for _, n := range w.replicas {
 		step(n, "apply", plan)
+	}
+}
+
+var longHex = regexp.MustCompile(`[0-9a-f]{64}`)
+
+// secretsInLogs looks in each node's log for its own keys and for passes.
+func (w *world) secretsInLogs() {
+	for _, n := range w.all {
+		log, secrets := string(must(os.ReadFile(n.path("log")))), slices.Clone(w.passes)
+		for _, file := range must(filepath.Glob(n.path("keys/*.key"))) {
+			text, _ := os.ReadFile(file)
+			_, secret, _ := strings.Cut(string(text), "SECRET")
+			secrets = append(secrets, longHex.FindAllString(secret, 1)...)
+		}
+		if slices.ContainsFunc(secrets, func(secret string) bool { return strings.Contains(log, secret) }) {
+			w.alarm("P44: the log of %s holds a key or a pass", n.name)
+		}
 	}
 }

@@ -38,6 +38,7 @@ func (w *world) openBooth(p *Poll) *booth {
 // pass returns the text of a new pass, and a maker of ballots for it.
 func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]int) []byte) {
 	pass := b.client.IssueInGroup(registrar, uint64(c.Job), uint32(c.Serial), uint64(c.Weight), uint32(c.Group))
+	b.record(func() { b.passes = append(b.passes, pass.Text()) })
 	return pass.Text(), func(answers ...[]int) []byte {
 		var given []inner.Answer
 		for _, a := range answers {
@@ -51,10 +52,11 @@ func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]in
 
 func digestOf(ballot []byte) string { return fmt.Sprintf("%x", inner.BallotDigest(ballot)) }
 
+// cast sends a ballot again, with its tickets, for as long as the client says that its fate is not known.
 func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 90*time.Second)
 	defer cancel()
-	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, inner.CastTrace{
+	trace := inner.CastTrace{
 		Sent: func(url string) {
 			if c.First == "" {
 				c.First = b.names[url]
@@ -71,7 +73,13 @@ func (b *booth) cast(c *Cast, ballot []byte) (*api.Receipt, string) {
 				c.Refusals = append(c.Refusals, Word{b.names[url], r.Name(), now()})
 			}
 		},
-	}), ballot)
+	}
+	trace.Ticketed = func(tickets []string) { trace.Tickets = tickets }
+	receipt, err := b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
+	for api.ReasonOf(err) == api.Reason_REASON_UNAVAILABLE && ctx.Err() == nil {
+		nap(200)
+		receipt, err = b.client.Cast(inner.WithCastTrace(ctx, trace), ballot)
+	}
 	if err == nil {
 		return receipt, ""
 	} else if r := api.ReasonOf(err); r != api.Reason_REASON_UNSPECIFIED {

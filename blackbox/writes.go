@@ -85,7 +85,11 @@ func (w *world) pay(i int, rng *rand.Rand) {
 		if i >= 3 {
 			t.To, t.Amount = public(w.payers[7-i]), 1+rng.Int64N(4000)
 		}
-		write := w.sign(w.payers[i], now()+pick(rng, longLife, longLife, longLife, pick[int64](rng, 5, 30, 300, 3000)), &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: must(hex.DecodeString(t.To)), Amount: uint64(t.Amount)}}})
+		life := pick(rng, longLife, longLife, longLife, pick[int64](rng, 5, 30, 300, 3000))
+		if !w.isUpgraded() { // version 2.0 refuses as Expired what it has made
+			life = longLife
+		}
+		write := w.sign(w.payers[i], now()+life, &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: must(hex.DecodeString(t.To)), Amount: uint64(t.Amount)}}})
 		t.ID = hex.EncodeToString(idOf(write))
 		w.record(func() { w.Transfers = append(w.Transfers, t) })
 		if a := w.submit(write, &t.Answers); a.Says == "ok" && t.To == w.Sink {
