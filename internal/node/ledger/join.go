@@ -116,6 +116,9 @@ func (f Founder) finish(g *genesis.Genesis, identity ed25519.PrivateKey) error {
 	if err != nil && !errors.Is(err, replica.ErrAlreadyFounded) {
 		return err
 	}
+	if err := durable.Sweep(f.KeysDir); err != nil { // a kill may have left a second name of the seed
+		return err
+	}
 	for _, name := range []string{seedFile, dealtFile} {
 		if err := os.Remove(filepath.Join(f.KeysDir, name)); err != nil {
 			return err

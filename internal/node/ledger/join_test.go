@@ -55,6 +55,20 @@ func TestALostDataFolderIsNotFoundedAgain(t *testing.T) {
 	}
 }
 
+// A kill while a key is written can leave it under a temporary name too.
+func TestAFoundingLeavesNoCopyOfItsSeed(t *testing.T) {
+	t.Parallel()
+	folder := planForTwo(t)
+	first, second := newFounder(t, folder, 1), newFounder(t, folder, 2)
+	must(first.Join())
+	left := filepath.Join(first.KeysDir, ".tmp-123")
+	must(0, os.Link(filepath.Join(first.KeysDir, seedFile), left))
+	must(second.Join())
+	if must(first.Join()).Genesis == nil || exists(left) {
+		t.Error("the founding has not finished, or its seed is still there")
+	}
+}
+
 // The ids are compared after the last round, which has also stamped the data folder.
 func TestAFoundingStartsAgainAsTheRunbookSays(t *testing.T) {
 	t.Parallel()

@@ -11,7 +11,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 )
+
+// temporary begins the name that a file has while it is written.
+const temporary = ".tmp-"
 
 // WriteFile replaces the file at path. A crash leaves the old contents or the
 // new, never a mixture.
@@ -26,7 +30,7 @@ func CreateFile(path string, data []byte, perm fs.FileMode) error {
 
 func place(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
-	f, err := os.CreateTemp(dir, ".tmp-*")
+	f, err := os.CreateTemp(dir, temporary+"*")
 	if err != nil {
 		return err
 	}
@@ -39,6 +43,17 @@ func place(path string, data []byte, perm fs.FileMode, move func(from, to string
 		return err
 	}
 	return SyncDir(dir)
+}
+
+// Sweep removes what crashes in [WriteFile] and [CreateFile] have left in a folder. Neither may be running there.
+func Sweep(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), temporary) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return errors.Join(err, SyncDir(dir))
 }
 
 // MkdirAll creates a private folder and any parents that it lacks.
