@@ -7,19 +7,33 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 )
 
+// firstBuild keeps parallel tests from all compiling the product at once, while the cache lacks it.
+var firstBuild sync.Once
+
 // Binary builds the product and returns its path. The go command caches what it
 // builds for "go run", so only the first test to ask pays for it.
 func Binary(t testing.TB) string {
 	t.Helper()
+	var path string
+	firstBuild.Do(func() { path = build(t) })
+	if path == "" {
+		path = build(t)
+	}
+	return path
+}
+
+func build(t testing.TB) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "quorumglass")
-	build := exec.Command("go", "run", "-trimpath", "-exec", "cp", "github.com/quorumglass/quorumglass/cmd/quorumglass", path)
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
+	run := exec.Command("go", "run", "-trimpath", "-exec", "cp", "github.com/quorumglass/quorumglass/cmd/quorumglass", path)
+	run.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := run.CombinedOutput(); err != nil {
 		t.Fatalf("building the product: %v\n%s", err, output)
 	}
 	return path
