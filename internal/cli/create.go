@@ -89,7 +89,12 @@ func (cr *creation) run(ctx context.Context, s *session, flags *pflag.FlagSet) e
 		return err
 	}
 	defer payment.unlock()
-	id, err := payment.pay(ctx, s, c, func() ([]byte, error) { return cr.sign(ctx, s, c, key, spec, list) })
+	id, err := payment.pay(ctx, s, c, func() ([]byte, error) {
+		if err := payment.checkNoOtherPoll(ctx, s, c); err != nil {
+			return nil, err
+		}
+		return cr.sign(ctx, s, c, key, spec, list)
+	})
 	if err != nil {
 		return err
 	}
@@ -115,7 +120,7 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	s.warnOfSmallGroups(spec, list.Roll)
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	return c.SignRequest(ctx, key, spec)
+	return c.SignRequestWith(ctx, key, spec, newRollNonce(cr.issuer.registrar, list.Roll))
 }
 
 // deliver writes a paid poll's files, and waits until it is open. The payment

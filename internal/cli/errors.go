@@ -127,6 +127,9 @@ func judge(err error) verdict {
 	case pollFailed:
 		failure := failed.Job.GetFinal().GetFailure()
 		v.Code, v.Reason, v.Hint = exitPollFailed, failure.Name(), failureHints[failure]+"; the fee was refunded"
+	case errors.Is(err, client.ErrNoWitness):
+		v.Code, v.Reason = exitUnavailable, reason.Name()
+		v.Hint = "try again when a second gateway is up; or give --gateway only one, if you trust it"
 	case reason.Retryable(), reason == api.Reason_REASON_GONE:
 		v.Code, v.Reason, v.Hint = exitUnavailable, reason.Name(), refusalHints[reason]
 	case reason != api.Reason_REASON_UNSPECIFIED:

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // With the defaults, a roll of up to ten has one spare number.
@@ -189,20 +188,22 @@ func TestTwoRegistersDoNotShareANumber(t *testing.T) {
 	}
 }
 
-// The network keeps no count of the numbers of a poll that began with no voters.
+// The network keeps no count of the numbers of a poll that began with no voters, so no register can show that it is the latest.
 func TestBugAnOldRegisterOfAPollWithNoRollGivesAPassTwice(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	s := newShell(t)
 	s.run("poll create --option For --option Against --spare 5 --closes 3h")
 	s.run("poll issue 1 --first 0")
 	restore := s.backUpRegister()
-	s.run("poll issue 1 --voters 1 --credentials one.csv")
+	s.run("poll issue 1 --first 1 --credentials one.csv")
 	restore()
-	if _, err := s.try("poll issue 1 --voters 1 --credentials two.csv"); err == nil && s.pass("one.csv") == s.pass("two.csv") {
-		t.Error("two voters have the same pass")
+	s.refused(exitUsage, "give --first", "poll issue 1 --voters 1 --credentials two.csv")
+	s.refused(exitUsage, "give --first", "poll issue 1 --replace 0 --credentials two.csv")
+	s.refused(exitUsage, "has been given out", "poll issue 1 --replace 0 --first 0 --credentials two.csv")
+	s.run("poll issue 1 --first 2 --credentials two.csv")
+	s.run("poll issue 1 --replace 0 --first 3 --credentials three.csv")
+	for _, file := range []string{"one.csv", "two.csv", "three.csv"} {
+		s.run("vote " + s.pass(file) + " For")
 	}
 }
 
@@ -229,4 +230,51 @@ func TestSeveralVotersAreAddedAfterALostReply(t *testing.T) {
 	s.killedOnceSent(add)
 	s.run(add)
 	s.run("vote " + s.pass("late.csv") + " For")
+}
+
+// A spreadsheet is soon sorted. Ann would be given Bob's pass, and replacing hers would revoke his.
+func TestALostRegisterIsMadeAgainOnlyFromTheFirstRoll(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	os.Remove(newRegister(s.network.Genesis, 1, s.dir).path)
+	s.write("sorted.csv", "name,email,group\nBob,bob@example.org,North\nAnn,ann@example.org,North\nCy,cy@example.org,South\n")
+	s.refused(exitUsage, "not the roll that poll 1 began with", "poll issue 1 --first 0 --roll sorted.csv")
+	s.refused(exitUsage, "not the roll that poll 1 began with", "poll issue 1 --first 0 --voters 3 --group North")
+	s.run("poll issue 1 --first 0 --roll poll-1-credentials.csv --credentials again.csv")
+	if s.pass("again.csv") != s.pass("poll-1-credentials.csv") {
+		t.Error("Ann's pass has changed")
+	}
+}
+
+// The first command is killed when it has written its file, and has yet to note that in the register.
+func TestAPassThatWasWrittenIsNotWrittenForTheNextVoter(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 2")
+	const add = "poll issue 1 --voters 1 --group South --credentials "
+	s.killedOnceSent(add + "dee.csv")
+	unfinished := s.backUpRegister()
+	s.run(add + "dee.csv")
+	unfinished()
+	s.run(add + "eve.csv")
+	if s.pass("dee.csv") == s.pass("eve.csv") {
+		t.Error("Dee and Eve have the same pass")
+	}
+}
+
+func TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 2")
+	const replace = "poll issue 1 --replace ann@example.org --credentials ann.csv"
+	before := s.backUpRegister()
+	s.killedBeforeSending(replace)
+	killed := s.backUpRegister()
+	before()
+	s.run("poll issue 1 --replace bob@example.org --credentials bob.csv")
+	killed()
+	s.run(replace)
+	s.run("vote " + s.pass("ann.csv") + " For")
+	s.run("vote " + s.pass("bob.csv") + " For")
 }

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"os"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -36,7 +38,7 @@ func (u *issuing) end() uint32 { return u.First + uint32(len(u.Voters)) }
 // claim has the network count the numbers as given out. It may be repeated.
 func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
 	if u.Replaces != nil {
-		err = c.Revoke(ctx, registrar, job.GetId(), *u.Replaces)
+		err = u.revoke(ctx, c, registrar, job, save)
 	} else {
 		err = c.Claim(ctx, registrar, u.Grows, save)
 	}
@@ -53,8 +55,35 @@ func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519
 	return err
 }
 
+// revoke first moves on to the next free number, if another copy of the register has taken the one that was planned.
+func (u *issuing) revoke(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
+	if hasRoll(job) {
+		u.First, err = c.NumberForReplacing(ctx, job.GetId(), *u.Replaces, u.First)
+	}
+	if err != nil {
+		return err
+	}
+	if u.First >= job.Spec().GetMaxVoters() {
+		return errOtherRegister
+	}
+	if err := save(); err != nil {
+		return err
+	}
+	return c.Revoke(ctx, registrar, job.GetId(), *u.Replaces)
+}
+
+// isWritten reports whether the issuing's file has its passes, which somebody may then have been sent.
+func (u *issuing) isWritten(c *client.Client, registrar ed25519.PrivateKey, job *api.Job) bool {
+	text, err := os.ReadFile(u.File)
+	if err != nil || len(u.Voters) == 0 {
+		return false
+	}
+	group, _ := u.Voters[0].GroupIn(job.Spec().GetGroups())
+	return bytes.Contains(text, []byte(c.DerivePass(registrar, job.GetId(), u.First, u.Voters[0].Weight, group).Text()))
+}
+
 var errOtherRegister = withHint(usagef("passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is"),
-	"use only that copy from now on, with --register, and add there, by name alone, any of these voters who has no pass that works")
+	"use only that copy from now on, with --register, and add there, with no address and a name that it does not list, any of these voters who has no pass that works")
 
 // isHopeless reports whether an issuing can be given up after this error.
 // Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -26,6 +27,9 @@ import (
 type payment struct {
 	path   string
 	unlock func()
+	// The account's saved payments are in these folders, and their names begin with prefix.
+	dirs   []string
+	prefix string
 	// write is nil until one has been signed.
 	write []byte
 	// resumed says that an earlier run signed it.
@@ -35,7 +39,7 @@ type payment struct {
 const paymentSuffix = ".payment"
 
 func addPaymentFlag(flags *pflag.FlagSet, dir *string) {
-	flags.StringVar(dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key)")
+	flags.StringVar(dir, "payments", "", "the `folder` in which a payment is kept until its outcome is known (default that of --key, or else your own settings folder)")
 }
 
 // beginPayment waits for any other run of the same command, and finds what an earlier one left.
@@ -45,21 +49,52 @@ func (s *session) beginPayment(ctx context.Context, c *client.Client, key ed2551
 	if err != nil {
 		return nil, err
 	}
-	dir = cmp.Or(dir, filepath.Dir(s.keyPath))
-	prefix := fmt.Sprintf("unsettled-%.4x-%.4x-", c.Genesis().ID(), keyfile.Public(key))
-	p := &payment{path: filepath.Join(dir, fmt.Sprintf("%s%.12x%s", prefix, sha256.Sum256(text), paymentSuffix))}
-	p.unlock, err = lockfile.Lock(ctx, p.path)
-	if err != nil {
-		return nil, withHint(fmt.Errorf("a payment cannot be saved in %s, so none was sent: %w", dir, err), "name a folder that you can write to with --payments")
+	p := &payment{dirs: s.paymentDirs(dir), prefix: fmt.Sprintf("unsettled-%.4x-%.4x-", c.Genesis().ID(), keyfile.Public(key))}
+	if err := p.lock(ctx, fmt.Sprintf("%s%.12x%s", p.prefix, sha256.Sum256(text), paymentSuffix)); err != nil {
+		return nil, withHint(fmt.Errorf("a payment cannot be saved, so none was sent: %w", err), "name a folder that you can write to with --payments")
 	}
 	if err := p.load(c); err != nil {
 		p.unlock()
 		return nil, err
 	}
-	for _, other := range p.others(prefix) {
-		s.warn("another payment of this account is not settled (%s); running its command again settles it", other)
-	}
 	return p, nil
+}
+
+// paymentDirs returns where a payment may be kept, best first. A key may lie in a folder that cannot be written, or come through a pipe.
+func (s *session) paymentDirs(named string) (dirs []string) {
+	if named != "" {
+		return []string{named}
+	}
+	keyPath, _ := filepath.EvalSymlinks(s.keyPath) // if this fails, so does Stat
+	if info, err := os.Stat(keyPath); err == nil && info.Mode().IsRegular() {
+		dirs = append(dirs, filepath.Dir(keyPath))
+	}
+	if settings, err := os.UserConfigDir(); err == nil {
+		dirs = append(dirs, filepath.Join(settings, "quorumglass", "payments"))
+	}
+	return dirs
+}
+
+// lock takes the file of this name in the folder that has one, or else in the first that can be written.
+func (p *payment) lock(ctx context.Context, name string) error {
+	dirs := p.dirs
+	for _, dir := range p.dirs {
+		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+			dirs = []string{dir}
+		}
+	}
+	err := errors.New("the key is in no folder")
+	for _, dir := range dirs {
+		p.path = filepath.Join(dir, name)
+		err = durable.MkdirAll(dir)
+		if err == nil {
+			p.unlock, err = lockfile.Lock(ctx, p.path)
+		}
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
 }
 
 func (p *payment) load(c *client.Client) error {
@@ -79,16 +114,62 @@ func (p *payment) load(c *client.Client) error {
 }
 
 // others lists the account's other saved payments that no running command is seeing to.
-func (p *payment) others(prefix string) (paths []string) {
-	dir := filepath.Dir(p.path)
-	entries, _ := os.ReadDir(dir) // it is only for a warning
-	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if strings.HasPrefix(entry.Name(), prefix) && strings.HasSuffix(path, paymentSuffix) && !lockfile.IsHeld(path) {
-			paths = append(paths, path)
+func (p *payment) others() (paths []string) {
+	for _, dir := range p.dirs {
+		entries, _ := os.ReadDir(dir) // it need not exist
+		for _, entry := range entries {
+			path := filepath.Join(dir, entry.Name())
+			if strings.HasPrefix(entry.Name(), p.prefix) && strings.HasSuffix(path, paymentSuffix) && !lockfile.IsHeld(path) {
+				paths = append(paths, path)
+			}
 		}
 	}
 	return paths
+}
+
+// checkNoOtherPoll refuses while a poll is paid for whose command never finished. This may be that command again, with a mended roll or time.
+func (p *payment) checkNoOtherPoll(ctx context.Context, s *session, c *client.Client) error {
+	for _, path := range p.others() {
+		poll, err := unfinishedPoll(ctx, s, c, path)
+		if err != nil {
+			return err
+		}
+		if poll != 0 {
+			return withHint(usagef(`an earlier "poll create" paid for poll %d and did not finish, so this one has paid nothing`, poll),
+				`run that one again just as it was; or "quorumglass poll cancel %d", and then this one; to have both polls, delete %s`, poll, path)
+		}
+	}
+	return nil
+}
+
+// unfinishedPoll settles a saved request, and returns its poll if that can still be voted in. Otherwise it forgets the request.
+func unfinishedPoll(ctx context.Context, s *session, c *client.Client, path string) (uint64, error) {
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	unlock, err := lockfile.Lock(ctx, path)
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
+	saved := &payment{path: path}
+	if err := saved.load(c); err != nil {
+		return 0, err
+	}
+	if write, _, _ := c.ReadWrite(saved.write); write.GetRequest() == nil {
+		return 0, nil
+	}
+	poll, err := c.Settle(ctx, saved.write)
+	if is[*client.UnsettledError](err) {
+		return 0, fmt.Errorf(`an earlier "poll create" comes first, so this one has paid nothing: %w`, err)
+	}
+	if err != nil {
+		return 0, saved.forget()
+	}
+	job, err := c.Job(ctx, poll)
+	if err != nil || job.GetStage() <= api.Stage_STAGE_VOTING {
+		return poll, err
+	}
+	return 0, saved.forget()
 }
 
 // pay settles the saved write. Only if there is none, or the network has refused it for good, does it call sign.
@@ -104,6 +185,9 @@ func (p *payment) pay(ctx context.Context, s *session, c *client.Client, sign fu
 	write, err := sign()
 	if err != nil {
 		return 0, err
+	}
+	for _, other := range p.others() {
+		s.warn("another payment of this account is not settled (%s); running its command again settles it", other)
 	}
 	if err := durable.WriteFile(p.path, write, 0o600); err != nil {
 		os.Remove(p.path) // it was never sent

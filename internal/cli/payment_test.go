@@ -3,6 +3,7 @@ package cli
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -79,6 +80,38 @@ func TestASavedPaymentThatWasNeverMadeIsPaidAnew(t *testing.T) {
 		&api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: to, Amount: 100}}})
 	data, _ := proto.Marshal(expired)
 	os.WriteFile(saved[0], data, 0o600)
+	s.run(transfer)
+	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":200}`) {
+		t.Error(got)
+	}
+}
+
+// Whoever is told that a poll may not have been made is apt to mend its roll or its time before trying again.
+func TestACreateThatIsEditedAndRunAgainPaysOnce(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.killedOnceSent(createPoll)
+	edited := createPoll + "--closes 4h"
+	s.refused(exitUsage, "poll cancel 1", edited+" --json")
+	s.run("poll cancel 1")
+	if said := s.run(edited); !strings.Contains(said, "Poll 2 is open") || strings.Contains(said, "not settled") {
+		t.Error(said)
+	}
+}
+
+// A key that comes through a pipe has no folder of its own, and one among a container's secrets has none that can be written.
+func TestAKeyWithNoFolderPaysOnce(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs /proc")
+	}
+	s := newShell(t)
+	s.env = append(s.env, "HOME="+t.TempDir())
+	payee := s.run("key new payee.key")
+	s.input, _ = os.ReadFile(s.network.TreasuryPath)
+	transfer := "transfer " + payee + " 100 --key /proc/self/fd/0"
+	s.killedOnceSent(transfer)
+	s.run("transfer " + payee + " 100") // with the key's own file, it is the same payment
 	s.run(transfer)
 	if got := s.run("balance --json " + payee); !strings.Contains(got, `"balance":200}`) {
 		t.Error(got)

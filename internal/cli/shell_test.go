@@ -37,6 +37,8 @@ type shell struct {
 	box         *mailbox.Mailbox
 	binary, dir string
 	env         []string
+	// input is piped to each command.
+	input []byte
 }
 
 func newShell(t *testing.T) *shell {
@@ -62,7 +64,7 @@ func (s *shell) write(name, text string) {
 
 func (s *shell) command(ctx context.Context, line string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, s.binary, strings.Fields(line)...)
-	cmd.Dir, cmd.Env = s.dir, s.env
+	cmd.Dir, cmd.Env, cmd.Stdin = s.dir, s.env, bytes.NewReader(s.input)
 	return cmd
 }
 

@@ -9,8 +9,8 @@ the same.
 command refuses, and says to name the latest register. If that is lost, `--first 0` with the whole first roll makes it again, and `--recall` names
 those who were added since. A spare number whose voter the register lacks is never issued again.
 
-**Cost.** A pass can no longer be replaced or added without a register. A poll that began with no voters has no count on the network, so an old copy
-of its register is still not noticed.
+**Cost.** A pass can no longer be replaced or added without a register. A poll that began with no voters has no count on the network, and
+[a cure of its own](old-register-with-no-roll.md).
 
 **Test.** These fail on version 2.0:
 

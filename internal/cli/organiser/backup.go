@@ -42,7 +42,7 @@ func (d *Desk) copyTo(pattern string) (string, error) {
 	return file.Name(), errors.Join(err, file.Sync())
 }
 
-// Restore replaces everything with a backup, but keeps the voters who were added to its polls since. What was here is first saved to a file, whose path it returns.
+// Restore replaces everything with a backup, but keeps the voters who were added to its polls since, and the links that were replaced. What was here is first saved to a file, whose path it returns.
 func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 	file, err := os.CreateTemp(filepath.Dir(d.config.Path), "restore-*.tmp")
 	if err != nil {
@@ -86,7 +86,7 @@ func (d *Desk) checkNothingUnsettled() error {
 }
 
 func takeBackup(tx *sql.Tx) error {
-	additions, err := addedVoters(tx)
+	holders, err := spareHolders(tx)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func takeBackup(tx *sql.Tx) error {
 			p.Paused = true
 			p.MailTrouble = "This poll comes from a backup, which does not know what was sent or replaced after it was made. Going on may repeat some messages."
 		}
-		err = errors.Join(err, keepAdded(tx, p, additions[p.passKey()]), putPoll(tx, p))
+		err = errors.Join(err, keepHolders(tx, p, holders[p.passKey()]), putPoll(tx, p))
 	}
 	return err
 }
@@ -113,30 +113,37 @@ func takeBackup(tx *sql.Tx) error {
 // passKey is the same for two records of a poll if they make the same links.
 func (p *Poll) passKey() string { return fmt.Sprint(p.ID, p.Number, p.Registrar) }
 
-// addedVoters returns those who were added after their poll's launch, by its passKey. A restore
-// keeps them: the network can tell whose link was replaced since a backup, but not who was added.
-func addedVoters(s source) (map[string][]Voter, error) {
+// spareHolders returns the voters who were added or given a new link after their poll's launch, by
+// its passKey. A restore keeps them, since the network cannot tell who has those numbers, or at what address.
+func spareHolders(s source) (map[string][]Voter, error) {
 	polls, err := queryPolls(s, "")
-	added := map[string][]Voter{}
+	holders := map[string][]Voter{}
 	for _, p := range polls {
 		if err == nil && p.job.Spec() != nil {
-			added[p.passKey()], err = queryVoters(s, p.ID, "AND v.id >= ?", p.job.Spec().GetRollSize())
+			holders[p.passKey()], err = queryVoters(s, p.ID, "AND v.serial >= ?", p.job.Spec().GetRollSize())
 		}
 	}
-	return added, err
+	return holders, err
 }
 
-func keepAdded(tx *sql.Tx, p *Poll, added []Voter) error {
-	if len(p.Recalled) > 0 { // they may be the same people, who would then count twice
-		return nil
-	}
-	for _, v := range added {
-		if err := insertVoters(tx, p.ID, v.ID, roll.Roll{v.Voter}, []uint32{v.Serial}); err != nil {
+func keepHolders(tx *sql.Tx, p *Poll, holders []Voter) error {
+	for _, v := range holders {
+		if len(p.Recalled) == 0 { // else they may be the same people, who would then count twice
+			if err := insertVoters(tx, p.ID, v.ID, roll.Roll{v.Voter}, []uint32{v.Serial}); err != nil {
+				return err
+			}
+		}
+		// A voter's later link has the higher number.
+		_, err := tx.Exec("UPDATE OR IGNORE voters SET serial = ?1, email = ?2 WHERE poll = ?3 AND id = ?4 AND serial < ?1", v.Serial, v.Email, p.ID, v.ID)
+		if err != nil {
 			return err
 		}
 		p.Batches = 0 // who of them has voted is read again
 		if p.Adding != nil && p.Adding.Serial == v.ID {
 			p.Adding = nil
+		}
+		if p.Replacing != nil && p.Replacing.Voter == v.ID && p.Replacing.From < v.Serial {
+			p.Replacing = nil
 		}
 	}
 	return nil

@@ -104,10 +104,10 @@ func lostRevocation(o *office) {
 
 func restoredVoters(o *office) {
 	o.open()
-	restore := o.backUp()
+	restored := o.elsewhere() // the same desk would keep the new link
 	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
 	replaced := o.link(5)
-	restore()
+	o = restored
 	o.refused(o.Replace(o.Context(), o.id, 5, address(5)), "vote twice")
 	o.must(o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
 	o.must(o.vote(replaced))

@@ -28,7 +28,7 @@ const (
 	errUnlisted = Problem("Voters have been added whom this console does not know of, as after a restore, so it cannot tell who has a link already. " +
 		"Restore a later backup, or open “Add a voter” again and say who they are.")
 	errOtherCopy = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
-		"If neither has a link for this voter that works, add them there as a new voter, by name alone.")
+		"If neither has a link for this voter that works, add them there as a new voter, with no address and a name that is not on the list.")
 )
 
 // witnessedRoll refreshes a poll, and returns its roll on the word of two gateways. The one in its record is only for showing.

@@ -50,10 +50,10 @@ func TestBugOneGatewayGivesAnAddedVoterAnothersLink(t *testing.T) {
 	o, network := newLoneOffice(t)
 	o.open()
 	o.stop()
-	restore := o.backUp()
+	restored := o.elsewhere()
 	o.must(o.Replace(o.Context(), o.id, 5, address(5)))
 	theirs := o.link(5)
-	restore()
+	o = restored
 
 	reform := withLiar(o, network, network.GatewayURLs(), altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = nil }), slow)
 	o.AddVoter(o.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}) // it may as well refuse
@@ -270,4 +270,65 @@ func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 		t.Error("Y was given a link as well as X")
 	}
 	o.must(o.vote(other.link(30)))
+}
+
+// A replica of version 2.0 never says which write raised a roll, and a liar need not.
+func TestAVoterIsAddedThoughTheLedgerNamesNoLeaf(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	old := altering("Submit", func(r *api.SubmitResponse) { r.Outcome.Leaf = 0 })
+	withLiar(o, network, network.GatewayURLs(), old, old)
+	o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
+	o.must(o.vote(o.link(30)))
+}
+
+func TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	ctx, kill := context.WithCancel(t.Context())
+	unsent := func(r *http.Request) (*http.Response, error) {
+		if path.Base(r.URL.Path) == "Submit" {
+			kill()
+			return nil, ctx.Err()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	reform := withLiar(o, network, network.GatewayURLs(), unsent, unsent)
+	o.refused(o.Replace(ctx, o.id, 5, address(5)), "not replaced yet")
+	reform()
+	o.must(other.Replace(t.Context(), o.id, 6, address(6)))
+	o.must(o.finishWrites(t.Context(), o.id))
+	o.must(o.vote(o.link(5)))
+	o.must(o.vote(other.link(6)))
+}
+
+// The desk knew the corrected address, and the only link that works.
+func TestARestoreKeepsTheLinksThatWereReplacedSince(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	restore := o.backUp()
+	o.must(o.Replace(t.Context(), o.id, 5, "right@example.org"))
+	restore()
+	o.refused(o.AddVoter(t.Context(), o.id, roll.Voter{Email: "right@example.org", Weight: 1}), "a voter already")
+	o.must(o.vote(o.link(5)))
+}
+
+func TestWithOneGatewayDownTheOrganiserIsToldSo(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	down := func(*http.Request) (*http.Response, error) { return nil, errors.New("it is down") }
+	reform := withLiar(o, network, network.GatewayURLs(), down, nil)
+	late := roll.Voter{Name: "Late", Weight: 1}
+	o.refused(o.AddVoter(t.Context(), o.id, late), "Only one of the network's gateways")
+	reform()
+	o.must(o.AddVoter(t.Context(), o.id, late))
 }

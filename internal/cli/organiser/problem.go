@@ -60,6 +60,8 @@ func Explain(err error) string {
 		return "The network has not answered, so this may or may not have been done. Check your connection; nothing is paid twice."
 	case errors.Is(err, client.ErrFork), errors.Is(err, client.ErrFalseAnswer):
 		return "The network gave an answer that it cannot prove, so it was not believed. If this lasts, tell whoever runs the network."
+	case errors.Is(err, client.ErrNoWitness):
+		return "Only one of the network's gateways answers, and this takes the word of two. Try again later; nothing has been lost. If this lasts, tell whoever runs the network."
 	case refusals[api.ReasonOf(err)] != "":
 		return refusals[api.ReasonOf(err)]
 	case isRefusal:

@@ -35,15 +35,11 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	own, err := c.settleEnlargement(ctx, registrar, e, save)
-	switch {
-	case err != nil:
+	if err != nil || (own && e.Size == e.Before+1) {
 		return err
-	case !own:
-		return ErrOvertaken
-	case e.Size == e.Before+1:
-		return nil
 	}
-	// A smaller enlargement may have come just before, and taken the first of these numbers.
+	// That the write is not the one has no proof, and a replica of version 2.0 says so of all. If it
+	// is, a smaller enlargement may have come just before, and taken the first of these numbers.
 	raised, err := c.findRaising(ctx, e)
 	if err != nil {
 		return errors.Join(err, save()) // the next call need not read those leaves again
@@ -55,7 +51,23 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 	return err
 }
 
-// settleEnlargement reports whether e's own write raised the roll. It signs one only if no earlier one can be made.
+// NumberForReplacing returns the voter number that revoking the pass old will pay for. That is the one
+// that was planned, unless the network has counted further and old is still not revoked. Save it before revoking.
+func (c *Client) NumberForReplacing(ctx context.Context, poll uint64, old, planned uint32) (uint32, error) {
+	roll, err := c.Roll(ctx, poll)
+	next := roll.Size + roll.Revoked
+	if err != nil || next <= planned {
+		return planned, err
+	}
+	// In this order, the count above cannot include an earlier try at this revocation.
+	revoked, err := c.IsRevoked(ctx, poll, old)
+	if err != nil || revoked {
+		return planned, err
+	}
+	return next, nil
+}
+
+// settleEnlargement reports whether e's own write is proved to have raised the roll. It signs one only if no earlier one can be made.
 func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) (bool, error) {
 	if e.Write != nil {
 		own, err := c.SettleEnlarge(ctx, e.Write)

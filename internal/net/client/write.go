@@ -51,10 +51,14 @@ func (e *UnsettledError) refusal() error {
 // A program that must not pay twice saves the result, and then calls [Client.Settle].
 // It asks the network for the time first, and may give a [*ClockError].
 func (c *Client) Sign(ctx context.Context, key ed25519.PrivateKey, w *api.Write) ([]byte, error) {
+	return c.sign(ctx, key, records.NewNonce(), w)
+}
+
+func (c *Client) sign(ctx context.Context, key ed25519.PrivateKey, nonce Nonce, w *api.Write) ([]byte, error) {
 	if err := c.checkClock(ctx); err != nil {
 		return nil, err
 	}
-	signed, err := records.SignWrite(key, c.network.ID, time.Now().Add(writeLifetime), w)
+	signed, err := records.SignWriteWith(key, c.network.ID, time.Now().Add(writeLifetime), nonce, w)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +109,7 @@ func (c *Client) Settle(ctx context.Context, data []byte) (uint64, error) {
 }
 
 // SettleEnlarge is [Client.Settle] for an enlargement. It also reports whether this very write
-// raised the roll. If not, another did, whose author may have given out the new voter numbers.
+// is proved to have raised the roll. If not, another may have, whose author has then given out the new voter numbers.
 func (c *Client) SettleEnlarge(ctx context.Context, data []byte) (own bool, err error) {
 	settled, err := c.settle(ctx, data)
 	return settled.raised, err

@@ -34,10 +34,23 @@ const (
 // SignWrite completes w, of which only the action need be set, and signs it. To
 // retry a write, send the same result again: signing again makes another write.
 func SignWrite(key ed25519.PrivateKey, network [32]byte, expires time.Time, w *api.Write) (*api.SignedWrite, error) {
+	return SignWriteWith(key, network, expires, NewNonce(), w)
+}
+
+// A Nonce tells a write from others that ask for the same.
+type Nonce [nonceSize]byte
+
+// NewNonce returns a random one.
+func NewNonce() (nonce Nonce) {
+	rand.Read(nonce[:])
+	return nonce
+}
+
+// SignWriteWith is [SignWrite] with a nonce of the caller's.
+func SignWriteWith(key ed25519.PrivateKey, network [32]byte, expires time.Time, nonce Nonce, w *api.Write) (*api.SignedWrite, error) {
 	w.Network = network[:]
 	w.ExpiresMs = expires.UnixMilli()
-	w.Nonce = make([]byte, nonceSize)
-	rand.Read(w.Nonce)
+	w.Nonce = nonce[:]
 	message, err := encodeWrite([]byte(label), w)
 	if err != nil {
 		return nil, err
