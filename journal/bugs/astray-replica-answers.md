@@ -8,7 +8,7 @@ signed its wrong log, so after its data folder was deleted it said `ready` and n
 **Fix.** `whyNotServing` in `internal/node/ledger/fitness.go` is the one place that barriers, proposals, attestations, `/readyz`, `GetStatus` and `doctor` ask. A
 checkpoint with Q signatures that the log does not extend, or has not reached after a later barrier, is a *rival*: the replica then signs nothing, does not count as a
 signer, and hands over the lead. A restart forgets the rival, so a replica serves only once Q have signed its log since it started. So too if Q replicas sign another state
-at a savepoint, though a restart forgets that until the next one. The runbook's cure now deletes the
+at a savepoint, which [the data folder remembers](outvoted-replica-forgets.md). The runbook's cure now deletes the
 floor too.
 
 **Cost.** A start waits for one checkpoint, and with fewer than Q signers a restarted replica gives no reads. A replica that diverges while it runs can still give an

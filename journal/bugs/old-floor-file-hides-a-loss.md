@@ -6,8 +6,8 @@ cosigned payment was lost without `--accept-loss`.
 **Cause.** A report was good for ever, and only a replica that is still there checks its own.
 
 **Fix.** Each report now carries what its replica knows of the others': the reports that earlier plans used, which needs no clock, and when it last started, for a reset
-that was begun and given up. A plan is refused if it holds a report that was used, is older than such a start, or is a day older than another. One case stays unseen: a
-keeper alone writes a report, runs on, and loses the machine within a day in which no other replica starts.
+that was begun and given up. A plan is refused if it holds a report that was used, is older than such a start, or is a day older than another. For a keeper who alone writes a
+report and runs on, see [the second part](floor-of-a-replica-that-ran-on.md).
 
 **Cost.** Two small files in the keys folder. A keeper who reported before another replica's last start must report again.
 

@@ -198,3 +198,44 @@ func TestAReplicaWhoseStateIsOutvotedServesNobody(t *testing.T) {
 	c.wantNoAnswers(stray)
 	must(only(c.world, 0, c.client.Submit, c.signed(c.treasury, transfer(newKey(), 1), nil)))
 }
+
+// The next savepoint is days away, as it is on a quiet network.
+func TestAnOutvotedReplicaStaysOutUntilItIsMended(t *testing.T) {
+	t.Parallel()
+	const stray, reason = 2, "the network has signed another state"
+	c := newCluster(t, 3, nil)
+	c.settle()
+	c.pay(1)
+	must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+	restart := func(logAge time.Duration) {
+		for _, r := range c.replicas {
+			r.adjust = func(cfg *replica.Config) { cfg.LogAge = logAge }
+		}
+		c.startAll()
+	}
+	c.stopAll()
+	c.falsifyTreasury(stray, 500)
+	restart(8 * time.Second)
+	c.awaitReason(stray, reason)
+	c.stopAll()
+	restart(7 * 24 * time.Hour)
+	eventually(t, "the others serve", func() bool { return c.metric(0, "ready")+c.metric(1, "ready") == 2 })
+	signed := c.floorOf(stray)
+	c.pay(1)
+	c.checkpoint()
+	c.wantNoAnswers(stray)
+	c.awaitReason(stray, reason)
+	if got := c.floorOf(stray); got != signed {
+		t.Errorf("it has signed on, from size %d to %d", signed.N, got.N)
+	}
+
+	// Any new database will do, whether from a rebuild, a reset or the keeper.
+	c.replicas[stray].stop()
+	must(0, os.RemoveAll(c.path(stray, "data", "db")))
+	c.start(stray)
+	c.settle()
+	account := must(only(c.world, stray, c.client.GetAccount, &api.GetAccountRequest{Account: keyfile.Public(c.treasury)}))
+	if want := c.balance(c.treasury); account.Balance != want || want <= 500 {
+		t.Errorf("it has a balance of %d, want %d", account.Balance, want)
+	}
+}

@@ -57,18 +57,28 @@ func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) 
 	return s, replica.CheckStopped(s.settings)
 }
 
-// Report signs the replica's floor. One that is missing or damaged counts as restored.
-func (s *Stopped) Report(restored bool) (reset.Report, error) {
+// readFloor takes a damaged floor for none.
+func (s *Stopped) readFloor() (reset.Head, error) {
 	head, err := floor.Read(s.keysDir)
-	if err != nil && !errors.Is(err, floor.ErrDamaged) {
+	if errors.Is(err, floor.ErrDamaged) {
+		return reset.Head{}, nil
+	}
+	return reset.HeadOf(head), err
+}
+
+// Report signs the replica's floor. One that is missing or damaged counts as restored.
+// To start the replica again withdraws the report.
+func (s *Stopped) Report(restored bool) (reset.Report, error) {
+	head, err := s.readFloor()
+	if err != nil {
 		return reset.Report{}, err
 	}
-	report := reset.Report{Replica: s.number, Floor: reset.HeadOf(head), Restored: restored || head.N == 0, Made: time.Now().UTC()}
+	report := reset.Report{Replica: s.number, Floor: head, Restored: restored || head.Size == 0, Made: time.Now().UTC()}
 	if err := addNotes(s.keysDir, &report); err != nil {
 		return reset.Report{}, err
 	}
 	report.Sign(s.genesis, s.key)
-	return report, nil
+	return report, noteReport(s.keysDir, report)
 }
 
 // Plan reads the whole data folder, and proposes it as the copy to start from.
@@ -115,12 +125,12 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if plan.Restart.Unsigned != nil && !consent.UnsignedState {
 		return verdict, ErrUnsignedState
 	}
-	now, err := s.Report(false)
+	now, err := s.readFloor()
 	if err != nil {
 		return verdict, err
 	}
 	reported, present := plan.ReportOf(s.number)
-	if !present || (now.Floor != reported.Floor && now.Floor != verdict.Kept) {
+	if !present || (now != reported.Floor && now != verdict.Kept) {
 		return verdict, fmt.Errorf("the plan does not hold replica %d's floor as it is now; make a new one", s.number)
 	}
 	if err := noteUsed(s.keysDir, plan); err != nil {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,10 +16,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-// Two files in the keys folder let a replica's report show that another's is out of date.
+// Files in the keys folder let a replica's report show that another's is out of date.
 const (
-	startedFile    = "started"
-	usedFloorsFile = "used-floors"
+	startedFile         = "started"
+	usedFloorsFile      = "used-floors"
+	ownFloorsFile       = "own-floors"
+	withdrawnFloorsFile = "withdrawn-floors"
 )
 
 func noteStart(keysDir string) error { return writeNote(keysDir, startedFile, time.Now().UTC()) }
@@ -37,7 +40,22 @@ func noteUsed(keysDir string, plan reset.Plan) error {
 	return writeNote(keysDir, usedFloorsFile, used)
 }
 
+// noteReport adds one of the replica's own reports, for its next start to withdraw.
+func noteReport(keysDir string, report reset.Report) error {
+	var own genesis.Hex
+	if err := readNote(keysDir, ownFloorsFile, &own); err != nil {
+		return err
+	}
+	own = append(own, report.Signature...)
+	return writeNote(keysDir, ownFloorsFile, own[max(0, len(own)-maxWithdrawal):])
+}
+
 func addNotes(keysDir string, report *reset.Report) error {
+	var withdrawn withdrawals
+	if err := readNote(keysDir, withdrawnFloorsFile, &withdrawn); err != nil {
+		return err
+	}
+	report.Withdrawn = slices.Collect(slices.Chunk(slices.Concat(withdrawn[:]...), ed25519.SignatureSize))
 	return errors.Join(readNote(keysDir, startedFile, &report.Started), readNote(keysDir, usedFloorsFile, &report.Used))
 }
 

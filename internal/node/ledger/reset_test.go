@@ -256,6 +256,32 @@ func TestAFloorFromAResetThatWasGivenUpIsRefused(t *testing.T) {
 	k.reset(0, false, "replica 3's floor of", plan...)
 }
 
+// One keeper alone writes a floor and starts again. No other replica restarts before that machine is lost.
+func TestAFloorWhoseReplicaRanOnIsRefused(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.close()
+	k.checkExtends(2, k.checkpoint())
+	k.floors(2)
+	k.start(2)
+	k.settle()
+	k.checkExtends(2, k.checkpoint())
+
+	// The first replica is down while the others confirm a payment, and then both of those are destroyed.
+	eventually(t, "the first replica has heard of the start", func() bool {
+		_, err := os.Stat(filepath.Join(k.nodes[0].KeysDir, withdrawnFloorsFile))
+		return err == nil
+	})
+	k.nodes[0].Kill()
+	k.accept(k.signed(k.treasury, transfer(newKey(), 1), nil))
+	k.checkpoint()
+	k.nodes[1].Kill()
+	k.nodes[2].Kill()
+	k.reset(0, false, "has heard that replica run since", append(k.floors(0), "floor-3.json")...)
+
+	// Had the machine survived, a new floor would do.
+	k.reset(0, true, "MAY BE LOST", k.floors(0, 2)...)
+}
+
 // Two replicas lose their disks, and the third its snapshot.
 func TestAResetFromASoundDatabaseWithNoSnapshot(t *testing.T) {
 	t.Parallel()

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/snapshot"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/store"
 )
@@ -74,6 +75,7 @@ func (r *Replica) openShelf(state core.State) {
 	r.loop.node.Saved(r.shelf.Signed().Index, r.shelf.Signed().Size)
 	r.Listen(snapshotTopic, r.shelf.Hear)
 	r.network.HandleLatest("GET", "snapshot", r.serveSnapshot)
+	r.network.HandleLatest("GET", "rest-of/snapshot", r.serveSnapshot)
 }
 
 // save fixes the state at the savepoint that has just been applied. The shelf writes it out later.
@@ -175,8 +177,7 @@ func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (
 		return nil, nil, err
 	}
 	// Until history comes, a failure says nothing against what is staged.
-	has := r.shelf.Part()
-	body, err := r.network.Do(r.ctx, fetch.From, "GET", fmt.Sprintf("snapshot?from=%d&has=%d&of=%x", from, has.Size, has.Digest), nil)
+	body, has, err := r.askForSnapshot(fetch.From, from)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
@@ -193,6 +194,20 @@ func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (
 		r.shelf.Reject(file)
 	}
 	return file, incoming, err
+}
+
+// askForSnapshot returns the part that the reply leaves out. To ask for less than the whole has
+// a name of its own, which an earlier version refuses: it would ignore a mere parameter.
+func (r *Replica) askForSnapshot(member int, from uint64) (*peer.Body, snapshot.Part, error) {
+	whole := fmt.Sprint("snapshot?from=", from)
+	if has := r.shelf.Part(); has.Size > 0 {
+		body, err := r.network.Do(r.ctx, member, "GET", fmt.Sprintf("rest-of/%s&has=%d&of=%x", whole, has.Size, has.Digest), nil)
+		if err == nil {
+			return body, has, nil
+		}
+	}
+	body, err := r.network.Do(r.ctx, member, "GET", whole, nil)
+	return body, snapshot.Part{}, err
 }
 
 func (r *Replica) completeSnapshot(file *snapshot.File, history *bufio.Reader, staged *pebble.DB) (*store.Incoming, error) {

@@ -45,7 +45,9 @@ type Report struct {
 	// Started is when the replica last began to run, if that is known.
 	Started time.Time `json:"started,omitzero"`
 	// Used has the signatures of the reports in all the plans that the replica has applied.
-	Used      []genesis.Hex `json:"used,omitempty"`
+	Used []genesis.Hex `json:"used,omitempty"`
+	// Withdrawn has those of the reports whose replicas were heard to run again.
+	Withdrawn []genesis.Hex `json:"withdrawn,omitempty"`
 	Signature genesis.Hex   `json:"signature,omitempty"`
 }
 
@@ -53,11 +55,14 @@ type Report struct {
 const maxSpread = 24 * time.Hour
 
 // outdates says why another report may be older than its replica's last signature, or returns "".
-// The first reason rests on no clock. The others are for a reset that was begun and given up.
+// The first two reasons rest on no clock. The others are for when those notes are missing.
 func (r Report) outdates(other Report) string {
+	isOther := func(signature genesis.Hex) bool { return bytes.Equal(signature, other.Signature) }
 	switch {
-	case slices.ContainsFunc(r.Used, func(used genesis.Hex) bool { return bytes.Equal(used, other.Signature) }):
+	case slices.ContainsFunc(r.Used, isOther):
 		return "applied an earlier reset with it"
+	case slices.ContainsFunc(r.Withdrawn, isOther):
+		return "has heard that replica run since"
 	case r.Started.After(other.Made) && !r.Started.After(r.Made):
 		return "has been started since"
 	case r.Made.Sub(other.Made) > maxSpread:

@@ -364,3 +364,34 @@ func TestTheLedgerWaitsForASignerThatItNeeds(t *testing.T) {
 		}
 	}
 }
+
+// Every replica is so overloaded that a round of applying takes from one to three seconds.
+// The ledger then slows down, but a new leader would be no better than the last.
+func TestOverloadEverywhereMakesNoElectionStorm(t *testing.T) {
+	const lasts, step = time.Minute, 50 * time.Millisecond
+	for _, size := range []size{{2, 3}, {5, 7}} {
+		w := size.world(1)
+		w.cosign(0)
+		err := w.play(func(w *world) {
+			w.bootAll()
+			w.run(time.Second)
+			leader := w.leader()
+			terms, before := len(w.judge.leaders), leader.disk.head.N
+			for range lasts / step {
+				for _, m := range w.machines {
+					m.applyTakes = time.Second + w.upTo(2*time.Second)
+				}
+				leader.propose()
+				w.run(step)
+			}
+			latest, _ := leader.cosigner.Latest()
+			elections, cosigned := len(w.judge.leaders)-terms, latest.Head.N-before
+			if elections > 6 || cosigned < int64(lasts/step)*3/4 {
+				violated("%d elections, and %d of %d writes cosigned", elections, cosigned, lasts/step)
+			}
+		})
+		if err != nil {
+			t.Errorf("%v: %v", size, err)
+		}
+	}
+}

@@ -153,8 +153,8 @@ func (s *Shelf) dropPart() {
 // Adopt keeps a received snapshot, once the database has been replaced with it.
 func (s *Shelf) Adopt(f *File) {
 	f.Close()
-	s.outvoted.Store(0)
 	s.keep(incomingName, f.proof)
+	s.forgetOutvoted()
 }
 
 // Reject deletes a received snapshot.
