@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,13 +47,8 @@ func (c *cluster) serves(i int, within time.Duration) bool {
 // startPatiently is start for a replica whose Open may fail, and be tried again by its unit.
 func (c *cluster) startPatiently(i int) {
 	for range 3 {
-		cfg := c.configs[i]
-		cfg.Application = new(notebook)
-		r, err := Open(cfg)
+		err := openAndClose(c.configs[i])
 		if err == nil {
-			ended, end := context.WithCancel(context.Background())
-			end()
-			r.Run(ended)
 			break
 		}
 		c.t.Logf("replica %d did not start: %v", i+1, err)
@@ -278,6 +274,49 @@ func TestBugOneFlippedBitInTheOnlySnapshot(t *testing.T) {
 	for i := range 3 {
 		c.write(i, 1, 100)
 	}
+}
+
+// The only sound folder cannot be read for a while, and its unit starts the replica several times meanwhile.
+// The others need its snapshot as well as its database, since the log does not reach back.
+func TestFailedReadsDoNotCostTheOnlySnapshot(t *testing.T) {
+	t.Parallel()
+	for name, part := range map[string]string{"the database": "MANIFEST", "the snapshot": "SNAPSHOT", "every file": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newStrandedCluster(t)
+			cfg := c.configs[0]
+			cfg.FS = unlockedFS{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				reads := op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt
+				if reads && strings.Contains(strings.TrimPrefix(op.Path, cfg.Dir), part) {
+					return syscall.EIO
+				}
+				return nil
+			}))}
+			for range 2 {
+				openAndClose(cfg)
+			}
+			for i := range 3 {
+				c.start(i)
+			}
+			c.check()
+		})
+	}
+}
+
+// unlockedFS takes no locks, which a start that fails would leave to the end of the process.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func openAndClose(cfg Config) error {
+	cfg.Application = new(notebook)
+	r, err := Open(cfg)
+	if err == nil {
+		ended, end := context.WithCancel(context.Background())
+		end()
+		r.Run(ended)
+	}
+	return err
 }
 
 // The others must not take replica 1's word for the state. Once their keepers do, nothing is lost.

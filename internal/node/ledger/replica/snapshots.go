@@ -68,7 +68,7 @@ func shelfConfig(cfg Config, self int, disk *store.Disk) snapshot.Config {
 
 func (r *Replica) openShelf(state core.State) {
 	cfg := shelfConfig(r.cfg, r.self, r.disk)
-	cfg.SyncState = r.store.Sync
+	cfg.SyncState, cfg.Dormant = r.store.Sync, r.store.MayGoBack()
 	cfg.Tell = func(peer int, data []byte) { r.TellOne(peer, snapshotTopic, data) }
 	cfg.Kept = func(c snapshot.Claim) { r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) }) }
 	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)

@@ -75,13 +75,18 @@ func (s *Shelf) setAside() {
 	}
 }
 
-// Mend brings back a snapshot that was found damaged, if it can. It tries each only once.
+// Mend brings back a snapshot that was found damaged, if it can. It tries each only once,
+// since peers can call for it. But the reads may be what failed, so each start tries again.
 func (s *Shelf) Mend() {
 	if s.Kept() != (Claim{}) {
 		return
 	}
 	s.replacing.Lock()
 	defer s.replacing.Unlock()
+	if !s.mendable {
+		return
+	}
+	s.mendable = false
 	if p := s.mend(); p != nil {
 		s.setKept(p)
 	}
@@ -100,7 +105,6 @@ func (s *Shelf) mend() *proof {
 	}
 	if err != nil {
 		s.cfg.Logger.Error("the snapshot cannot be mended", "error", errors.Join(patchErr, err))
-		s.remove(damagedName)
 		return nil
 	}
 	s.cfg.Disk.Check(s.cfg.Disk.Rename(s.path(damagedName), s.path(keptName)))

@@ -180,6 +180,7 @@ func (s *Shelf) Scrub(ctx context.Context, pace func(bytes int)) error {
 		s.cfg.Logger.Error("the snapshot is damaged", "error", err)
 		s.setAside()
 		s.setKept(nil)
+		s.mendable = true
 	case !s.hasParity(claim):
 		s.writeParity(keptName, claim)
 	}

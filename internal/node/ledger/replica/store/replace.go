@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,7 +14,8 @@ import (
 // fault may have been in the reading, and the peers may lack what it holds. So until the
 // empty one is first written to, it never displaces the other, and each start tries that again.
 
-func (s *Store) openOrReplace(promised promises) (core.State, error) {
+// openOrReplace takes what PROMISES says, or why it could not be read.
+func (s *Store) openOrReplace(promised promises, unread error) (core.State, error) {
 	state, err := s.open(promised)
 	if isDamage(err) {
 		state, err = s.open(promised)
@@ -21,6 +23,10 @@ func (s *Store) openOrReplace(promised promises) (core.State, error) {
 	if err == nil && isEmpty(state) && s.has(unreadName) && s.asideCovers(state) {
 		promised.Vote, promised.Last = state.Vote, state.Owed
 		state, err = s.bringBack()
+	}
+	if isDamage(err) && unread != nil {
+		// It is more likely the reading that fails, and a replacement would not know what it owes.
+		return state, fmt.Errorf("nothing in %s can be read; if that lasts, delete it: %w", s.cfg.Dir, errors.Join(err, unread))
 	}
 	if s.cfg.Replaceable && isDamage(err) {
 		s.cfg.Logger.Error("the database is damaged; starting an empty one", "kept_as", s.path(asideName), "error", err)
@@ -39,6 +45,9 @@ func (s *Store) openOrReplace(promised promises) (core.State, error) {
 	}
 	return state, nil
 }
+
+// MayGoBack reports whether the database is empty, in place of one that the next start will try again.
+func (s *Store) MayGoBack() bool { return s.has(unreadName) }
 
 // isEmpty is false of a founder's database, which has no entries either, but owes none.
 func isEmpty(state core.State) bool {

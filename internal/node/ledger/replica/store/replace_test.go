@@ -162,7 +162,7 @@ func TestFailedReadsNeverCostADatabase(t *testing.T) {
 			fs := afterPowerCut(sound)
 			var reads atomic.Int64
 			failing := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if (op.Kind != errorfs.OpFileRead && op.Kind != errorfs.OpFileReadAt) || !strings.Contains(op.Path, "/db") {
+				if op.Kind != errorfs.OpFileRead && op.Kind != errorfs.OpFileReadAt {
 					return nil
 				}
 				if n := reads.Add(1); first <= n && n < first+failures {
