@@ -134,18 +134,23 @@ func TestAFloorThatHangsMakesAnOutage(t *testing.T) {
 	}
 }
 
-// The log's writes go on, so raft alone would notice nothing.
-func TestALeaderWhoseBlobsHangSaysSoAndHandsOver(t *testing.T) {
-	t.Parallel()
-	var hung atomic.Pointer[string]
-	c := newCluster(t, 3, func(cfg *Config) {
+// hangingUnder blocks all work on the files of a folder, from when that is named until the test ends.
+func hangingUnder(t *testing.T, folder *atomic.Pointer[string]) func(*Config) {
+	return func(cfg *Config) {
 		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if dir := hung.Load(); dir != nil && strings.HasPrefix(op.Path, *dir) {
+			if dir := folder.Load(); dir != nil && strings.HasPrefix(op.Path, *dir) {
 				<-t.Context().Done()
 			}
 			return nil
 		}))
-	})
+	}
+}
+
+// The log's writes go on, so raft alone would notice nothing.
+func TestALeaderWhoseBlobsHangSaysSoAndHandsOver(t *testing.T) {
+	t.Parallel()
+	var hung atomic.Pointer[string]
+	c := newCluster(t, 3, hangingUnder(t, &hung))
 	leader := c.leader()
 	other := (leader + 1) % 3
 	c.put(leader, randomBytes(1000))
@@ -157,4 +162,20 @@ func TestALeaderWhoseBlobsHangSaysSoAndHandsOver(t *testing.T) {
 		return unless(strings.Contains(status.Stuck, "blobs") && status.Leader != leader, "it says %+v", status)
 	})
 	c.write(other, 1, 100)
+}
+
+// A replica that starts copies the blobs of every peer that answers it, and this one would never list them.
+func TestAReplicaRestartsWhileAnothersBlobsHang(t *testing.T) {
+	t.Parallel()
+	var hung atomic.Pointer[string]
+	c := newCluster(t, 5, hangingUnder(t, &hung))
+	c.put(0, randomBytes(1000))
+	hung.Store(new(c.configs[0].Dir + "/blobs/"))
+	go c.processes[0].PutBlob(t.Context(), randomBytes(1000))
+	c.eventually("waiting for it to say so", func() error { return unless(c.processes[0].Status().Stuck != "", "it does not") })
+	c.stop(1)
+	c.start(1)
+	if !c.serves(1, time.Minute) {
+		t.Errorf("with three sound peers of four, it is %s", c.processes[1].Status().Waiting)
+	}
 }

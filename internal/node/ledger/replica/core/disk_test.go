@@ -66,7 +66,7 @@ func TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn(t *testing.T) {
 
 // hang holds up one kind of a machine's work on its disks, at times for longer than StuckAfter.
 func (s *storm) hang(m *machine) {
-	hangs := pick(s.world, m.hangs()...)
+	hangs := pick(s.world, append(m.hangs(), &m.blobsHang)...)
 	*hangs = true
 	s.after(s.upTo(2*StuckAfter), func() { *hangs = false })
 }

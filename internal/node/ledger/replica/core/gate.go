@@ -174,7 +174,12 @@ func (n *Node) status(id uint64) *peerpb.Status {
 	}
 }
 
+// answerPoll is silent while this replica could not list its blobs. The asker would wait
+// for that list from any that answers, but it can do without one that seems to be down.
 func (n *Node) answerPoll(peer int) {
+	if n.outlasts(n.blobWrite, StuckAfter) {
+		return
+	}
 	n.drainEngine()
 	n.sendStatus(peer, n.polledBy[peer])
 }

@@ -23,7 +23,7 @@ type machine struct {
 	floorEntries map[cosign.Head]uint64
 	barred       []int
 	// What hangs is not finished until it no longer does.
-	floorHangs, logHangs, applyHangs bool
+	floorHangs, logHangs, applyHangs, blobsHang bool
 	// applyTakes is the least time for each round of applying.
 	applyTakes time.Duration
 	*process
@@ -205,6 +205,11 @@ func (m *machine) step(event func(*Node)) {
 	}
 	w, n := m.w, m.node
 	n.Advance(m.instant())
+	if m.blobsHang {
+		n.WritingBlobs(1)
+	} else {
+		n.WritingBlobs(0)
+	}
 	event(n)
 	if w.tamper != nil {
 		w.tamper(m)

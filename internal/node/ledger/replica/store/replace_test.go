@@ -314,3 +314,42 @@ func TestADatabaseThatWasGivenUpUnaskedIsTriedAgain(t *testing.T) {
 		s.Close()
 	}
 }
+
+// The power fails at each write of a start that cannot read the database, and of the start that takes it back.
+func TestADatabaseThatCouldNotBeReadOutlastsAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	s, _ := mustOpen(t, config(fs, "data"))
+	fill(s, "state", core.Position{Term: 1, Index: 8})
+	want := snapshotOf(t, s)
+	s.Close()
+
+	cuts := make(chan *vfs.MemFS, 10_000)
+	for _, failing := range []bool{true, false} {
+		var manifest atomic.Int64 // reads of it
+		s, _ := mustOpen(t, replaceable(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				cuts <- fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * (len(cuts) % 2), RNG: rand.New(rand.NewPCG(0, 0))})
+			}
+			if failing && op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, "MANIFEST") && manifest.Add(1) <= 2 {
+				return syscall.EIO
+			}
+			return nil
+		})), "data"))
+		if s.MayGoBack() != failing {
+			t.Fatal("the test missed its case")
+		}
+		s.Close()
+	}
+	for i := range len(cuts) {
+		cut := <-cuts
+		s, state := mustOpen(t, replaceable(cut, "data"))
+		if s.MayGoBack() {
+			s.Close()
+			s, state = mustOpen(t, replaceable(cut, "data"))
+		}
+		if state.Last.Index != 10 || !bytes.Equal(snapshotOf(t, s), want) {
+			t.Errorf("after operation %d it opens as %+v", i, state)
+		}
+		s.Close()
+	}
+}
