@@ -5,8 +5,11 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
@@ -26,6 +29,7 @@ func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*
 	if (err == nil && (provable || g.genesis.Signers == 1)) || api.ReasonOf(err).Retryable() {
 		return response, err
 	}
+	limit.Work(ctx, g.relayed.Pool.Len()*(limit.PerRequest+proto.Size(request)))
 	response, err = g.relayed.SubmitToAll(ctx, request)
 	if api.ReasonOf(err).Retryable() {
 		return nil, notKnownYet(w, err)

@@ -3,8 +3,10 @@ package ledger
 import (
 	"context"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
 // A rate is in bytes of reply. These put work that no reply shows in the same unit, at
@@ -49,6 +51,15 @@ func scanning[T any](ctx context.Context, most int, scan func(*state.Effort) (T,
 		return charged()
 	}
 	return limit.InTurn(ctx, charged)
+}
+
+// revocationCost covers looking each serial up, with the leaf that revoked it, once the poll has ended.
+func (n *node) revocationCost(revoke *api.Revoke) int {
+	job := revoke.GetJob()
+	if job == 0 || job > n.state.Summary().Jobs || n.state.Hub().Open(job).Job != nil {
+		return 0
+	}
+	return 2 * perKey * min(len(revoke.Serials), rules.MaxRevoked)
 }
 
 // quoteCost covers the pass that looks for room among the open polls.

@@ -23,6 +23,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
@@ -215,6 +216,13 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 	p := c.request(spec).makeKey()
 	counted, _ := p.vote([]uint64{1, 0, 0, 0}, 0)
 	c.requestAndCancel(ended)
+	over := c.request(spec)
+	revoke := func(serials ...uint32) *api.SubmitRequest {
+		return c.signed(c.treasury, &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: over.job.Id, Serials: serials}}}, nil)
+	}
+	c.accept(revoke(0))
+	c.accept(over.cancel(c.treasury))
+	revocation := revoke(make([]uint32, rules.MaxRevoked)...)
 	n, _ := c.takeOver(0)
 	nobody, dealings := keyfile.Public(newKey()), len(p.job.Keyed.Dealings)*p.crypto.Params().MaxDealingSize()
 
@@ -243,6 +251,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		"fates":                       {asking(n.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, maxFateSerials)}), maxFateSerials * perKey},
 		"epochs":                      {asking(n.GetOperator, &api.GetOperatorRequest{Identity: member, WithProof: true, Epochs: make([]uint64, 256)}), 256 * perKey},
 		"a quote":                     {asking(n.GetQuote, &api.GetQuoteRequest{Spec: spec}), perQuote},
+		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * perKey},
 		"a watch from the beginning": {func(ctx context.Context) error {
 			s := &watchStream{node: n, request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
 			_, err := s.finalSince(ctx, 1)

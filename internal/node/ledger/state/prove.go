@@ -126,13 +126,24 @@ func (s *State) AllRevoked(record *api.Job, serials []uint32) (bool, error) {
 	if len(serials) == 0 || len(serials) > rules.MaxRevoked {
 		return false, nil
 	}
-	for _, serial := range serials {
-		revoked, err := s.IsRevoked(record.Id, serial)
-		if !revoked {
-			return false, err
+	return read(s, func(db pebble.Reader) (bool, error) {
+		seen := map[uint64]bool{} // one leaf may have revoked them all, and is then long
+		for _, serial := range serials {
+			leaf, found, err := getNumber(db, serialLeaves.at(record.Id, uint64(serial)))
+			if !found {
+				return false, err
+			}
+			if seen[leaf] {
+				continue
+			}
+			batch, err := batchAt(db, leaf)
+			if batch != nil || err != nil {
+				return false, err
+			}
+			seen[leaf] = true
 		}
-	}
-	return true, nil
+		return true, nil
+	})
 }
 
 func batchAt(db pebble.Reader, leaf uint64) (*api.Batch, error) {
