@@ -270,6 +270,24 @@ func TestAReportIsNoMissForOneThatWorksElsewhere(t *testing.T) {
 	}
 }
 
+// Members serve batches as they come, so a poll's own gateways can keep them from answering the network's.
+func TestAReportIsNoMissInAPollWithGatewaysOfItsOwn(t *testing.T) {
+	w := newWorkplace(t, "a", "b")
+	job := w.drawn(func(spec *api.JobSpec) { spec.Gateways = records.Gateways(networkGateways("own"), nil) })
+	w.dealBy(job, "op1", "op2", "op3")
+	w.now = time.UnixMilli(job.Spec().ClosesMs)
+	reports := w.seal(job.Id, []string{"held", "held", "held"})
+	for _, hold := range reports.GetSeal().Jobs[0].Holds[:2] {
+		hold.Report = &api.Release{Unreached: 0b1111}
+	}
+	w.must(reports)
+	w.now = time.UnixMilli(records.SealsBy(job.Spec()))
+	w.apply(nil, 0)
+	for _, op := range w.state.Operators() {
+		w.require(op.Misses == 0, "an organiser has made a miss: %v", op)
+	}
+}
+
 func TestAWindowThatTheLedgerWasSwampedThroughBlamesNobody(t *testing.T) {
 	// The spells are in tenths of the key window, from its start.
 	for _, test := range []struct {
