@@ -316,3 +316,18 @@ func TestAWindowThatTheLedgerWasSwampedThroughBlamesNobody(t *testing.T) {
 		}
 	}
 }
+
+// The outage takes under half of a window of 100 s, and leaves the members less than their minute.
+func TestTheTimeOfAnOutageCountsTowardsNoMiss(t *testing.T) {
+	for outage, want := range map[time.Duration]uint32{30 * time.Second: 1, 45 * time.Second: 0} {
+		w := newWorkplace(t)
+		job := w.drawn(func(spec *api.JobSpec) { spec.KeygenWindowMs = 100_000 })
+		w.now = w.now.Add(outage)
+		w.apply(nil, outage)
+		w.now = time.UnixMilli(job.DeadlineMs)
+		w.apply(nil, 0)
+		if got := w.state.Operator(keyOf("op4")).Misses; got != want {
+			t.Errorf("after an outage of %v it has %d misses, not %d", outage, got, want)
+		}
+	}
+}
