@@ -20,5 +20,4 @@ eviction or a disk could give it more.
 `TestBugAnotherOrganisers…`, `TestBugOneSlowSeat…`, `TestBugLateBallotsOfOtherPolls…`, `TestBugCountedBallotsThatAnybody…` and
 `TestEveryPollHasAPlaceHoweverManyStandStill`.
 
-**Still open.** That short line is `TestBugPollsThatStandStillShortenAFragilePollsLine`. And nobody asks the ledger about a ballot that was
-turned away, so a counted one can still bring the warning: `TestBugACountedBallotThatIsTurnedAwayWarnsOfAShutOut`. The cure is a look-up before the release.
+**Still open.** That short line is `TestBugPollsThatStandStillShortenAFragilePollsLine`. [The false warning](counted-ballots-turned-away.md) has since been mended.

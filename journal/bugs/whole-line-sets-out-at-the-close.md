@@ -6,6 +6,6 @@
 
 **Fix.** They obey it, but go first and have at least six places. Short lines go before long ones, so that their polls are sealed and decrypted meanwhile. A swamped ledger narrows the window too.
 
-**Cost.** A replica that falsely says "swamped" can slow a gateway to six batches at a time, for as long as it is the one that is heard.
+**Cost.** [k replicas](one-replica-said-swamped.md) that falsely say "swamped" can slow a gateway to six batches at a time.
 
 **Test.** `go test ./internal/node/gateway/line -run TestBugAStarvedGateway`. `TestAStarvedGatewayHoldsBackAllItsPollsTogether` demanded the exemption. It now wants six batches at the close, and all the rest well before the seal.

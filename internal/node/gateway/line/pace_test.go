@@ -190,3 +190,32 @@ func TestBatchesThatWaitedOutAnOutageDoNotNarrowTheWindow(t *testing.T) {
 		t.Errorf("the window is at %d", s.window)
 	}
 }
+
+// An organiser has a seat on its own poll, where it signs just too soon for a batch to count as
+// stuck. It has that poll sealed a moment before another, and leaves a long line for its close.
+func TestOneSlowPollDoesNotKeepTheWindowFromAnother(t *testing.T) {
+	b := newBench(t, Config{Capacity: 32768, Workers: 8})
+	b.open(2, time.Minute-time.Millisecond)
+	b.until(time.Minute - time.Second)
+	b.Starved(b.now, true)
+	for serial := range uint32(6400) {
+		b.admit(2, &Ballot{Serial: serial, Weight: 0})
+	}
+	b.cast(1)
+	for at := time.Minute - time.Millisecond; at < 65*time.Second; at += slow * 9 / 10 {
+		b.until(at)
+		b.Starved(b.now, true)
+		b.drain()
+		for _, batch := range b.batches {
+			if batch.Poll == 1 {
+				return
+			}
+			if batch.stage == preparing && b.now.After(batch.began) {
+				b.certify(batch)
+				b.weight = 0
+				b.Submitted(b.now, batch, b.logged(serials(batch.Ballots)), nil)
+			}
+		}
+	}
+	t.Errorf("half its time has gone, and the other poll has had none of %d batches", len(b.batches))
+}
