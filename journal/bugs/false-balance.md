@@ -7,7 +7,6 @@
 **Fix.** It wants the same balance from two gateways. If they differ it asks again, five times in all, and then says that they
 disagree. If it reaches only one, it tells its caller whose word that is.
 
-**Cost.** A second call, or five seconds if no second gateway is up. An account that changes many times a second may get no
-answer.
+**Cost.** A second call, or up to five seconds if no second gateway answers.
 
 **Test.** `go test ./internal/net/client -run TestBugOneGatewayOfTwoIsBelievedAboutABalance`

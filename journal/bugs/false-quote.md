@@ -6,7 +6,7 @@ down.
 **Cause.** The least fee was the gateway's word, and the ledger takes any fee above the least.
 
 **Fix.** Go and JavaScript work out the least fee from the proved settings, and take a higher one for a false answer. Since a
-gateway can prove old settings, they want two gateways where they have several. A false charge costs nothing: the ledger takes the
+gateway can prove old settings, they ask two gateways where they have several, and go by the later. A false charge costs nothing: the ledger takes the
 true one.
 
 **Cost.** One more round trip or two. A client that has only one gateway can still be shown settings that were once in force. If

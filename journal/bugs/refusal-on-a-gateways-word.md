@@ -9,8 +9,8 @@ was told `Expired`. Each time the payee had the money.
 machine. Anything else is `Unavailable`, and carries the signed write and its expiry. Signing and sending are now separate calls,
 and the same bytes can be sent at any time.
 
-**Cost.** Against a ledger of version 2.0, which signs no refusal, every refusal is "not known yet". A write with no proof, which
-is a leave or an enlargement, stays so until two gateways have answered.
+**Cost.** Against a ledger of version 2.0, which signs no refusal, every refusal is "not known yet". An enlargement that another
+write has overtaken has no proof, and stays so until two gateways have answered.
 
 **Test.** `go test ./internal/net/client -run
 'TestBugOneGatewayRefusesATransferThatItMade|TestBugATransferThatWasMadeIsRefusedAsExpired|TestOnlyASignedRefusalIsFinal'`, and

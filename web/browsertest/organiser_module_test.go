@@ -98,7 +98,19 @@ func TestTheModulePaysOnNobodysWord(t *testing.T) {
 	t.Run("a false quote", func(t *testing.T) {
 		want(t, n.organise(t, liar.address, false, quote), n.organise(t, n.gateway, false, quote))
 	})
-	t.Run("a quote with no second gateway", func(t *testing.T) {
-		want(t, n.organise(t, liar.address, true, quote), "Unavailable")
+	t.Run("a false quote with no second gateway", func(t *testing.T) {
+		const quote = `console.log(await organiser.quote(plan, { signal: AbortSignal.timeout(7000) }).then(({ fee }) => fee, () => "none"));`
+		want(t, n.organise(t, liar.address, true, quote), "none")
+	})
+	t.Run("a true quote with no second gateway", func(t *testing.T) {
+		honest := newWire(t, n.gateway)
+		const labelled = `console.log((await organiser.quote(plan, { onLoneWord: console.log })).fee);`
+		want(t, n.organise(t, honest.address, true, labelled), honest.address+"\n"+n.organise(t, n.gateway, false, quote))
+	})
+	t.Run("a quote that one gateway refuses", func(t *testing.T) {
+		refusing := newWire(t, n.gateway)
+		const refuse = `const honest = fetch;
+			globalThis.fetch = (url, options) => url === given + "/quorumglass.v1.LedgerService/GetQuote" ? Response.json({ code: "invalid_argument" }, { status: 400 }) : honest(url, options);`
+		want(t, n.organise(t, refusing.address, false, refuse+quote), n.organise(t, n.gateway, false, quote))
 	})
 }

@@ -15,8 +15,11 @@ export interface Organiser {
   signPoll(plan: Plan, options?: Retrying): Promise<string>;
   /** The second half. It may be called again at any time: one request makes at most one poll. */
   submitPoll(request: string, options?: Retrying): Promise<Issuer>;
-  /** The least fee, which is held to the settings that two gateways prove, and the present charge. Look at them, and then add them to the plan. */
-  quote(plan: Omit<Plan, "fee">, options?: Retrying): Promise<{ fee: number; maxCharge: number }>;
+  /**
+   * The least fee, which is held to settings that the keepers have signed, and the present charge. Look at them, and then
+   * add them to the plan. If no second gateway bears them out within some seconds, onLoneWord is told whose word they are.
+   */
+  quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number }>;
   /** Returns a poll that was created earlier with this key. */
   poll(id: number, options?: Retrying): Promise<Issuer>;
 }

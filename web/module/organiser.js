@@ -7,7 +7,7 @@ import { getPublicKey } from "./crypto/signature.js";
 import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
-import { settingsFrom, witnessedSettings } from "./net/witnesses.js";
+import { readBest } from "./net/witnesses.js";
 import { checkClock, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { checked, Refusal } from "./refusal.js";
 
@@ -33,18 +33,29 @@ class Organiser {
   }
 
   async quote(plan, options) {
-    const { gateways, link } = this.#network;
+    this.#specOf(plan, this.#network.evidence.genesis); // which throws if it is no plan at all
     await checkClock(this.#network, options);
-    const settings = await witnessedSettings(this.#network, options);
+    // The later settings come first, and then the request that is less likely to be refused.
+    const compare = (a, b) => a.index - b.index || a.fee - b.fee || a.maxCharge - b.maxCharge;
+    const { fee, maxCharge } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options);
+    return { fee, maxCharge };
+  }
+
+  /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
+  async #offerFrom(call, plan) {
+    const { settings, index } = await this.#settingsFrom(call);
     const spec = this.#specOf(plan, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
-    return read(gateways, link, async (call) => {
-      const { leastFee = 0, charge = 0 } = (await call("GetQuote", { spec })) ?? {};
-      // The ledger takes whatever fee it is offered, but only the true charge.
-      if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
-      return { fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
-    }, options);
+    const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
+    if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
+    return { index, fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
+  }
+
+  /** Returns proved settings, and their place in the log. */
+  async #settingsFrom(call) {
+    const response = await call("GetSettings");
+    return checked(() => ({ settings: this.#network.evidence.settings(response), index: response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1 }));
   }
 
   async createPoll(plan, options) {
@@ -54,7 +65,7 @@ class Organiser {
   async signPoll(plan, options) {
     const { evidence, gateways, link } = this.#network;
     await checkClock(this.#network, options);
-    const { settings } = await read(gateways, link, (call) => settingsFrom(call, evidence), options);
+    const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), options);
     return JSON.stringify(signWrite(this.#secret, evidence.id, { request: this.#specOf(plan, settings) }));
   }
 

@@ -5,8 +5,8 @@
 // checks what they say against the network's signed log, and passes over one
 // that fails, stalls or lies. What cannot be proved is believed when two distinct
 // gateways agree on it, or when the client has only one. If it has several and reaches
-// one, that one's word is marked as such, and no call takes it from which something
-// follows that cannot be undone. The few answers that always rest on one gateway's
+// one, that one's word is marked as such, and no call takes it where a lie
+// could do harm that nothing bounds. The few answers that always rest on one gateway's
 // word say so in their documentation.
 //
 // A write is made, refused for good, or not known yet: see [Client.Settle].
@@ -71,7 +71,7 @@ type Config struct {
 	// HTTPClient is optional. It must have no Timeout, which would cut streams.
 	HTTPClient *http.Client
 	// OnLoneWord is optional. It is called when an answer without proof is about to be
-	// returned on the word of this gateway, since no second could be reached.
+	// returned on the word of this gateway, since no second bears it out.
 	OnLoneWord func(gatewayURL string)
 }
 

@@ -28,8 +28,10 @@ type witnesses struct {
 	keys     map[string]string
 	number   uint64
 	listedAt time.Time
-	// dropped has the sites that only earlier settings listed.
+	// dropped has the sites that only earlier settings listed. They may be listed
+	// again, so they go unasked only for a while after notedAt.
 	dropped map[string]bool
+	notedAt time.Time
 }
 
 // siteOf reduces an address to what its usual variants have in common.
@@ -46,10 +48,11 @@ func siteOf(address string) string {
 	return host + ":" + port + strings.TrimRight(u.Path, "/")
 }
 
-// note takes the gateways of the genesis, or of settings that are proved.
+// note takes the gateways of the genesis, or of the latest settings that any gateway proves.
 func (w *witnesses) note(number uint64, gateways []genesis.Gateway) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.notedAt = time.Now()
 	if w.keys != nil && number <= w.number {
 		return
 	}
@@ -84,7 +87,11 @@ func (w *witnesses) suffice(some, all []*gateway) bool {
 			distinct[cmp.Or(key, site)] = true
 		}
 	}
-	return len(distinct) >= 2 || !slices.ContainsFunc(current, func(g *gateway) bool { return !heard[siteOf(g.url)] })
+	awaited := current
+	if time.Since(w.notedAt) > relistAfter {
+		awaited = all
+	}
+	return len(distinct) >= 2 || !slices.ContainsFunc(awaited, func(g *gateway) bool { return !heard[siteOf(g.url)] })
 }
 
 // due reports, at most once in relistAfter, that the list should be fetched.
@@ -99,7 +106,7 @@ func (w *witnesses) due() bool {
 }
 
 // relist looks for gateways that the keepers have added or dropped, unless it has
-// lately. It asks all, since any one may show old settings.
+// lately. It hears all first, since any one may show old settings that drop the others.
 func (c *Client) relist(ctx context.Context) (looked bool) {
 	if c.network == nil || !c.witnesses.due() {
 		return false
@@ -107,9 +114,12 @@ func (c *Client) relist(ctx context.Context) (looked bool) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
 	defer cancel()
 	var asking sync.WaitGroup
-	for _, g := range c.gateways {
-		asking.Go(func() { c.settingsFrom(ctx, g) }) // it notes what is proved
+	shown := make([]Settings, len(c.gateways))
+	for i, g := range c.gateways {
+		asking.Go(func() { shown[i], _ = c.settingsFrom(ctx, g) }) // an error leaves number 0, which changes nothing
 	}
 	asking.Wait()
+	latest := slices.MaxFunc(shown, func(a, b Settings) int { return cmp.Compare(a.Number, b.Number) })
+	c.witnesses.note(latest.Number, latest.Gateways)
 	return true
 }

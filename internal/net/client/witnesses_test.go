@@ -70,6 +70,40 @@ func put(c *Client, q question[string], conducts ...conduct) (string, error) {
 	return ask(ctx, c, q)
 }
 
+func equal(a, b string) bool { return a == b }
+
+func TestADroppedGatewayIsAskedAgainInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var w witnesses
+		a, b := genesis.Gateway{URL: "https://a", Key: []byte("a")}, genesis.Gateway{URL: "https://b", Key: []byte("b")}
+		all := []*gateway{{url: a.URL}, {url: b.URL}}
+		w.note(0, []genesis.Gateway{a, b})
+		w.note(1, []genesis.Gateway{a})
+		time.Sleep(2 * relistAfter)
+		if w.suffice(all[:1], all) {
+			t.Error("one gateway is believed for good, though the other may have been listed again")
+		}
+	})
+}
+
+func TestNoGatewayHoldsUpAMildQuestion(t *testing.T) {
+	ranked := question[string]{mild: true, same: equal, rank: strings.Compare}
+	for _, other := range []conduct{down, stalls, noQuorum, lies, tooLate, answers("a")} {
+		synctest.Test(t, func(t *testing.T) {
+			began, labelled := time.Now(), ""
+			got, err := put(&Client{onLoneWord: func(url string) { labelled = url }}, ranked, other, answers("x"))
+			if took := time.Since(began); got != "x" || labelled != "http://1" || took > 2*witnessWait {
+				t.Errorf("got %q, %v, on the word of %q, after %v", got, err, labelled, took)
+			}
+		})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		if got, err := put(new(Client), ranked, answers("z"), answers("x"), answers("x")); got != "x" {
+			t.Errorf("one gateway outranked two: got %q, %v", got, err)
+		}
+	})
+}
+
 func TestOneGatewaysWordIsOnlyShown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var labelled string
@@ -113,7 +147,7 @@ func TestNoGatewayWithholdsWhatAnotherShows(t *testing.T) {
 func TestGatewaysThatDisagreeOnWhatChangesAreAskedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		changed := until(time.Millisecond, after(time.Millisecond, answers("old")), answers("new"))
-		if got, err := put(new(Client), question[string]{changes: true, same: equal[string]}, changed, answers("new")); got != "new" {
+		if got, err := put(new(Client), question[string]{changes: true, same: equal}, changed, answers("new")); got != "new" {
 			t.Errorf("got %q, %v", got, err)
 		}
 	})

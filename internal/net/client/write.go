@@ -122,9 +122,11 @@ func (c *Client) settle(ctx context.Context, data []byte) (settlement, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
+	isLeave := w.GetLeave() != nil // nothing follows from believing it: the operator's record says when it has left
 	settled, err := ask(ctx, c, question[settlement]{
 		first:  rand.Uint64(),
-		grave:  true,
+		grave:  !isLeave,
+		mild:   isLeave,
 		askAll: true,
 		put:    func(ctx context.Context, g *gateway) (settlement, error) { return c.settleAt(ctx, g, w) },
 		doubt:  func(s settlement) bool { return s.unproved },

@@ -165,6 +165,18 @@ func (b bookkeeper) GetSlices(context.Context, *api.GetSlicesRequest) (*api.GetS
 	return &api.GetSlicesResponse{Slices: [][]byte{{byte(b.number)}}}, nil
 }
 
+func (b bookkeeper) GetOperator(context.Context, *api.GetOperatorRequest) (*api.GetOperatorResponse, error) {
+	return &api.GetOperatorResponse{Operator: &api.Operator{Stake: b.number}}, nil
+}
+
+// GetSettings gives those of the genesis, which need no proof, unless this is the liar.
+func (b bookkeeper) GetSettings(context.Context, *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
+	if b.number == 99 {
+		return &api.GetSettingsResponse{Proof: &api.LogProof{Leaves: []*api.LogProof_Leaf{{}}}}, nil
+	}
+	return new(api.GetSettingsResponse), nil
+}
+
 func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 	const truth = 7
 	var replicas []http.Handler
@@ -184,6 +196,11 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 		}
 		if !slices.Equal(got, []uint64{truth, truth, truth, truth}) {
 			t.Errorf("the balance, the charge, the roll and the poll are %v", got)
+		}
+		operator, _ := public.GetOperator(ctx, new(api.GetOperatorRequest))
+		settings, err := public.GetSettings(ctx, new(api.GetSettingsRequest))
+		if operator.GetOperator().GetStake() != truth || err != nil || settings.Proof != nil {
+			t.Errorf("the operator is %v, and the settings are %v, %v", operator, settings, err)
 		}
 	}
 }

@@ -1,47 +1,37 @@
-// Finds the network's latest settings, from which a payment follows. Any one gateway may prove old ones.
+// Asks for what any one gateway may give an old or a poor answer to.
 
-import { checked, Refusal } from "../refusal.js";
-import { read } from "./read.js";
+import { asLoneWord, Refusal } from "../refusal.js";
+import { read, witnessWaitMs } from "./read.js";
 
-/** How long the first answer waits for a second. It outlasts a gateway's restart. */
-const witnessWaitMs = 15_000;
-
-/** Returns proved settings, and their place in the log. */
-export async function settingsFrom(call, evidence) {
-  const response = await call("GetSettings");
-  return checked(() => ({ settings: evidence.settings(response), index: response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1 }));
-}
-
-/** Returns the latest settings that two distinct gateways show, or all that there are to ask. */
-export async function witnessedSettings({ evidence, gateways, link }, { signal, onRetry } = {}) {
+/**
+ * Puts ask(call) to all gateways, and returns the answer that ranks highest by compare. It waits for two that the
+ * genesis knows by different keys, since another address may be a second name, but only for some seconds.
+ */
+export async function readBest({ evidence, gateways, link }, ask, compare, { signal, onRetry, onLoneWord } = {}) {
   const done = new AbortController();
   const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry };
-  const [asked, heard] = [[...new Set(gateways)], []];
-  const noWitness = () => new Refusal("Unavailable", `no second gateway bears out the settings that ${heard[0]} shows`);
-  let latest, timer;
+  const [asked, answers, refusals] = [[...new Set(gateways)], [], []];
+  const keyOf = ({ gateway }) => evidence.genesis.gateways?.find(({ url }) => url.replace(/\/+$/, "") === gateway)?.key;
+  const suffice = (some) => some.length === asked.length || new Set(some.map(keyOf).filter(Boolean)).size >= 2;
+  let timer, lie;
   const hear = async (gateway) => {
-    const answer = await read([gateway], link, (call) => settingsFrom(call, evidence), options);
-    heard.push(gateway);
-    if (!latest || answer.index > latest.index) latest = answer;
-    timer ??= setTimeout(() => done.abort(), witnessWaitMs);
-    if (!suffice(heard, asked, evidence.genesis, latest.settings)) throw noWitness();
+    try {
+      answers.push({ gateway, value: await read([gateway], link, ask, options) });
+    } catch (error) {
+      if (options.signal.aborted) return;
+      if (error.reason === "FalseAnswer") return void (lie = error);
+      refusals.push({ gateway, error });
+    }
+    timer ??= setTimeout(() => done.abort(), witnessWaitMs + 3 * link.roundTrip);
+    if (suffice(answers) || suffice(refusals)) done.abort();
   };
-  try {
-    await Promise.any(asked.map(hear));
-    return latest.settings;
-  } catch ({ errors }) {
-    signal?.throwIfAborted();
-    throw heard.length > 0 ? noWitness() : errors[0];
-  } finally {
-    clearTimeout(timer);
-    done.abort();
-  }
-}
+  await Promise.all(asked.map(hear));
+  clearTimeout(timer);
+  signal?.throwIfAborted();
 
-/** An address that the settings do not list may be a second name of a gateway that they do, and so is no witness. */
-function suffice(heard, asked, genesis, settings) {
-  const keyOf = (address, { gateways }) => gateways?.find(({ url }) => url.replace(/\/+$/, "") === address)?.key;
-  const current = asked.filter((address) => keyOf(address, settings) || !keyOf(address, genesis));
-  const keys = new Set(heard.map((address) => keyOf(address, settings)).filter(Boolean));
-  return keys.size >= 2 || (current.length > 0 ? current : asked).every((address) => heard.includes(address));
+  if (answers.length === 0 && refusals.length === 0) throw lie ?? new Refusal("Unavailable", "no gateway has answered");
+  if (answers.length === 0) throw suffice(refusals) ? refusals[0].error : asLoneWord(refusals[0].error);
+  const best = answers.reduce((a, b) => (compare(a.value, b.value) < 0 ? b : a));
+  if (!suffice(answers.filter(({ value }) => compare(value, best.value) === 0))) onLoneWord?.(best.gateway);
+  return best.value;
 }

@@ -15,7 +15,13 @@ import (
 // FirstAmendment returns a network's first change of settings, signed by every keeper.
 func FirstAmendment(t testing.TB, network *devnet.Network, settings genesis.Settings) *api.Amendment {
 	t.Helper()
-	amendment := &api.Amendment{Number: 1, Settings: settings.Text()}
+	return Amendment(t, network, 1, settings)
+}
+
+// Amendment is [FirstAmendment] for any number.
+func Amendment(t testing.TB, network *devnet.Network, number uint64, settings genesis.Settings) *api.Amendment {
+	t.Helper()
+	amendment := &api.Amendment{Number: number, Settings: settings.Text()}
 	for i, replica := range network.Ledgers {
 		keeper, err := keyfile.Read(filepath.Join(network.Dir, replica.Name, "keeper.key"))
 		if err != nil {
