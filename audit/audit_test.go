@@ -74,6 +74,7 @@ func swapMember(g *forgery) {
 // byAnyone is what can be done to an archive with no key.
 var byAnyone = []tampering{
 	{"nothing", func(*forgery) {}, nil, false},
+	{"stray slices", func(g *forgery) { g.write(fmt.Sprintf("member-%02d.slice", g.job.Shares[0].Member), []byte("junk")) }, nil, false},
 	{"ballot dropped", func(g *forgery) { g.remove(ballotFile(1)) }, faults(audit.BallotDropped), false},
 	{"batch dropped", func(g *forgery) { g.remove("batches/000003") }, faults(audit.BallotDropped), false},
 	{"valid ballot added", func(g *forgery) { g.write(batchFile(0, "7.ballot"), g.ballot(7)) }, faults(audit.BallotAdded), false},
@@ -314,6 +315,7 @@ func TestAudit(t *testing.T) {
 	t.Run("an outage is the ledger's word", f.testAnOutageIsTheLedgersWord)
 	t.Run("receipt", f.testReceipt)
 	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
+	t.Run("every ending", f.testEveryEnding)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,11 +36,12 @@ type recount struct {
 }
 
 // A weighing is what a batch's counted ballots weigh, and what its leaf says that all up to it do.
-type weighing struct{ own, soFar uint64 }
+type weighing struct{ own, soFar, leaf uint64 }
 
 // A batchCount is what was found in one batch.
 type batchCount struct {
 	check
+	leaf        uint64
 	logged      *api.Batch // nil unless it is in the log
 	checkpoint  string     // under which it is
 	skips       []skip
@@ -106,14 +108,8 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 		return count
 	}
 	count.logged, count.checkpoint = logged, proof.GetCheckpoint()
-	leaf := proof.GetLeaves()[0].GetIndex()
-	// The third milestone is the key, and the seal follows it.
-	if leaves := r.record.GetLeaves(); r.record.GetSealed() != nil && len(leaves) > 3 && leaf > leaves[3] {
-		count.find(BallotAdded, "batch %d was taken after the seal", logged.GetNumber())
-	}
-	if spec := r.record.Spec(); logged.GetTimeMs() >= records.SealsBy(spec) || logged.GetTimeMs() < spec.GetOpensMs() {
-		count.find(BallotAdded, "batch %d was taken outside the time for voting", logged.GetNumber())
-	}
+	count.leaf = proof.GetLeaves()[0].GetIndex()
+	r.checkPlace(count)
 	batch, err := records.VerifyCertificate(r.job.Crypto, r.record, logged.GetCertificate())
 	if err != nil {
 		count.find(WrongCertificate, "batch %d: %v", logged.GetNumber(), err)
@@ -122,9 +118,9 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 	delete(files, proofFile)
 	skipped := func(entry ballot.Entry) bool { return slices.Contains(logged.GetSkipped(), entry.Serial) }
 	counted := records.Counted(logged)
-	count.skips = r.skipsOf(count, leaf, files)
-	if len(counted) < max(1, len(logged.GetSkipped())) {
-		count.find(BrokenRule, "batch %d counts %d ballots and skips %d", logged.GetNumber(), len(counted), len(logged.GetSkipped()))
+	count.skips = r.skipsOf(count, files)
+	if len(counted) < max(1, len(logged.GetSkipped())) || len(counted)+len(logged.GetSkipped()) != len(batch.Entries) {
+		count.find(BrokenRule, "batch %d counts %d of its %d ballots, and skips %d", logged.GetNumber(), len(counted), len(batch.Entries), len(logged.GetSkipped()))
 	}
 	for _, entry := range batch.Entries {
 		r.countBallot(count, entry, files)
@@ -145,6 +141,19 @@ func (r *recount) countBatch(name string, files folder) *batchCount {
 	}
 	count.unconfirmed = count.sum == nil || len(count.findings) > 0
 	return count
+}
+
+// checkPlace checks that a batch was taken while the poll took ballots.
+func (r *recount) checkPlace(count *batchCount) {
+	const keyed, sealed = 2, 3 // among the milestones
+	number, at := count.logged.GetNumber(), count.logged.GetTimeMs()
+	spec, seal, leaves := r.record.Spec(), r.record.GetSealed(), r.record.GetLeaves()
+	switch {
+	case seal != nil && len(leaves) > sealed && (count.leaf > leaves[sealed] || at > seal.GetTimeMs()):
+		count.find(BallotAdded, "batch %d was taken after the seal", number)
+	case at >= records.SealsBy(spec) || at < spec.GetOpensMs() || (len(leaves) > keyed && count.leaf < leaves[keyed]):
+		count.find(BallotAdded, "batch %d was taken outside the time for voting", number)
+	}
 }
 
 // countBallot verifies the ballot that an entry names, and takes it out of files.
@@ -206,7 +215,7 @@ func (r *recount) add(count *batchCount) {
 		records.Count(r.turnout, r.record.Spec(), entry, count.logged.GetTimeMs())
 	}
 	r.turnout.Batches++
-	r.numbers[number] = weighing{r.turnout.Weight - before, count.logged.GetTotalWeight()}
+	r.numbers[number] = weighing{r.turnout.Weight - before, count.logged.GetTotalWeight(), count.leaf}
 	r.skips = append(r.skips, count.skips...)
 	for _, signature := range certificate.GetSignatures() {
 		if member := int(signature.GetMember()); member >= 1 && member <= len(r.signed) {
@@ -249,6 +258,8 @@ func (r *recount) conclude() {
 	case !r.checkGroups():
 	case r.turnout.AfterClose != turnout.GetAfterClose():
 		c.find(BrokenRule, "%d ballots were counted after the close, and the record says %d", r.turnout.AfterClose, turnout.GetAfterClose())
+	case !r.batchesRise():
+		c.find(BrokenRule, "the batches are not numbered in the order of the log")
 	case !r.weightsAddUp():
 		c.find(BrokenRule, "a batch misstates the weight so far")
 	case r.record.GetSealed() != nil && !equal(r.serialsHash(), r.record.Sealed.GetSerialsHash()):
@@ -260,6 +271,11 @@ func (r *recount) conclude() {
 	}
 	r.checkSkips()
 	r.examination.signed = r.signed
+}
+
+func (r *recount) batchesRise() bool {
+	byLeaf := func(a, b uint32) int { return cmp.Compare(r.numbers[a].leaf, r.numbers[b].leaf) }
+	return slices.IsSortedFunc(slices.Sorted(maps.Keys(r.numbers)), byLeaf)
 }
 
 func (r *recount) weightsAddUp() bool {

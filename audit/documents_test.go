@@ -49,13 +49,36 @@ var byTheDocuments = []tampering{
 	}, faults(audit.BrokenRule), true},
 	{"cancelled by the ledger", func(g *forgery) { g.fail(api.Failure_FAILURE_CANCELLED) }, faults(audit.Unsigned, audit.BrokenRule), true},
 
+	{"a batch dated before the opening", func(g *forgery) { g.batches[0].TimeMs = -1 }, faults(audit.BallotAdded), false},
+	{"a batch dated after the seal", func(g *forgery) {
+		g.batches[3].TimeMs = g.job.Sealed.TimeMs + 1
+		g.job.Closed.Turnout.AfterClose, g.job.Final.Turnout.AfterClose = 1, 1
+	}, faults(audit.BallotAdded), false},
+	{"batches out of order", func(g *forgery) { g.batches[1], g.batches[2] = g.batches[2], g.batches[1] }, faults(audit.BrokenRule), false},
+	{"a batch that skips what it lacks", func(g *forgery) { g.batches[1].Skipped = []uint32{0} }, faults(audit.BrokenRule), false},
+
 	{"a revoked pass", func(g *forgery) { g.skipRevoked(g.network.Treasury) }, nil, false},
+	{"a revoked pass that is counted", func(g *forgery) { g.skipRevoked(g.network.Treasury, 1) }, faults(audit.BallotAdded), false},
 	{"a pass revoked by another", func(g *forgery) { g.skipRevoked(g.replicaKey(0)) }, faults(audit.BallotDropped), false},
 	{"a pass said to be revoked", func(g *forgery) {
 		g.skipRevoked(g.network.Treasury)
 		g.revoked = nil
 	}, faults(audit.BallotDropped), false},
 
+	{"a failed poll with counts", func(g *forgery) {
+		g.declareOutage(0)
+		g.job.Final.Counts = []uint64{0, 1000}
+	}, faults(audit.BrokenRule), true},
+	{"a failure of no known kind", func(g *forgery) { g.fail(99) }, faults(audit.BrokenRule), true},
+	{"more ballots than voters", func(g *forgery) {
+		g.job.Closed.Turnout.Ballots = g.job.Spec().MaxVoters + 1
+		g.job.Final.Turnout.Ballots = g.job.Spec().MaxVoters + 1
+	}, faults(audit.BrokenRule, audit.BallotAdded), true},
+
+	{"a voter turned away", func(g *forgery) { g.release(1, g.job.Keyed.TimeMs) }, nil, false},
+	{"a gateway that served just long enough", func(g *forgery) { g.release(0, g.job.Keyed.TimeMs+10_000) }, nil, false},
+	{"a gateway that began again", func(g *forgery) { g.release(0, g.job.Keyed.TimeMs+10_001) }, nil, false},
+	{"no gateway, and so not cut short", func(g *forgery) { g.job.Requested.Gateways, g.job.Sealed.Holds = nil, nil }, faults(audit.WrongCommittee), true},
 	{"a lapse", func(g *forgery) { g.lapse(1500, 0, 1) }, nil, false},
 	{"a lapse that is too short", func(g *forgery) { g.lapse(1499, 0, 1) }, faults(audit.WrongSeal), true},
 	{"a lapse on too few replicas' word", func(g *forgery) { g.lapse(1500, 0) }, faults(audit.WrongSeal), true},
@@ -81,21 +104,32 @@ func (g *forgery) fail(failure api.Failure, absent ...uint32) {
 	g.job.Final.Failure, g.job.Final.Absent = failure, absent
 }
 
-// skipRevoked has an author revoke serial 7, whose ballot then comes in batch 1 and is skipped.
-func (g *forgery) skipRevoked(author ed25519.PrivateKey) {
+// skipRevoked has an author revoke serial 7, whose ballot then comes in batch 1 and is skipped. They may revoke others too.
+func (g *forgery) skipRevoked(author ed25519.PrivateKey, others ...uint32) {
 	const serial = 7
+	serials := append(others, serial)
 	g.write(ballotFile(serial), g.ballot(serial))
 	g.addSkipped(1, serial)
 	g.remove(ballotFile(serial))
 
 	at := g.job.Keyed.TimeMs
-	write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: g.id, Serials: []uint32{serial}}}}
+	write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: g.id, Serials: serials}}}
 	signed := must(records.SignWrite(author, g.network.Genesis.ID(), time.UnixMilli(at), write))
 	g.revoked = &api.Event{
-		Kind:   &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: at, Serials: []uint32{serial}}},
+		Kind:   &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: at, Serials: serials}},
 		Signed: []*api.Signed{records.Abridge(keyfile.Public(author), write, signed.Signature)},
 	}
-	g.job.Final.Roll.Revoked = 1
+	g.job.Final.Roll.Revoked = uint32(len(serials))
+}
+
+// release has the only gateway sign another.
+func (g *forgery) release(turnedAway uint32, servingSinceMs int64) {
+	network := g.network.Genesis.ID()
+	message := slices.Concat([]byte("quorumglass/v2/release\n"), network[:], g.job.Requested.Digest)
+	message = binary.BigEndian.AppendUint64(message, uint64(turnedAway))
+	message = binary.BigEndian.AppendUint64(message, uint64(servingSinceMs))
+	signature := ed25519.Sign(must(keyfile.Read(filepath.Join(g.network.Gateways[0].KeysDir, "identity.key"))), message)
+	g.job.Sealed.Holds[0] = &api.Hold{Release: &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSinceMs, Signature: signature}}
 }
 
 // lapse ends the only gateway's hold on the word of some replicas, who listened for so long up to the close.

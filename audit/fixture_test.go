@@ -109,6 +109,8 @@ type forgery struct {
 	batches []*api.Batch
 	// revoked, if set, is logged before the batches, and its proof goes with each batch that skips.
 	revoked *api.Event
+	// request and ending, if set, replace the writes that are behind the first leaf and behind Final.
+	request, ending []*api.Signed
 }
 
 func (f *fixture) forge() *forgery {
@@ -170,10 +172,12 @@ func (g *forgery) certify(number int, sign func(ed25519.PrivateKey) []byte) {
 // resign plays a corrupt ledger: it signs a new log of the forged events with
 // the network's real key.
 func (g *forgery) resign() {
-	events := []*api.Event{
-		{Kind: &api.Event_Requested{Requested: g.job.Requested}},
-		{Kind: &api.Event_Drawn{Drawn: g.job.Drawn}},
-		{Kind: &api.Event_Keyed{Keyed: g.job.Keyed}},
+	events := []*api.Event{{Kind: &api.Event_Requested{Requested: g.job.Requested}, Signed: g.request}}
+	if g.job.Drawn != nil {
+		events = append(events, &api.Event{Kind: &api.Event_Drawn{Drawn: g.job.Drawn}})
+	}
+	if g.job.Keyed != nil {
+		events = append(events, &api.Event{Kind: &api.Event_Keyed{Keyed: g.job.Keyed}})
 	}
 	revokedAt := len(events)
 	if g.revoked != nil {
@@ -186,15 +190,17 @@ func (g *forgery) resign() {
 			counted[entry.Serial/8] |= 1 << (entry.Serial % 8)
 		}
 	}
-	if hash := sha256.Sum256(counted); len(g.job.Sealed.SerialsHash) == len(hash) {
+	if hash := sha256.Sum256(counted); len(g.job.Sealed.GetSerialsHash()) == len(hash) {
 		g.job.Sealed.SerialsHash = hash[:]
 	}
-	events = append(events, &api.Event{Kind: &api.Event_Sealed{Sealed: g.job.Sealed}})
+	if g.job.Sealed != nil {
+		events = append(events, &api.Event{Kind: &api.Event_Sealed{Sealed: g.job.Sealed}})
+	}
 	if g.job.Closed != nil {
 		events = append(events, &api.Event{Kind: &api.Event_Closed{Closed: g.job.Closed}})
 	}
 	events = append(events,
-		&api.Event{Kind: &api.Event_Final{Final: g.job.Final}},
+		&api.Event{Kind: &api.Event_Final{Final: g.job.Final}, Signed: g.ending},
 		&api.Event{Kind: &api.Event_Payment{Payment: g.job.Payment}},
 	)
 	g.keepSignatures(events)
@@ -213,7 +219,7 @@ func (g *forgery) resign() {
 			milestones.Leaves, g.job.Leaves = append(milestones.Leaves, leaf), append(g.job.Leaves, leaf.Index)
 		}
 	}
-	g.job.Dealings, g.job.Shares, g.job.Turnout = g.job.Keyed.Dealings, g.job.Final.Shares, g.job.Final.Turnout
+	g.job.Dealings, g.job.Shares, g.job.Turnout = g.job.Keyed.GetDealings(), g.job.Final.Shares, g.job.Final.Turnout
 	g.writeJSON("proof.json", milestones)
 	g.writeJSON("checkpoint.json", &api.GetCheckpointResponse{Checkpoint: whole.Checkpoint})
 }
@@ -226,7 +232,7 @@ func (g *forgery) keepSignatures(events []*api.Event) {
 		original := new(api.Event)
 		must(0, proto.Unmarshal(leaf.Data, original))
 		for _, event := range events {
-			if reflect.TypeOf(event.Kind) == reflect.TypeOf(original.Kind) {
+			if event.Signed == nil && reflect.TypeOf(event.Kind) == reflect.TypeOf(original.Kind) {
 				event.Signed = original.Signed
 			}
 		}

@@ -59,14 +59,19 @@ type skip struct {
 
 // skipsOf takes a batch's revocations out of its files, and returns the skipped
 // serials that must have been counted before it.
-func (r *recount) skipsOf(count *batchCount, leaf uint64, files folder) []skip {
-	revoked, err := r.revokedBefore(leaf, files)
+func (r *recount) skipsOf(count *batchCount, files folder) []skip {
+	revoked, err := r.revokedBefore(count.leaf, files)
 	if err != nil {
 		count.find(BallotDropped, "the revocations of batch %d: %v", count.logged.GetNumber(), err)
 	}
 	_, unsure := files[revokedFile+unavailableSuffix]
 	delete(files, revokedFile)
 	delete(files, revokedFile+unavailableSuffix)
+	for _, entry := range records.Counted(count.logged) {
+		if slices.Contains(revoked, entry.GetSerial()) {
+			count.find(BallotAdded, "batch %d counts voter number %d, which had been revoked", count.logged.GetNumber(), entry.GetSerial())
+		}
+	}
 	var skips []skip
 	for _, serial := range count.logged.GetSkipped() {
 		if !slices.Contains(revoked, serial) {

@@ -19,8 +19,10 @@ import (
 type opinion struct {
 	Verdict     string
 	Established bool
-	Faults      []string
-	Detail      string
+	// Warns says that voters may have been shut out.
+	Warns  bool
+	Faults []string
+	Detail string
 }
 
 // A docket keeps each archive that was given a full audit, for the verifier in web/verifier.
@@ -50,7 +52,7 @@ func opinionOf(report *audit.Report, err error) opinion {
 	if err != nil {
 		return opinion{Verdict: "unreadable", Detail: err.Error()}
 	}
-	o := opinion{Verdict: fmt.Sprint(report.Verdict), Established: report.Established, Detail: fmt.Sprint(report.Findings)}
+	o := opinion{Verdict: fmt.Sprint(report.Verdict), Established: report.Established, Warns: report.ShutOut.Possible(), Detail: fmt.Sprint(report.Findings)}
 	for _, finding := range report.Findings {
 		o.Faults = append(o.Faults, string(finding.Fault))
 	}
@@ -83,6 +85,12 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 			ours = opinion{Verdict: "faulty", Faults: []string{string(audit.BrokenRule)}}
 		}
 		agreed := ours.Verdict == second.Verdict && ours.Established == second.Established && slices.Equal(ours.Faults, second.Faults)
+		if ours.Verdict == "ok" && ours.Warns != second.Warns {
+			agreed = false
+		}
+		if strings.Contains(d.tests[i], "/every_ending/") && ours.Verdict == "faulty" {
+			agreed = second.Verdict == "faulty" // most of these are wrong in several ways
+		}
 		if name == "no field may be left out" {
 			// Half a record breaks every check, in whichever way a verifier first meets it.
 			agreed = second.Verdict == "faulty" || second.Verdict == "unreadable"

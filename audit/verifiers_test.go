@@ -89,7 +89,7 @@ func TestBugTheAuditLeavesOutChecksThatTheDocumentsList(t *testing.T) {
 	// The quick audit "leaves out key and ballots", and rules checks that "the right groups are withheld".
 	t.Run("a lone voter's group is decrypted, in a quick audit", func(t *testing.T) {
 		s := &site{Network: f.network, t: t, honest: f.client}
-		request := spec(f.network, 3, 10, 15*time.Second)
+		request := spec(f.network, 3, 10, voting)
 		request.Groups, request.GroupMinimum = []string{"North", "South"}, 2
 		id, _ := s.vote(request, 0, 0, 1, 1)
 		s.await(id, api.Stage_STAGE_COMPLETE)

@@ -15,9 +15,9 @@ async function verdictOf(archive) {
   const files = new Map(names.map((name) => [name, async () => bytesOf(archive, name)]));
   const receipt = existsSync(`${archive}.receipt`) ? bytesOf(`${archive}.receipt`) : undefined;
   try {
-    const { verdict, established, findings, checks } = await auditArchive({ genesis, files, receipt });
+    const { verdict, established, findings, checks, shutOut } = await auditArchive({ genesis, files, receipt });
     const detail = JSON.stringify([findings, checks.filter((check) => check.verdict === "unavailable")]);
-    return { verdict, established, faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
+    return { verdict, established, warns: shutOut.length > 0, faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
   } catch (error) {
     if (!(error instanceof Invalid)) throw error;
     return { verdict: "unreadable", detail: error.message };

@@ -11,8 +11,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 
@@ -42,9 +44,13 @@ func needNode(t *testing.T) {
 	t.Parallel()
 }
 
-func TestVectors(t *testing.T) {
+func TestVectors(t *testing.T) { runNodeTest(t, "vectors.test.js") }
+
+func TestGateways(t *testing.T) { runNodeTest(t, "gateways.test.js") }
+
+func runNodeTest(t *testing.T, file string) {
 	needNode(t)
-	output, err := exec.CommandContext(t.Context(), "node", "--test", "vectors.test.js").CombinedOutput()
+	output, err := exec.CommandContext(t.Context(), "node", "--test", file).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
@@ -80,6 +86,8 @@ type site struct {
 	*devnet.Network
 	t           *testing.T
 	binary, dir string
+	// window is how long its polls take votes.
+	window time.Duration
 }
 
 // run runs a program, and returns what it prints and its exit code.
@@ -101,9 +109,8 @@ func (s *site) succeed(program string, args ...string) string {
 	return output
 }
 
-// create opens a poll, and returns a vote with each of these answers.
-func (s *site) create(poll int, args string, answers ...[][]int) (votes []vote) {
-	s.succeed(s.binary, strings.Fields("poll create --committee 3 --closes 30s "+args)...)
+// votes returns a vote in a poll with each of these answers.
+func (s *site) votes(poll int, answers ...[][]int) (votes []vote) {
 	file := must(os.ReadFile(filepath.Join(s.dir, fmt.Sprintf("poll-%d-credentials.csv", poll))))
 	rows := must(csv.NewReader(strings.NewReader(string(file))).ReadAll())[1:]
 	for i, answer := range answers {
@@ -162,9 +169,7 @@ func TestRealPolls(t *testing.T) {
 	for _, profile := range []string{"standard", "toy"} {
 		t.Run(profile, func(t *testing.T) {
 			t.Parallel()
-			s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir()}
-			s.Network = devnettest.Start(t, devnet.Config{Binary: s.binary, Profile: profile, Ledgers: 3, Gateways: 3, Stakes: devnet.EqualStakes(4)})
-			s.holdPolls()
+			s := holdPolls(t, profile)
 			for poll := 1; poll <= 5; poll++ {
 				s.run(s.binary, "poll", "watch", fmt.Sprint(poll)) // which ends with the poll, and fails if that does
 				s.succeed(s.binary, "export", fmt.Sprint(poll), "--output", fmt.Sprint(poll, ".zip"))
@@ -182,25 +187,59 @@ func TestRealPolls(t *testing.T) {
 	}
 }
 
-// holdPolls requests two polls that will complete, and three that will fail.
-func (s *site) holdPolls() {
+// holdPolls requests two polls that will complete, and three that will fail. A poll's close is fixed
+// before its key and its ballots can be made, so a machine that is too slow for one window gets a longer one.
+func holdPolls(t *testing.T, profile string) *site {
+	for window := 30 * time.Second; window <= 2*time.Minute; window *= 2 {
+		s := &site{t: t, binary: devnettest.Binary(t), dir: t.TempDir(), window: window}
+		s.Network = devnettest.Start(t, devnet.Config{Binary: s.binary, Profile: profile, Ledgers: 3, Gateways: 3, Stakes: devnet.EqualStakes(4)})
+		if s.voteInTime() {
+			s.Gateways[2].Kill()
+			s.succeed(s.binary, creation(time.Hour, plain+"--voters 5")...)
+			s.succeed(s.binary, "poll", "cancel", "4")
+			s.succeed(s.binary, creation(time.Hour, plain+"--voters 5 --committee 5 --no-wait")...)
+			return s
+		}
+		t.Logf("this machine did not make the keys and the ballots in %v", window)
+		for _, node := range slices.Concat(s.Operators, s.Gateways, s.Ledgers) {
+			node.Kill()
+		}
+	}
+	t.Fatal("no window was long enough")
+	return nil
+}
+
+const plain = "--title Plain --option A --option B "
+
+func creation(window time.Duration, args string) []string {
+	return strings.Fields(fmt.Sprintf("poll create --committee 3 --closes %ds %s", int(window.Seconds()), args))
+}
+
+// voteInTime makes three polls and votes in them. A step that fails while all are still open fails the test.
+func (s *site) voteInTime() bool {
 	must(0, os.WriteFile(filepath.Join(s.dir, "poll.yaml"), []byte(everyKind), 0o600))
 	must(0, os.WriteFile(filepath.Join(s.dir, "roll.csv"), []byte(groups), 0o600))
-	const plain = "--title Plain --option A --option B "
+	firstClose := time.Now().Add(s.window - time.Second) // a close is rounded to the second
+	step := func(program string, args ...string) bool {
+		output, code := s.run(program, args...)
+		if code != 0 && time.Now().Before(firstClose) {
+			s.t.Fatalf("%.60s exited with %d: %s", fmt.Sprint(args), code, output)
+		}
+		return code == 0
+	}
+	for _, args := range []string{"poll.yaml --voters 3", plain + "--roll roll.csv --group-minimum 2 --fee 1001", plain + "--voters 5"} {
+		if !step(s.binary, creation(s.window, args)...) {
+			return false
+		}
+	}
 	a, b := [][]int{{0}}, [][]int{{1}}
-	votes := s.create(1, "poll.yaml --voters 3",
+	votes := slices.Concat(s.votes(1,
 		[][]int{{0, 2}, {3}, {35}, {6, 4}, {2, -1}, {2, 2, 1}, {1, 3, 2}, {2, 1, 3}},
 		[][]int{{}, {-1}, {-1}, {0, 0}, {0, 0}, {1, -1, -1}, {3, 2, 1}, {3, 1, 2}},
-		[][]int{{1}, {1}, {3}, {0, 10}, {1, 1}, {1, 2, 3}, {1, 2, 3}, {1, 2, 3}})
-	votes = append(votes, s.create(2, plain+"--roll roll.csv --group-minimum 2 --fee 1001", a, b, a, b, b)...)
-	votes = append(votes, s.create(3, plain+"--voters 5", a)...)
+		[][]int{{1}, {1}, {3}, {0, 10}, {1, 1}, {1, 2, 3}, {1, 2, 3}, {1, 2, 3}}),
+		s.votes(2, a, b, a, b, b), s.votes(3, a))
 	setup := map[string]any{"gateways": s.GatewayURLs(), "genesis": string(s.Genesis.Marshal()), "votes": votes}
-	s.succeed("node", must(filepath.Abs("vote.js")), string(must(json.Marshal(setup))))
-	s.Gateways[2].Kill()
-
-	s.create(4, plain+"--voters 5")
-	s.succeed(s.binary, "poll", "cancel", "4")
-	s.create(5, plain+"--voters 5 --committee 5 --no-wait")
+	return step("node", must(filepath.Abs("vote.js")), string(must(json.Marshal(setup))))
 }
 
 // A gateway that lies can hold up a quick check that has no other, but cannot make it find a fault.

@@ -63,6 +63,7 @@ function failureAllowed(poll, reached) {
   const late = final.timeMs >= deadline(poll, reached);
   const stalling = (members) => members.length > poll.spec.committee - poll.spec.threshold;
   const stalled = poll.areMembers(absent) && stalling(absent);
+  const fellShort = reached === 3 && !enoughBallots(poll) && final.timeMs >= poll.spec.closesMs;
   const nobody = absent.length === 0;
   switch (poll.failure) {
     case "RandomnessTimeout":
@@ -72,15 +73,15 @@ function failureAllowed(poll, reached) {
     case "KeyGenTimeout":
       return reached === 1 && late && stalled;
     case "TooFewBallots":
-      return reached === 3 && !enoughBallots(poll) && nobody && !stalling(outOfReach(poll));
+      return fellShort && nobody && !stalling(outOfReach(poll));
     case "CommitteeUnreachable":
-      return reached === 3 && !enoughBallots(poll) && stalled && equal(absent, outOfReach(poll));
+      return fellShort && stalled && equal(absent, outOfReach(poll));
     case "DecryptionTimeout":
       return reached === 4 && late && stalled;
     case "Cancelled":
       return reached <= 2 && poll.turnout.ballots === 0 && nobody;
     case "LedgerUnavailable":
-      return late && nobody;
+      return late && nobody && (reached < 2 || enoughBallots(poll));
     default:
       return false;
   }

@@ -43,7 +43,7 @@ export function checkSeal(poll) {
   const released = holds.filter((hold) => hold.release).length;
   const lapsed = holds.filter((hold) => hold.lapses.length > 0);
   const lately = lapsed.filter((hold) => hold.lapses.some((lapse) => lapse.fromMs > spec.closesMs - 60_000n));
-  const due = released + lapsed.length < holds.length || released === 0 || lately.length >= 2;
+  const due = released + lapsed.length < holds.length || (released === 0 && holds.length > 0) || lately.length >= 2;
   sealing(cutShort === due, `the poll is ${due ? "not" : "wrongly"} marked as cut short`);
   return `${released} of ${holds.length} gateways released the poll; ballots counted after its close: ${poll.turnout.afterClose}`;
 }

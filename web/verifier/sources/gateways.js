@@ -10,6 +10,8 @@ import { readAtMost } from "./zip.js";
 
 const longestAnswer = 12 << 20;
 const patienceMs = 60_000;
+/** After an answer that took longer, the others go first. Or one gateway could spend all the patience on each call. */
+const slowMs = 2000;
 
 const trimmed = (url) => url.replace(/\/+$/, "");
 
@@ -43,20 +45,27 @@ export class Gateways {
     }
   }
 
+  #askLast(url) {
+    this.#urls = [...this.#urls.filter((other) => other !== url), url];
+  }
+
   // Asks the gateways in turn, until `take` gives something for an answer. If it finds the answer false, it throws a Finding.
   async #ask(what, method, request, take) {
     const complaints = [];
     for (const url of [...this.#urls]) {
       this.#signal?.throwIfAborted();
       try {
-        const taken = take(await this.#call(url, method, request), url);
+        const began = performance.now();
+        const answer = await this.#call(url, method, request);
+        if (performance.now() - began > slowMs) this.#askLast(url);
+        const taken = take(answer, url);
         if (taken !== undefined) return taken;
       } catch (error) {
         this.#signal?.throwIfAborted();
         if (error.fault === "forked log") throw error;
         if (error instanceof Finding) this.falseAnswers.push({ gateway: url, fault: error.fault, detail: error.message });
         complaints.push(`${url}: ${error.message}`);
-        this.#urls = [...this.#urls.filter((other) => other !== url), url];
+        this.#askLast(url);
       }
     }
     throw new Unavailable(`${what} could not be had (${complaints.join("; ") || "the gateways disagree"})`);

@@ -1,0 +1,160 @@
+package audit_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+)
+
+// A stop is how far a poll came before it failed.
+type stop struct {
+	// milestones is how many it has of Drawn, Keyed, Sealed and Closed.
+	milestones int
+	voted      bool
+}
+
+var (
+	stops = []stop{{0, false}, {1, false}, {2, false}, {2, true}, {3, false}, {3, true}, {4, false}, {4, true}}
+	// endings is the table of docs/archives.md. Each fails only at the last deadline.
+	endings = []struct {
+		failure api.Failure
+		stop
+		absent []uint32
+	}{
+		{api.Failure_FAILURE_RANDOMNESS_TIMEOUT, stop{0, false}, nil},
+		{api.Failure_FAILURE_KEYGEN_TIMEOUT, stop{1, false}, []uint32{1, 2}},
+		{api.Failure_FAILURE_TOO_FEW_BALLOTS, stop{3, false}, nil},
+		{api.Failure_FAILURE_DECRYPTION_TIMEOUT, stop{4, true}, []uint32{1, 2}},
+		{api.Failure_FAILURE_CANCELLED, stop{0, false}, nil},
+		{api.Failure_FAILURE_CANCELLED, stop{1, false}, nil},
+		{api.Failure_FAILURE_CANCELLED, stop{2, false}, nil},
+		{api.Failure_FAILURE_LEDGER_UNAVAILABLE, stop{0, false}, nil},
+		{api.Failure_FAILURE_LEDGER_UNAVAILABLE, stop{1, false}, nil},
+		{api.Failure_FAILURE_LEDGER_UNAVAILABLE, stop{3, true}, nil},
+		{api.Failure_FAILURE_LEDGER_UNAVAILABLE, stop{4, true}, nil},
+	}
+)
+
+// blemishes each make any ending wrong, unless they report that they do not apply to it.
+var blemishes = map[string]func(*forgery) bool{
+	"strangers absent": func(g *forgery) bool {
+		g.job.Final.Absent = []uint32{7, 8}
+		return true
+	},
+	"a member absent twice": func(g *forgery) bool {
+		g.job.Final.Absent = []uint32{1, 2, 2}
+		return true
+	},
+	"too early": func(g *forgery) bool {
+		g.job.Final.TimeMs = g.job.Requested.TimeMs
+		return g.job.Final.Failure != api.Failure_FAILURE_CANCELLED
+	},
+	"ballots with no key": func(g *forgery) bool {
+		g.job.Final.Turnout = &api.Turnout{Ballots: 3, Weight: 3, Batches: 3}
+		return g.job.Keyed == nil
+	},
+	"a request that is not admitted": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Threshold = r.Spec.Committee + 1 })
+	},
+	"requested after its close": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.TimeMs = r.Spec.ClosesMs })
+	},
+	"its own gateway left out": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) {
+			r.Spec.Gateways = []*api.Gateway{{Key: keyfile.Public(g.network.Treasury), Url: "https://own.example"}}
+		})
+	},
+}
+
+// end has the ledger fail the poll at its last deadline, as if it had come only so far.
+func (g *forgery) end(failure api.Failure, at stop, absent []uint32) {
+	g.fail(failure, absent...)
+	job := g.job
+	if !at.voted {
+		g.batches, job.Final.Turnout, job.Closed.Turnout = nil, new(api.Turnout), new(api.Turnout)
+		job.Final.BatchesSigned = make([]uint32, len(job.Drawn.Committee))
+		g.lapse(1500, 0, 1) // the true release may name members as out of reach
+		for name := range g.files {
+			if strings.HasPrefix(name, "batches/") {
+				g.remove(name)
+			}
+		}
+	}
+	if at.milestones < 4 {
+		job.Closed, job.Sealed.TimeMs = nil, g.lastDeadline()
+	}
+	if at.milestones < 3 {
+		job.Sealed = nil
+	}
+	if at.milestones < 2 {
+		job.Keyed = nil
+	}
+	if at.milestones < 1 {
+		job.Drawn, job.Final.BatchesSigned = nil, nil
+	}
+	if failure == api.Failure_FAILURE_CANCELLED {
+		g.ending = g.byTheOrganiser(&api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: g.id}}})
+	}
+}
+
+func (g *forgery) byTheOrganiser(write *api.Write) []*api.Signed {
+	signed := must(records.SignWrite(g.network.Treasury, g.network.Genesis.ID(), time.Now(), write))
+	return []*api.Signed{records.Abridge(keyfile.Public(g.network.Treasury), write, signed.Signature)}
+}
+
+// rerequest changes the request with its organiser's help. It reports whether no draw rests on the old one.
+func (g *forgery) rerequest(change func(*api.Requested)) bool {
+	change(g.job.Requested)
+	digest := must(evidence.NewNetwork(g.network.Genesis)).RequestDigest(g.id, g.job.Requested)
+	g.job.Requested.Digest = digest[:]
+	g.request = g.byTheOrganiser(&api.Write{Action: &api.Write_Request{Request: g.job.Spec()}})
+	return g.job.Drawn == nil
+}
+
+// testEveryEnding tries each failure at each stop, and each true ending with each blemish.
+func (f *fixture) testEveryEnding(t *testing.T) {
+	want := func(name string, g *forgery, verdict audit.Verdict) {
+		t.Run(name, func(t *testing.T) {
+			g.resign()
+			if report := g.audit(t, audit.Full); report.Verdict != verdict {
+				t.Errorf("got %s with %v, want %s", report.Verdict, report.Findings, verdict)
+			}
+		})
+	}
+	for number := range api.Failure_name {
+		failure := api.Failure(number)
+		if failure == api.Failure_FAILURE_UNSPECIFIED {
+			continue
+		}
+		for _, at := range stops {
+			g, verdict := f.forge(), audit.Faulty
+			var absent []uint32
+			for _, ending := range endings {
+				if ending.failure == failure {
+					absent = ending.absent
+				}
+				if ending.failure == failure && ending.stop == at {
+					verdict = audit.OK
+				}
+			}
+			g.end(failure, at, absent)
+			want(fmt.Sprint(failure.Name(), at), g, verdict)
+		}
+	}
+	for _, ending := range endings {
+		for name, spoil := range blemishes {
+			g := f.forge()
+			g.end(ending.failure, ending.stop, ending.absent)
+			if spoil(g) {
+				want(fmt.Sprint(ending.failure.Name(), ending.stop, " with ", name), g, audit.Faulty)
+			}
+		}
+	}
+}
