@@ -152,6 +152,9 @@ func TestTheLaterPricesHold(t *testing.T) {
 		if quote, err := w.via(liar, w.honest).Quote(ctx, w.unpriced()); err != nil || quote.Fee != fair.Fee {
 			t.Fatalf("got %+v, %v; the fee is %d", quote, err, fair.Fee)
 		}
+		if settings, err := w.via(liar, w.honest).Settings(ctx); settings.Number != 2 {
+			t.Fatalf("settings number 2 are in force, and number %d are shown: %v", settings.Number, err)
+		}
 	}
 }
 

@@ -119,7 +119,7 @@ func (c *Client) relist(ctx context.Context) (looked bool) {
 		asking.Go(func() { shown[i], _ = c.settingsFrom(ctx, g) }) // an error leaves number 0, which changes nothing
 	}
 	asking.Wait()
-	latest := slices.MaxFunc(shown, func(a, b Settings) int { return cmp.Compare(a.Number, b.Number) })
+	latest := slices.MaxFunc(shown, compareSettings)
 	c.witnesses.note(latest.Number, latest.Gateways)
 	return true
 }
