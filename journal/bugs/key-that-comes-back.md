@@ -15,3 +15,4 @@ stays until its polls end, since it may only have been misread. The poll's page 
 refusal stands if the key comes back. That was the bug, and it now says the opposite.
 The test as first written failed if the key went at all. It may go once the poll's own secret is kept and anchored, as any epoch key
 must. So the test now fails if it goes without that, and restarts the member again, so that the share must come from its disk.
+It also waits for the new key to be registered before the old one comes back. Without that the log may not have freed it, and the test could miss its case.

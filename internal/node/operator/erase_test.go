@@ -5,6 +5,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/node/operator/keyring"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -58,5 +62,44 @@ func TestErasingWaitsForBothClocksAndEveryLeaf(t *testing.T) {
 		if erased := n.keys.Key(1) == nil; erased != test.erased || err != nil {
 			t.Errorf("%s: erased is %v, with error %v", name, erased, err)
 		}
+	}
+}
+
+// A shiftingLedger's time can be set.
+type shiftingLedger struct {
+	skewedLedger
+	behind atomic.Bool
+}
+
+func (l *shiftingLedger) GetStatus(ctx context.Context, request *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	status, err := l.skewedLedger.GetStatus(ctx, request)
+	if l.behind.Load() {
+		status.TimeMs -= time.Hour.Milliseconds()
+	}
+	return status, err
+}
+
+func TestBugASecretIsErasedOnceTheTimeIsRightAgain(t *testing.T) {
+	g, dir := genesis.New("test", "toy"), t.TempDir()
+	ledger := &shiftingLedger{skewedLedger: skewedLedger{network: g.ID()}}
+	_, handler := apiconnect.NewLedgerServiceHandler(ledger)
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	n := &node{log: slog.New(slog.DiscardHandler), ledger: ledgerclient.ViaGateways(g, []string{server.URL}, http.DefaultClient)}
+	os.WriteFile(filepath.Join(dir, "poll-1.key"), nil, 0o600)
+	n.keys, _ = keyring.Open(dir, bfv.Toy, g.ID())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	ledger.behind.Store(true)
+	n.ledger.Status(ctx)
+	time.AfterFunc(100*time.Millisecond, func() {
+		ledger.behind.Store(false)
+		n.ledger.Status(ctx)
+	})
+	w := &worker{seats: &seats{node: n, released: func() {}}, id: 1}
+	err := w.forget(ctx, seat.Action{Job: &api.Job{Final: &api.Final{TimeMs: time.Now().UnixMilli()}}})
+	if _, found := os.Stat(filepath.Join(dir, "poll-1.key")); err != nil || found == nil {
+		t.Errorf("the secret is still there: %v", err)
 	}
 }

@@ -221,6 +221,7 @@ func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
 	path, aside := filepath.Join(member.KeysDir, "epoch-1.key"), filepath.Join(t.TempDir(), "epoch-1.key")
 	n.restart(func(*devnet.Node) { n.check(os.Rename(path, aside)) }, member)
 	n.eventually("the loss was reported", func() bool { return p.job().HasLost(1) })
+	n.eventually("a new key was registered, so that the log frees the old", func() bool { return n.record(member).Key.Epoch == 2 })
 	n.restart(func(*devnet.Node) { n.check(os.Rename(aside, path)) }, member)
 
 	erased := within(5*time.Second, func() bool { _, err := os.Stat(path); return errors.Is(err, os.ErrNotExist) })
@@ -233,6 +234,7 @@ func TestBugAKeyThatComesBackIsUsed(t *testing.T) {
 	if final := p.job().Final; !slices.Equal(final.Counts, []uint64{0, 2}) {
 		t.Fatalf("the poll ended as %v, with members %v absent", final.Failure, final.Absent)
 	}
+	n.eventually("the key and the poll's secret were erased", func() bool { return n.ring(member).Key(1) == nil && len(n.ring(member).Polls()) == 0 })
 }
 
 // A crash, or a full disk, between making a key's file and writing it leaves the file empty.

@@ -217,7 +217,7 @@ func (w *worker) forget(ctx context.Context, task seat.Action) error {
 		return nil
 	}
 	for ended := task.Job.Final.TimeMs; !w.passed(ended); {
-		if err := sleep.For(ctx, min(w.untilPassed(ended), maxRecheck)); err != nil {
+		if err := sleep.For(ctx, min(w.untilPassed(ended), minRecheck)); err != nil { // a clock may be set meanwhile
 			return err
 		}
 	}
