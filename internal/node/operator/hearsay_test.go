@@ -404,7 +404,7 @@ func (n *network) watchAMute(flags ...string) {
 		if number == 1 {
 			return mute{truth}
 		}
-		return honest{truth.LedgerServiceClient}
+		return honest(truth)
 	})
 	*n.flags = append(*n.flags, flags...)
 }
