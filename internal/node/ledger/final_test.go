@@ -5,12 +5,15 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -170,6 +173,18 @@ func TestAnEnlargementIsToldWhetherItRaisedTheRoll(t *testing.T) {
 	check("once the poll has ended")
 }
 
+// loseARefusal has a payment refused for good, and leaves the replicas stopped on disks from before that.
+func (c *cluster) loseARefusal() (payer ed25519.PrivateKey, payment *api.SubmitRequest) {
+	payer = newKey()
+	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+	payment = c.expiring(payer, records.MaxLifetime/2, transfer(newKey(), 50))
+	c.loseDataOf(func() {
+		_, err := c.settled(payment)
+		wantRefusal(c.t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
+	})
+	return payer, payment
+}
+
 // A refusal adds no leaf, so the head in the floor does not show that it has been lost.
 func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 	t.Parallel()
@@ -177,13 +192,7 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, size, nil)
-			payer := newKey()
-			c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
-			payment := c.signed(payer, transfer(newKey(), 50), nil)
-			c.loseDataOf(func() {
-				_, err := c.settled(payment)
-				wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
-			})
+			payer, payment := c.loseARefusal()
 			c.startAll()
 
 			ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
@@ -194,5 +203,23 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 			}
 			c.awaitReason(0, "confirmed entries may be lost")
 		})
+	}
+}
+
+func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	c := newCluster(t, 1, nil)
+	payer, payment := c.loseARefusal()
+	stopped := must(OpenStopped(c.genesis, c.path(0, "keys"), c.path(0, "data"), slog.New(slog.DiscardHandler)))
+	plan := must(stopped.Plan([]reset.Report{must(stopped.Report(false))}))
+	if _, err := stopped.Apply(plan, Consent{}); errors.Is(err, ErrMayLose) {
+		return
+	}
+	c.startAll()
+	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
+	if _, err := c.submit(payment); err == nil {
+		t.Error("the reset was said to lose nothing, and a payment that had been refused for good was then made")
 	}
 }
