@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,7 +202,15 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 			if _, err := c.client.Submit(ctx, payment); err == nil {
 				t.Fatal("a payment was made after Q replicas had signed that it never would be")
 			}
-			c.awaitReason(0, "confirmed entries may be lost")
+			eventually(t, "those that signed say why they wait", func() bool {
+				waiting := 0
+				for i := range size {
+					if strings.Contains(c.status(i).GetWhyNotServing(), "confirmed entries may be lost") {
+						waiting++
+					}
+				}
+				return waiting >= c.genesis.Signers
+			})
 		})
 	}
 }
