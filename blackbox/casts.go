@@ -30,7 +30,8 @@ func (b *booth) send(c Cast, data []byte, path string, gateway int) {
 }
 
 func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
-	if c.Done = now(); c.Outcome == "" {
+	c.Done = now()
+	if c.Outcome == "" {
 		leaf := receipt.Proof.Leaves[0]
 		c.Outcome, c.Index, c.Leaf = "receipt", int64(leaf.Index), leafHash(leaf.Data)
 		if hex.EncodeToString(receipt.BallotDigest) != c.Digest {
@@ -52,7 +53,8 @@ func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 	again := Cast{Job: c.Job, Serial: c.Serial, Weight: c.Weight, Group: c.Group, Vote: c.Vote, Bad: c.Bad, Again: true}
 	b.record(func() {
 		// Every refused ballot is sent again at the end, and an eighth of the others.
-		if b.Casts = append(b.Casts, &c); !c.Again && (c.Outcome != "receipt" || c.Digest[0] < '2') {
+		b.Casts = append(b.Casts, &c)
+		if !c.Again && (c.Outcome != "receipt" || c.Digest[0] < '2') {
 			b.later = append(b.later, func() { b.send(again, data, "curl", int(c.Digest[1])) })
 		}
 	})
@@ -67,7 +69,8 @@ func (w *world) curl(c *Cast, data []byte, at int) (*api.Receipt, string) {
 		ctx, cancel := context.WithTimeout(context.Background(), 15*time.Second)
 		defer cancel()
 		r, err := post(ctx, g.url()+"/cast", "", data)
-		if c.First = cmp.Or(c.First, g.name); err != nil {
+		c.First = cmp.Or(c.First, g.name)
+		if err != nil {
 			return nil, "Unavailable"
 		}
 		defer r.Body.Close()

@@ -55,7 +55,8 @@ func check(h *History) *checker {
 	for _, r := range h.Reads {
 		c.reads[r.Key] = append(c.reads[r.Key], r)
 	}
-	if c.freshness(); len(h.Log) == 0 {
+	c.freshness()
+	if len(h.Log) == 0 {
 		if !h.Doomed {
 			c.fail("run: the end of the run could not be read")
 		}
@@ -85,7 +86,8 @@ func check(h *History) *checker {
 		if p.ID == 0 {
 			continue
 		}
-		if jobs++; p.Job.GetFinal() == nil || p.Job.Payment == nil {
+		jobs++
+		if p.Job.GetFinal() == nil || p.Job.Payment == nil {
 			c.fail("P1: job %d never ended", p.ID)
 			continue
 		}
@@ -172,7 +174,7 @@ func (c *checker) checkpoint(note string) {
 	}
 	if size := int(sizeOf(note)); len(signers) < c.Signers {
 		c.fail("P29: the checkpoint of size %d has only %d signers", size, len(signers))
-	} else if size > len(c.Log) || size > 0 && strings.Split(text, "\n")[2] != base64.StdEncoding.EncodeToString(c.root(0, size)) {
+	} else if size > len(c.Log) || (size > 0 && strings.Split(text, "\n")[2] != base64.StdEncoding.EncodeToString(c.root(0, size))) {
 		c.fail("P29: the final log does not extend the signed checkpoint of size %d", size)
 	}
 }
@@ -263,7 +265,7 @@ func (c *checker) finality(p *Poll) {
 		c.fail("P1: job %d has more than one final record; the odd one is from %s", p.ID, strings.Join(slices.Sorted(slices.Values(fewest)), ", "))
 	}
 	for _, e := range c.events {
-		if e.Job == job.Id && (e.GetFinal() != nil && !proto.Equal(e.GetFinal(), final) || e.GetPayment() != nil && !proto.Equal(e.GetPayment(), job.Payment)) {
+		if e.Job == job.Id && ((e.GetFinal() != nil && !proto.Equal(e.GetFinal(), final)) || (e.GetPayment() != nil && !proto.Equal(e.GetPayment(), job.Payment))) {
 			c.fail("P1: job %d's record is not that of the log", p.ID)
 		}
 	}
@@ -286,8 +288,8 @@ func (c *checker) finality(p *Poll) {
 	}
 	if len(p.Cancel) > 0 {
 		a := c.oneAnswer(fmt.Sprint("the cancellation of job ", p.ID), p.Cancel)
-		tooLate := final.TimeMs <= a.Done+slack || len(p.Batches) > 0 && p.Batches[0].TimeMs <= a.Done+slack || a.Done+slack >= p.Close
-		if (a.Says == "ok") != cancelled || a.Says != "ok" && !a.expired() && (a.Says != "TooLate" || !tooLate) {
+		tooLate := final.TimeMs <= a.Done+slack || (len(p.Batches) > 0 && p.Batches[0].TimeMs <= a.Done+slack) || a.Done+slack >= p.Close
+		if (a.Says == "ok") != cancelled || (a.Says != "ok" && !a.expired() && (a.Says != "TooLate" || !tooLate)) {
 			c.fail("P24: job %d's cancellation was answered %s at %+d ms, and it ended as %s %s", p.ID, a.Says, a.Done-p.Close, job.Stage, final.Failure)
 		}
 	}

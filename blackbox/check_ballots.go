@@ -13,140 +13,28 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
+// A box is what the ledger says of a poll's ballots.
+type box struct {
+	listed  map[string]*api.Certificate_Entry // by digest
+	counted map[int64]string                  // serial → digest
+	revoked map[int64]bool
+	weight  int64
+	groups  []int // ballots in each
+}
+
 // P2, P3, P18 to P20, P23 and P32.
 func (c *checker) ballots(p *Poll, casts []*Cast) {
-	job, listed, counted, weight, groups := p.Job, map[string]*api.Certificate_Entry{}, map[int64]string{}, int64(0), make([]int, p.Groups)
-	for _, batch := range p.Batches {
-		if batch.TimeMs >= p.Close+grace(p) || len(batch.Certificate.Signatures) < p.T {
-			c.fail("P2: job %d took a batch at %+d ms from its close, with %d signatures", p.ID, batch.TimeMs-p.Close, len(batch.Certificate.Signatures))
-		}
-		for _, e := range batch.Certificate.Entries {
-			if slices.Contains(batch.Skipped, e.Serial) {
-				c.tally["entries skipped"]++
-				continue
-			}
-			if counted[int64(e.Serial)] != "" {
-				c.fail("P20: job %d counted serial %d twice", p.ID, e.Serial)
-			}
-			digest := hex.EncodeToString(e.BallotDigest)
-			if listed[digest], counted[int64(e.Serial)], weight = e, digest, weight+int64(e.Weight); p.Groups > 0 {
-				groups[e.Group]++
-			}
-		}
-	}
-	if t := job.Final.Turnout; int(t.GetBallots()) != len(listed) || int64(t.GetWeight()) != weight || weight > p.MaxWeight {
-		c.fail("P2: job %d's turnout is %v; its batches hold %d ballots of weight %d, with a cap of %d", p.ID, t, len(listed), weight, p.MaxWeight)
-	}
-	revoked := map[int64]bool{}
-	for _, e := range c.events {
-		for _, serial := range e.GetRevoked().GetSerials() {
-			revoked[int64(serial)] = revoked[int64(serial)] || e.Job == job.Id
-		}
-	}
-	for _, r := range c.Revokes {
-		for _, a := range r.Answers {
-			if r.Job != p.ID || passing(a.Says) {
-				continue
-			}
-			closed, first := a.Done+slack >= min(p.Close, job.Final.TimeMs), a == r.Answers[0]
-			c.signed("a revocation", a)
-			switch {
-			case a.expired() && !revoked[r.Serial]:
-			case a.Says == "ok" && revoked[r.Serial] && counted[r.Serial] == "":
-			case a.Says == "AlreadyVoted" && counted[r.Serial] != "" && !revoked[r.Serial], a.Says == "TooLate" && closed && !revoked[r.Serial]:
-			case a.Says == "TooLate" && closed && !first:
-				c.fail("P25: a revocation took effect, and the same signed write was later refused as TooLate")
-			default:
-				c.fail("P23: revoking job %d serial %d was answered %s at %+d ms; revoked in the log: %v; counted: %v", p.ID, r.Serial, a.Says, a.Done-p.Close, revoked[r.Serial], counted[r.Serial] != "")
-			}
-			if first {
-				c.tally["revocation "+a.Says]++
-			}
-		}
-	}
-
-	acknowledged, firstSent, tally := map[string]*Cast{}, map[string]int64{}, make([]uint64, counters*(1+p.Groups))
-	slices.SortStableFunc(casts, func(a, b *Cast) int { return cmp.Compare(a.Sent, b.Sent) })
-	for _, cast := range casts {
-		name := fmt.Sprintf("job %d serial %d (%s, sent at %+d ms from the close)", p.ID, cast.Serial, cast.Path, cast.Sent-p.Close)
-		entry := listed[cast.Digest]
-		firstSent[cast.Digest] = cmp.Or(firstSent[cast.Digest], cast.Sent)
-		refusals := cast.Refusals
-		if cast.Outcome != "receipt" {
-			refusals = append(slices.Clone(refusals), Word{"the client", cast.Outcome, cast.Done})
-		}
-		for _, r := range refusals {
-			over := r.At+slack >= min(p.Close, job.Final.TimeMs)
-			switch {
-			case passing(r.Says):
-				c.fail("P11: %s had no answer in 90 s", name)
-			case entry != nil:
-				c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
-			case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
-			case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
-			case r.Says == "AlreadyVoted" && counted[cast.Serial] != "", r.Says == "Revoked" && revoked[cast.Serial]:
-			case r.Says == "OverWeight" && weight+cast.Weight > p.MaxWeight:
-			default:
-				c.fail("P19: %s was refused by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
-			}
-		}
-		if cast.Outcome == "NotCounted" && slices.ContainsFunc(cast.Refusals, func(r Word) bool { return r.Says == "Revoked" }) {
-			c.tally["revoked, and told NotCounted"]++
-		}
-		if cast.Outcome != "receipt" {
-			continue
-		}
-		if earlier := acknowledged[cast.Digest]; earlier != nil {
-			if earlier.Leaf != cast.Leaf || earlier.Index != cast.Index {
-				c.fail("P18: %s got receipts of two different leaves", name)
-			}
-			continue
-		}
-		acknowledged[cast.Digest] = cast
-		for i, v := range cast.Vote {
-			if tally[i] += uint64(v * cast.Weight); p.Groups > 0 {
-				tally[counters*(1+cast.Group)+i] += uint64(v * cast.Weight)
-			}
-		}
-		if entry == nil || int64(entry.Serial) != cast.Serial || int64(entry.Weight) != cast.Weight || int(entry.Group) != cast.Group {
-			c.fail("P2: %s has a receipt, and is not in the ledger's list", name)
-		}
-		if cast.Bad || revoked[cast.Serial] || firstSent[cast.Digest] > p.Close+slack {
-			c.fail("P20: %s is invalid, revoked or late, and has a receipt, under %s", name, c.context(p.Close))
-		}
-		if cast.Index >= int64(len(c.Log)) || leafHash(c.Log[cast.Index]) != cast.Leaf {
-			c.fail("P9: %s has a receipt that the final log does not bear out", name)
-		}
-	}
-	for digest, e := range listed {
-		if acknowledged[digest] == nil {
-			c.fail("P2: job %d counted serial %d, for which nobody could get a receipt", p.ID, e.Serial)
-		}
-	}
-	c.tally["receipts"] += len(acknowledged)
+	job := p.Job
+	b := c.openBox(p)
+	c.revocations(p, b)
+	tally := c.receipts(p, b, casts)
 	if job.Stage == api.Stage_STAGE_COMPLETE {
-		// docs/cryptography.md, "Groups".
-		order, hidden := []int{0, 1, 2}[:p.Groups], 0
-		slices.SortStableFunc(order, func(a, b int) int { return groups[a] - groups[b] })
-		for _, g := range order {
-			if groups[g] >= p.GroupMin && (hidden == 0 || hidden >= p.GroupMin) {
-				break
-			}
-			hidden += groups[g]
-			c.tally["groups withheld"]++
-			clear(tally[counters*(1+g):][:counters])
-		}
-		if !slices.Equal(tally, job.Final.Counts) {
-			c.fail("P2: job %d's tally is %v, and its acknowledged ballots add up to %v", p.ID, job.Final.Counts, tally)
-		}
-		if r := p.Result; r.Err != "" || fmt.Sprint(r.Picks) != fmt.Sprint(tally[:4]) {
-			c.fail("P2: job %d's result from the Go client is %v %s, and not %v", p.ID, r.Picks, r.Err, tally[:4])
-		}
+		c.result(p, b, tally)
 	}
-	if len(listed) < p.Min && (job.Closed != nil || len(job.Shares) > 0) {
+	if len(b.listed) < p.Min && (job.Closed != nil || len(job.Shares) > 0) {
 		c.fail("P32: job %d was decrypted with too few ballots", p.ID)
 	}
-	if slices.ContainsFunc(job.Shares, func(s *api.Share) bool { return s.TimeMs < max(p.Close, job.Sealed.GetTimeMs()) }) || job.Sealed != nil && job.Sealed.TimeMs < p.Close {
+	if slices.ContainsFunc(job.Shares, func(s *api.Share) bool { return s.TimeMs < max(p.Close, job.Sealed.GetTimeMs()) }) || (job.Sealed != nil && job.Sealed.TimeMs < p.Close) {
 		c.fail("P3: job %d was sealed or decrypted early", p.ID)
 	}
 	if job.Drawn != nil && len(slices.Compact(slices.Sorted(slices.Values(c.members(p))))) != p.N {
@@ -154,7 +42,7 @@ func (c *checker) ballots(p *Poll, casts []*Cast) {
 	}
 	if job.Final.Failure != api.Failure_FAILURE_CANCELLED {
 		c.line(p, slices.DeleteFunc(slices.Clone(casts), func(cast *Cast) bool {
-			return cast.Bad || cast.Again || counted[cast.Serial] != "" || revoked[cast.Serial] || weight+cast.Weight > p.MaxWeight
+			return cast.Bad || cast.Again || b.counted[cast.Serial] != "" || b.revoked[cast.Serial] || b.weight+cast.Weight > p.MaxWeight
 		}))
 	}
 }
@@ -186,12 +74,14 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		lasted := false
 		for _, g := range c.Gateways {
 			if at := slices.IndexFunc(cast.InLine, func(w Word) bool { return w.Gateway == g }); at >= 0 {
-				if lasted = lasted || !c.faulty(g, cast.Sent-slack, sealed); first[g] != 0 {
+				lasted = lasted || !c.faulty(g, cast.Sent-slack, sealed)
+				if first[g] != 0 {
 					struck = append(struck, first[g])
 				}
 			}
 		}
-		if slices.Sort(struck); len(struck) > 1 {
+		slices.Sort(struck)
+		if len(struck) > 1 {
 			stop = min(stop, struck[1])
 		}
 		chance := func(until int64) bool {
@@ -253,7 +143,8 @@ func (c *checker) works(p *Poll, from, until int64) (ms int64) {
 				live++
 			}
 		}
-		if since += tick; !c.quorum(at) || live < p.T || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
+		since += tick
+		if !c.quorum(at) || live < p.T || !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.sure(g, at) }) {
 			since = 0
 		}
 		if at >= from && since > 2000 {
@@ -261,4 +152,150 @@ func (c *checker) works(p *Poll, from, until int64) (ms int64) {
 		}
 	}
 	return ms
+}
+
+func (c *checker) openBox(p *Poll) *box {
+	b := &box{listed: map[string]*api.Certificate_Entry{}, counted: map[int64]string{}, revoked: map[int64]bool{}, groups: make([]int, p.Groups)}
+	for _, batch := range p.Batches {
+		if batch.TimeMs >= p.Close+grace(p) || len(batch.Certificate.Signatures) < p.T {
+			c.fail("P2: job %d took a batch at %+d ms from its close, with %d signatures", p.ID, batch.TimeMs-p.Close, len(batch.Certificate.Signatures))
+		}
+		for _, e := range batch.Certificate.Entries {
+			if slices.Contains(batch.Skipped, e.Serial) {
+				c.tally["entries skipped"]++
+				continue
+			}
+			if b.counted[int64(e.Serial)] != "" {
+				c.fail("P20: job %d counted serial %d twice", p.ID, e.Serial)
+			}
+			digest := hex.EncodeToString(e.BallotDigest)
+			b.listed[digest], b.counted[int64(e.Serial)], b.weight = e, digest, b.weight+int64(e.Weight)
+			if p.Groups > 0 {
+				b.groups[e.Group]++
+			}
+		}
+	}
+	if t := p.Job.Final.Turnout; int(t.GetBallots()) != len(b.listed) || int64(t.GetWeight()) != b.weight || b.weight > p.MaxWeight {
+		c.fail("P2: job %d's turnout is %v; its batches hold %d ballots of weight %d, with a cap of %d", p.ID, t, len(b.listed), b.weight, p.MaxWeight)
+	}
+	for _, e := range c.events {
+		for _, serial := range e.GetRevoked().GetSerials() {
+			b.revoked[int64(serial)] = b.revoked[int64(serial)] || e.Job == p.Job.Id
+		}
+	}
+	return b
+}
+
+func (c *checker) revocations(p *Poll, b *box) {
+	for _, r := range c.Revokes {
+		for _, a := range r.Answers {
+			if r.Job != p.ID || passing(a.Says) {
+				continue
+			}
+			closed, first := a.Done+slack >= min(p.Close, p.Job.Final.TimeMs), a == r.Answers[0]
+			c.signed("a revocation", a)
+			switch {
+			case a.expired() && !b.revoked[r.Serial]:
+			case a.Says == "ok" && b.revoked[r.Serial] && b.counted[r.Serial] == "":
+			case a.Says == "AlreadyVoted" && b.counted[r.Serial] != "" && !b.revoked[r.Serial], a.Says == "TooLate" && closed && !b.revoked[r.Serial]:
+			case a.Says == "TooLate" && closed && !first:
+				c.fail("P25: a revocation took effect, and the same signed write was later refused as TooLate")
+			default:
+				c.fail("P23: revoking job %d serial %d was answered %s at %+d ms; revoked in the log: %v; counted: %v", p.ID, r.Serial, a.Says, a.Done-p.Close, b.revoked[r.Serial], b.counted[r.Serial] != "")
+			}
+			if first {
+				c.tally["revocation "+a.Says]++
+			}
+		}
+	}
+}
+
+// refusals checks that each reason that a voter was given is true of the final record.
+func (c *checker) refusals(p *Poll, b *box, cast *Cast, name string) {
+	refusals := cast.Refusals
+	if cast.Outcome != "receipt" {
+		refusals = append(slices.Clone(refusals), Word{"the client", cast.Outcome, cast.Done})
+	}
+	for _, r := range refusals {
+		over := r.At+slack >= min(p.Close, p.Job.Final.TimeMs)
+		switch {
+		case passing(r.Says):
+			c.fail("P11: %s had no answer in 90 s", name)
+		case b.listed[cast.Digest] != nil:
+			c.fail("P18: %s was both counted and refused, by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
+		case cast.Bad && slices.Contains([]string{"BadSignature", "BadProof", "Malformed"}, r.Says):
+		case (r.Says == "TooLate" || r.Says == "NotCounted") && over:
+		case r.Says == "AlreadyVoted" && b.counted[cast.Serial] != "", r.Says == "Revoked" && b.revoked[cast.Serial]:
+		case r.Says == "OverWeight" && b.weight+cast.Weight > p.MaxWeight:
+		default:
+			c.fail("P19: %s was refused by %s as %s at %+d ms, under %s", name, r.Gateway, r.Says, r.At-p.Close, c.context(r.At))
+		}
+	}
+	if cast.Outcome == "NotCounted" && slices.ContainsFunc(cast.Refusals, func(r Word) bool { return r.Says == "Revoked" }) {
+		c.tally["revoked, and told NotCounted"]++
+	}
+}
+
+// receipts checks every answer to a voter, and returns the sum of the votes that have receipts.
+func (c *checker) receipts(p *Poll, b *box, casts []*Cast) []uint64 {
+	acknowledged, firstSent, tally := map[string]*Cast{}, map[string]int64{}, make([]uint64, counters*(1+p.Groups))
+	slices.SortStableFunc(casts, func(a, b *Cast) int { return cmp.Compare(a.Sent, b.Sent) })
+	for _, cast := range casts {
+		name := fmt.Sprintf("job %d serial %d (%s, sent at %+d ms from the close)", p.ID, cast.Serial, cast.Path, cast.Sent-p.Close)
+		entry := b.listed[cast.Digest]
+		firstSent[cast.Digest] = cmp.Or(firstSent[cast.Digest], cast.Sent)
+		c.refusals(p, b, cast, name)
+		if cast.Outcome != "receipt" {
+			continue
+		}
+		if earlier := acknowledged[cast.Digest]; earlier != nil {
+			if earlier.Leaf != cast.Leaf || earlier.Index != cast.Index {
+				c.fail("P18: %s got receipts of two different leaves", name)
+			}
+			continue
+		}
+		acknowledged[cast.Digest] = cast
+		for i, v := range cast.Vote {
+			tally[i] += uint64(v * cast.Weight)
+			if p.Groups > 0 {
+				tally[counters*(1+cast.Group)+i] += uint64(v * cast.Weight)
+			}
+		}
+		if entry == nil || int64(entry.Serial) != cast.Serial || int64(entry.Weight) != cast.Weight || int(entry.Group) != cast.Group {
+			c.fail("P2: %s has a receipt, and is not in the ledger's list", name)
+		}
+		if cast.Bad || b.revoked[cast.Serial] || firstSent[cast.Digest] > p.Close+slack {
+			c.fail("P20: %s is invalid, revoked or late, and has a receipt, under %s", name, c.context(p.Close))
+		}
+		if cast.Index >= int64(len(c.Log)) || leafHash(c.Log[cast.Index]) != cast.Leaf {
+			c.fail("P9: %s has a receipt that the final log does not bear out", name)
+		}
+	}
+	for digest, e := range b.listed {
+		if acknowledged[digest] == nil {
+			c.fail("P2: job %d counted serial %d, for which nobody could get a receipt", p.ID, e.Serial)
+		}
+	}
+	c.tally["receipts"] += len(acknowledged)
+	return tally
+}
+
+func (c *checker) result(p *Poll, b *box, tally []uint64) {
+	// docs/cryptography.md, "Groups".
+	order, hidden := []int{0, 1, 2}[:p.Groups], 0
+	slices.SortStableFunc(order, func(x, y int) int { return b.groups[x] - b.groups[y] })
+	for _, g := range order {
+		if b.groups[g] >= p.GroupMin && (hidden == 0 || hidden >= p.GroupMin) {
+			break
+		}
+		hidden += b.groups[g]
+		c.tally["groups withheld"]++
+		clear(tally[counters*(1+g):][:counters])
+	}
+	if !slices.Equal(tally, p.Job.Final.Counts) {
+		c.fail("P2: job %d's tally is %v, and its acknowledged ballots add up to %v", p.ID, p.Job.Final.Counts, tally)
+	}
+	if r := p.Result; r.Err != "" || fmt.Sprint(r.Picks) != fmt.Sprint(tally[:4]) {
+		c.fail("P2: job %d's result from the Go client is %v %s, and not %v", p.ID, r.Picks, r.Err, tally[:4])
+	}
 }

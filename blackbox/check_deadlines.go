@@ -42,18 +42,8 @@ func (c *checker) deadlines(p *Poll) {
 		for _, s := range job.Shares {
 			answered[int(s.Member)] = s.TimeMs
 		}
-		if late := c.longest(p.Close+grace(p), min(from, until), c.quorum); late > seenWithin {
-			c.fail("P5: job %d was not sealed for %d ms of quorum after the close + G, under %s", p.ID, late, c.context(p.Close))
-		}
-		if from = min(from, p.Close+grace(p)); job.Sealed != nil && !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
-			last := p.Close
-			for _, b := range p.Batches {
-				last = max(last, b.TimeMs)
-			}
-			if ms := c.works(p, last, from); ms > 4000 {
-				c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-2000, c.context(p.Close))
-			}
-		}
+		c.sealedInTime(p, from, until)
+		from = min(from, p.Close+grace(p))
 	}
 	if reason == "UNSPECIFIED" {
 		passed("result")
@@ -61,28 +51,11 @@ func (c *checker) deadlines(p *Poll) {
 	}
 	name := fmt.Sprintf("job %d (%d of %d) failed as %s under %s", p.ID, p.T, p.N, reason, c.context(from))
 	if reason == "NOT_ENOUGH_OPERATORS" { // right only if so many had left, or could be away
-		if len(slices.DeleteFunc(slices.Collect(maps.Values(c.Operators)), func(o string) bool {
-			return c.during(from-40_000, from, func(at int64) bool { return !c.sure(o, at) }) > 15_000 || slices.ContainsFunc(c.Strikes, func(s *Strike) bool {
-				return strings.HasPrefix(s.Name, "leave") && slices.Contains(s.Nodes, o)
-			})
-		})) >= p.N {
-			c.fail("P4: %s", name)
-		}
+		c.undrawn(p, name, from)
 		return
 	}
 	if reason == "TOO_FEW_BALLOTS" || reason == "COMMITTEE_UNREACHABLE" {
-		if !few || job.Sealed == nil {
-			c.fail("P4: %s, with enough ballots", name)
-		}
-		for _, m := range job.Final.Absent {
-			if member := c.members(p)[m-1]; !c.keyless(p, member) && !slices.ContainsFunc(append([]string{member}, c.Gateways...), func(n string) bool { return c.faulty(n, p.Close-5000, ended) }) {
-				c.fail("P33: %s, and blames %s, who was live", name, member)
-			}
-		}
-		if ended < p.Close {
-			c.fail("P5: %s, %d ms before its deadline", name, p.Close-ended)
-		}
-		c.seenInTime(p, name, min(ended, p.Close+grace(p)))
+		c.tooFew(p, name, few)
 		return
 	}
 	window := from
@@ -94,7 +67,7 @@ func (c *checker) deadlines(p *Poll) {
 	mayBeQuorum := c.during(window, until, func(at int64) bool {
 		return len(slices.DeleteFunc(slices.Clone(c.Replicas), func(r string) bool { return c.in(r, at, "dead", "paused", "cut") })) >= c.Signers
 	})
-	if outage := reason == "LEDGER_UNAVAILABLE"; outage && (undisturbed || len(job.Final.Absent) > 0) || !outage && (reason != timeout || mayBeQuorum == 0 && until > window+1000) {
+	if outage := reason == "LEDGER_UNAVAILABLE"; (outage && (undisturbed || len(job.Final.Absent) > 0)) || (!outage && (reason != timeout || (mayBeQuorum == 0 && until > window+1000))) {
 		c.fail("P33: %s, which is the wrong reason, with a quorum for %d of %d ms", name, quorate, until-window)
 	}
 	if ended < until {
@@ -117,8 +90,9 @@ func (c *checker) deadlines(p *Poll) {
 		}
 		good := func(at int64) bool { return c.quorum(at) && c.sure(m, at) }
 		// A window that an outage has squeezed to under a second is left alone.
-		if !c.keyless(p, m) && (c.during(from, until, good) >= liveFor || until-window > 1000 && c.during(window, until, good) == until-window) {
-			if live++; silent {
+		if !c.keyless(p, m) && (c.during(from, until, good) >= liveFor || (until-window > 1000 && c.during(window, until, good) == until-window)) {
+			live++
+			if silent {
 				blamed = append(blamed, m)
 			}
 		}
@@ -141,4 +115,46 @@ func (c *checker) seenInTime(p *Poll, name string, deadline int64) {
 	} else if ms := c.longest(deadline, reads[at].To, c.quorum); ms > seenWithin+700 { // each node is asked about twice a second
 		c.fail("P5: %s, seen only after %d ms with a quorum (stamped %d ms after its deadline)", name, ms, p.Job.Final.TimeMs-deadline)
 	}
+}
+
+func (c *checker) sealedInTime(p *Poll, from, until int64) {
+	if late := c.longest(p.Close+grace(p), min(from, until), c.quorum); late > seenWithin {
+		c.fail("P5: job %d was not sealed for %d ms of quorum after the close + G, under %s", p.ID, late, c.context(p.Close))
+	}
+	from = min(from, p.Close+grace(p))
+	if p.Job.Sealed != nil && !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
+		last := p.Close
+		for _, b := range p.Batches {
+			last = max(last, b.TimeMs)
+		}
+		if ms := c.works(p, last, from); ms > 4000 {
+			c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-2000, c.context(p.Close))
+		}
+	}
+}
+
+func (c *checker) undrawn(p *Poll, name string, from int64) {
+	if len(slices.DeleteFunc(slices.Collect(maps.Values(c.Operators)), func(o string) bool {
+		return c.during(from-40_000, from, func(at int64) bool { return !c.sure(o, at) }) > 15_000 || slices.ContainsFunc(c.Strikes, func(s *Strike) bool {
+			return strings.HasPrefix(s.Name, "leave") && slices.Contains(s.Nodes, o)
+		})
+	})) >= p.N {
+		c.fail("P4: %s", name)
+	}
+}
+
+func (c *checker) tooFew(p *Poll, name string, few bool) {
+	job, ended := p.Job, p.Job.Final.TimeMs
+	if !few || job.Sealed == nil {
+		c.fail("P4: %s, with enough ballots", name)
+	}
+	for _, m := range job.Final.Absent {
+		if member := c.members(p)[m-1]; !c.keyless(p, member) && !slices.ContainsFunc(append([]string{member}, c.Gateways...), func(n string) bool { return c.faulty(n, p.Close-5000, ended) }) {
+			c.fail("P33: %s, and blames %s, who was live", name, member)
+		}
+	}
+	if ended < p.Close {
+		c.fail("P5: %s, %d ms before its deadline", name, p.Close-ended)
+	}
+	c.seenInTime(p, name, min(ended, p.Close+grace(p)))
 }

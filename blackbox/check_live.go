@@ -49,7 +49,8 @@ func (c *checker) during(from, until int64, holds func(int64) bool) (ms int64) {
 
 func (c *checker) longest(from, until int64, holds func(int64) bool) (most int64) {
 	for at, ms := from, int64(0); at < until; at += tick {
-		if ms += tick; !holds(at) {
+		ms += tick
+		if !holds(at) {
 			ms = 0
 		}
 		most = max(most, ms)
@@ -67,8 +68,10 @@ func (c *checker) findQuorums() {
 		var up []string
 		voting := 0
 		for _, r := range c.Replicas {
-			if gated[r] = gated[r] || c.faulty(r, at-tick, at, "dead"); c.sure(r, at) {
-				if up = append(up, r); !gated[r] {
+			gated[r] = gated[r] || c.faulty(r, at-tick, at, "dead")
+			if c.sure(r, at) {
+				up = append(up, r)
+				if !gated[r] {
 					voting++
 				}
 			}

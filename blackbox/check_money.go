@@ -39,7 +39,8 @@ func (c *checker) fee(p *Poll, due map[string]int64) {
 	for _, payout := range job.Payment.Payouts {
 		key := hex.EncodeToString(payout.Account)
 		due[key] += int64(payout.Amount)
-		if paid += int64(payout.Amount); fair[key] == 0 || math.Abs(fair[key]-float64(payout.Amount)) > 1.000001 {
+		paid += int64(payout.Amount)
+		if fair[key] == 0 || math.Abs(fair[key]-float64(payout.Amount)) > 1.000001 {
 			c.fail("P26: job %d paid %d to %.8s, who earned %.2f", p.ID, payout.Amount, key, fair[key])
 		}
 	}
@@ -58,7 +59,8 @@ func (c *checker) money(due map[string]int64) {
 		}
 		if account := hex.EncodeToString(e.Charge.GetAccount()); e.Charge != nil {
 			due[account] -= int64(e.Charge.Amount)
-			if charges[account]++; e.GetRequested() == nil && e.Charge.Amount != 1 {
+			charges[account]++
+			if e.GetRequested() == nil && e.Charge.Amount != 1 {
 				c.fail("P26: leaf %d charges %d", i, e.Charge.Amount)
 			}
 		}
@@ -80,9 +82,10 @@ func (c *checker) money(due map[string]int64) {
 			continue
 		}
 		a := c.oneAnswer("a transfer", t.Answers)
-		if c.tally["transfer "+a.Says]++; a.Says == "ok" && !slices.Equal(logged[t.ID], []int64{a.Number}) {
+		c.tally["transfer "+a.Says]++
+		if a.Says == "ok" && !slices.Equal(logged[t.ID], []int64{a.Number}) {
 			c.fail("P9: a transfer was confirmed at leaf %d, and the log has it at %v", a.Number, logged[t.ID])
-		} else if a.Says != "ok" && a.Says != "" && (len(logged[t.ID]) > 0 || !a.expired() && (a.Says != "InsufficientFunds" || t.To == c.Sink)) {
+		} else if a.Says != "ok" && a.Says != "" && (len(logged[t.ID]) > 0 || (!a.expired() && (a.Says != "InsufficientFunds" || t.To == c.Sink))) {
 			c.fail("P25: a transfer was refused as %s, and the log has it at %v", a.Says, logged[t.ID])
 		}
 		if len(logged[t.ID]) > 0 {

@@ -233,7 +233,8 @@ func flagged(on *atomic.Bool, heal func()) func() {
 func flap(change func(*node)) func(*strike, *node) func() {
 	return func(s *strike, n *node) func() {
 		var disk *Span
-		if n.kill(syscall.SIGKILL); change != nil {
+		n.kill(syscall.SIGKILL)
+		if change != nil {
 			disk = s.begin(n.name, "disk")
 			change(n)
 		}
@@ -247,7 +248,8 @@ func flap(change func(*node)) func(*strike, *node) func() {
 
 func short(change func(*node)) func(*strike, *node) func() {
 	return func(s *strike, n *node) func() {
-		if n.kill(syscall.SIGKILL); n.name == s.Nodes[0] {
+		n.kill(syscall.SIGKILL)
+		if n.name == s.Nodes[0] {
 			nap(2000)
 			up := slices.DeleteFunc(s.leaderFirst(), func(m *node) bool { return slices.Contains(s.Nodes, m.name) })
 			other := up[int(s.target.ID)%2]
@@ -299,7 +301,8 @@ func (s *strike) damage(n *node, folder string, flip bool) {
 		}
 		if info, err := d.Info(); err == nil && info.Size() > 0 {
 			kind := numbers.ReplaceAllString(d.Name(), "")
-			if kinds[kind] = append(kinds[kind], path); len(kinds[kind]) == 1 {
+			kinds[kind] = append(kinds[kind], path)
+			if len(kinds[kind]) == 1 {
 				names = append(names, kind)
 			}
 		}
@@ -317,7 +320,8 @@ func (s *strike) damage(n *node, folder string, flip bool) {
 		defer f.Close()
 		size, b := max(1, must(f.Stat()).Size()), []byte{0}
 		at := s.rng.Int64N(size)
-		if f.ReadAt(b, at); flip {
+		f.ReadAt(b, at)
+		if flip {
 			must(f.WriteAt([]byte{b[0] ^ 1<<s.rng.IntN(8)}, at))
 		} else {
 			must(0, f.Truncate(at))
@@ -334,7 +338,8 @@ func (s *strike) leaderFirst() []*node {
 	s.record(func() { s.rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] }) })
 	for _, n := range order {
 		var status api.GetStatusResponse
-		if call(n, "GetStatus", 100, &api.GetStatusRequest{}, &status); status.Leader > 0 {
+		call(n, "GetStatus", 100, &api.GetStatusRequest{}, &status)
+		if status.Leader > 0 {
 			at := slices.Index(order, s.replicas[status.Leader-1])
 			order[0], order[at] = order[at], order[0]
 			break
@@ -417,7 +422,7 @@ func (s *strike) run(verb, victims string, at int64) {
 		}
 		defer lock.Unlock()
 	}
-	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || alone && n.busy.Swap(true) })
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || (alone && n.busy.Swap(true)) })
 	sleepUntil(at)
 	at = now()
 	s.record(func() {
@@ -435,13 +440,15 @@ func (s *strike) run(verb, victims string, at int64) {
 		}
 		heal := how[verb](s, n)
 		sleepUntil(at + s.hold)
-		if heal(); verb == "manifest" {
+		heal()
+		if verb == "manifest" {
 			nap(7000) // a replica takes 5 s to see that nobody signs with it
 		}
 		if n.role == "ledger" && alone && !*doomed && ready([]*node{n}, 30_000) != nil {
 			s.alarm("P36: %s is not ready 30 s after %s%s: %s %s", n.name, s.Name, s.Detail, n.readyz(), n.lastWords())
 			wipe(s, n)() // the runbook's cure
-			if nap(7000); ready([]*node{n}, 13_000) != nil {
+			nap(7000)
+			if ready([]*node{n}, 13_000) != nil {
 				s.alarm("P36: nor is %s ready once its data folder has been deleted: %s %s", n.name, n.readyz(), n.lastWords())
 			}
 		}

@@ -39,11 +39,13 @@ func judge(files []string) int {
 		c, name := check(h), filepath.Base(filepath.Dir(file))
 		for _, v := range c.violations {
 			promise, _, _ := strings.Cut(v, ":")
-			if sections[name+"/"+promise]++; sections[name+"/"+promise] <= *show {
+			sections[name+"/"+promise]++
+			if sections[name+"/"+promise] <= *show {
 				fmt.Printf("VIOLATION in %s: %s\n", name, v)
 			}
 		}
-		if violations += len(c.violations); *plant && i == 0 {
+		violations += len(c.violations)
+		if *plant && i == 0 {
 			told, caught = len(lies), tellLies(file, c.violations)
 		}
 		digests := map[string]bool{}

@@ -106,29 +106,8 @@ func main() {
 
 func run() (file string) {
 	rng := rand.New(rand.NewPCG(*seed, 1))
-	var menu []string
-	for _, name := range strings.Split(*faults, ",") {
-		if list, ok := menus[name]; ok {
-			name = list
-		}
-		menu = append(menu, strings.Fields(name)...)
-	}
-	if *seed > 0 {
-		rng.Shuffle(len(menu), func(i, j int) { menu[i], menu[j] = menu[j], menu[i] })
-	}
-	w := &world{
-		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
-		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
-		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
-	}
-	all := strings.Join(menu, " ")
-	uses := func(verbs ...string) bool {
-		return slices.ContainsFunc(verbs, func(verb string) bool { return strings.Contains(all, verb+"-") })
-	}
-	w.proxied, w.watchesDisks = *delay > 0 || uses("cut", "split", "blind", "hide", "mute", "deaf", "flaky"), uses("hang", "eio", "power")
-	if *lying {
-		w.Liar = "gateway-1"
-	}
+	menu := faultMenu(rng)
+	w := newWorld(menu)
 	must(0, os.Mkdir(w.root, 0o700))
 	script := plans(rng)
 	w.found(script)
@@ -156,55 +135,120 @@ func run() (file string) {
 	}
 	for _, p := range script {
 		group.Go(func() { w.play(p) })
-		for i := 0; p.Kind == "target" && i < 2; i++ {
-			names, twice := menu[p.round%len(menu)], rng.Float64() < *second
-			if i == 1 {
-				if names = pick(rng, menu...); !twice {
-					break
-				}
-			}
-			before, lasts := pick[int64](rng, 6000, 4000, 2500, 1500, 800, 400, 150, 40, 0, -15, -40), pick[int64](rng, 300, 1000, 2500, 4500, 7000)
-			if rng.IntN(4) > 0 { // mostly, the fault spans the close
-				lasts = max(lasts, before+200)
-			}
-			if strings.Contains(names, "toomany") && rng.IntN(2) == 0 { // or the whole decryption window
-				before, lasts = 100, p.DecWin+600
-			}
-			if *lead != -1 {
-				before = lead.Milliseconds()
-			}
-			if *hold != 0 {
-				lasts = hold.Milliseconds()
-			}
-			for _, name := range strings.Split(strings.TrimPrefix(names, "none"), "+") {
-				if name == "" {
-					continue
-				}
-				s := &strike{w, &Strike{Name: name, Close: w.Began + closeOf(p.round)}, rand.New(rand.NewPCG(rng.Uint64(), 0)), p.Poll, lasts}
-				verb, victims, _ := strings.Cut(name, "-")
-				if w.Strikes = append(w.Strikes, s.Strike); how[verb] == nil || whom[victims] == nil {
-					panic("no such fault: " + name)
-				}
-				group.Go(func() { s.run(verb, victims, s.Close-before) })
-			}
+		if p.Kind == "target" {
+			w.aim(p, menu, rng, &group)
 		}
 	}
 	nap(5000)
-	if strings.Contains(all, "old") || strings.Contains(all, "blackout") {
-		for _, n := range slices.Concat(w.replicas, w.operators) {
-			resume := n.pause() // or the copy would be torn, and seen to be damaged
-			nap(10)
-			copyFolder(n.path("data"), n.path("old-data"))
-			resume()
-		}
+	if uses(menu, "old", "oldflap", "blackout") {
+		w.keepOldDisks()
 	}
-	if w.Doomed = *doomed; *doomed {
+	w.Doomed = *doomed
+	if *doomed {
 		sleepUntil(w.Began + closeOf(0) + 20_000)
 	} else {
 		group.Wait()
 		w.settle(script, &bank)
 	}
 
+	return w.finish()
+}
+
+// probe notes when this machine, and not the system, was slow: to wake a sleeper, or to sync a block.
+func (w *world) probe() {
+	f := must(os.Create(filepath.Join(w.root, "probe")))
+	timed := func(what string, allowed int64, do func()) {
+		at := now()
+		do()
+		if now()-at > allowed {
+			w.record(func() { w.Stalls = append(w.Stalls, Stall{what, at, now() - at}) })
+		}
+	}
+	for !w.over.Load() {
+		timed("sleep", 300, func() { nap(100) })
+		timed("fsync", 200, func() { f.WriteAt(make([]byte, 4096), 0); f.Sync() })
+	}
+}
+
+func faultMenu(rng *rand.Rand) (menu []string) {
+	for _, name := range strings.Split(*faults, ",") {
+		if list, ok := menus[name]; ok {
+			name = list
+		}
+		menu = append(menu, strings.Fields(name)...)
+	}
+	if *seed > 0 {
+		rng.Shuffle(len(menu), func(i, j int) { menu[i], menu[j] = menu[j], menu[i] })
+	}
+	return menu
+}
+
+func uses(menu []string, verbs ...string) bool {
+	return slices.ContainsFunc(verbs, func(verb string) bool { return strings.Contains(strings.Join(menu, " "), verb+"-") })
+}
+
+func newWorld(menu []string) *world {
+	w := &world{
+		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
+		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
+		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
+	}
+	w.proxied, w.watchesDisks = *delay > 0 || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky"), uses(menu, "hang", "eio", "power")
+	if *lying {
+		w.Liar = "gateway-1"
+	}
+	return w
+}
+
+// aim starts the fault of a round, and perhaps a second.
+func (w *world) aim(p *plan, menu []string, rng *rand.Rand, group *sync.WaitGroup) {
+	for i := range 2 {
+		names, twice := menu[p.round%len(menu)], rng.Float64() < *second
+		if i == 1 {
+			names = pick(rng, menu...)
+			if !twice {
+				break
+			}
+		}
+		before, lasts := pick[int64](rng, 6000, 4000, 2500, 1500, 800, 400, 150, 40, 0, -15, -40), pick[int64](rng, 300, 1000, 2500, 4500, 7000)
+		if rng.IntN(4) > 0 { // mostly, the fault spans the close
+			lasts = max(lasts, before+200)
+		}
+		if strings.Contains(names, "toomany") && rng.IntN(2) == 0 { // or the whole decryption window
+			before, lasts = 100, p.DecWin+600
+		}
+		if *lead != -1 {
+			before = lead.Milliseconds()
+		}
+		if *hold != 0 {
+			lasts = hold.Milliseconds()
+		}
+		for _, name := range strings.Split(strings.TrimPrefix(names, "none"), "+") {
+			if name == "" {
+				continue
+			}
+			s := &strike{w, &Strike{Name: name, Close: w.Began + closeOf(p.round)}, rand.New(rand.NewPCG(rng.Uint64(), 0)), p.Poll, lasts}
+			verb, victims, _ := strings.Cut(name, "-")
+			w.Strikes = append(w.Strikes, s.Strike)
+			if how[verb] == nil || whom[victims] == nil {
+				panic("no such fault: " + name)
+			}
+			group.Go(func() { s.run(verb, victims, s.Close-before) })
+		}
+	}
+}
+
+func (w *world) keepOldDisks() {
+	for _, n := range slices.Concat(w.replicas, w.operators) {
+		resume := n.pause() // or the copy would be torn, and seen to be damaged
+		nap(10)
+		copyFolder(n.path("data"), n.path("old-data"))
+		resume()
+	}
+}
+
+// finish ends every process, and saves the history.
+func (w *world) finish() (file string) {
 	w.over.Store(true)
 	var text []byte
 	w.record(func() { text = must(json.Marshal(w.History)) })
@@ -218,19 +262,4 @@ func run() (file string) {
 	})
 	file = filepath.Join(w.root, "history.json")
 	return must(file, os.WriteFile(file, text, 0o600))
-}
-
-// probe notes when this machine, and not the system, was slow: to wake a sleeper, or to sync a block.
-func (w *world) probe() {
-	f := must(os.Create(filepath.Join(w.root, "probe")))
-	timed := func(what string, allowed int64, do func()) {
-		at := now()
-		if do(); now()-at > allowed {
-			w.record(func() { w.Stalls = append(w.Stalls, Stall{what, at, now() - at}) })
-		}
-	}
-	for !w.over.Load() {
-		timed("sleep", 300, func() { nap(100) })
-		timed("fsync", 200, func() { f.WriteAt(make([]byte, 4096), 0); f.Sync() })
-	}
 }

@@ -132,13 +132,14 @@ func (n *node) spawn() {
 			os.RemoveAll(n.path("data"))
 		}
 		unbidden := n.wanted
-		if n.cmd = nil; n.dead == nil {
+		n.cmd = nil
+		if n.dead == nil {
 			n.dead = n.begin(n.name, "dead")
 		}
 		n.life.Unlock()
 		close(exited)
 		if unbidden {
-			if words := n.lastWords(); !n.mayExit.Load() && !strings.Contains(words, "file too large") || strings.HasPrefix(words, "panic") {
+			if words := n.lastWords(); (!n.mayExit.Load() && !strings.Contains(words, "file too large")) || strings.HasPrefix(words, "panic") {
 				n.alarm("P39: %s stopped unbidden (%v): %s", n.name, cmd.ProcessState, words)
 			}
 			nap(2000)

@@ -90,17 +90,11 @@ func (w *world) play(p *plan) {
 	if p.Kind == "capped" {
 		p.MaxWeight = 100*p.voters + 500
 	}
-	spec := &api.JobSpec{
-		Title: p.Kind, Questions: questions, Committee: uint32(p.N), Threshold: uint32(p.T), Registrar: p.key[32:], MaxVoters: uint32(p.voters + 3), MaxWeight: uint64(p.MaxWeight),
-		MinBallots: uint32(p.Min), ClosesMs: p.Close, KeygenWindowMs: p.KeyWin, DecryptWindowMs: p.DecWin, Fee: uint64(p.Fee),
-	}
-	if p.Groups > 0 {
-		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
-		spec.Groups, spec.GroupMinimum = []string{"north", "south", "west"}, uint32(p.GroupMin)
-	}
+	spec := p.spec()
 	sleepUntil(p.Close - p.lead)
 	a := w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Request{Request: spec}}), &p.Answers)
-	if w.record(func() { p.ID = a.Number }); p.ID == 0 {
+	w.record(func() { p.ID = a.Number })
+	if p.ID == 0 {
 		return
 	}
 	w.saw(Read{"jobs", a.Via, a.Sent, a.Done, p.ID, true})
@@ -108,23 +102,10 @@ func (w *world) play(p *plan) {
 
 	var group sync.WaitGroup
 	defer group.Wait()
-	// Two voters in five come at any time, some in one burst, a few too late, and the rest in the last 8 s, ever denser.
-	span := p.lead - 1000
-	burst, leads := rng.Int64N(span), make([]int64, p.voters)
-	for i := range leads {
-		switch x := rng.Float64(); {
-		case x < 0.04:
-			leads[i] = -1 - rng.Int64N(1500)
-		case x < 0.5:
-			leads[i] = int64(10 * math.Pow(800, rng.Float64()))
-		case x < 0.6:
-			leads[i] = burst + rng.Int64N(100)
-		default:
-			leads[i] = rng.Int64N(span)
-		}
-	}
+	leads := p.arrivals()
 	if cancelAt := p.Close; strings.HasPrefix(p.Kind, "cancel") {
-		if cancelAt += rng.Int64N(60) - 45; p.Kind == "cancel-at-ballot" {
+		cancelAt += rng.Int64N(60) - 45
+		if p.Kind == "cancel-at-ballot" {
 			cancelAt -= 1000 + rng.Int64N(5000)
 		}
 		leads = leads[:min(len(leads), rng.IntN(6))]
@@ -143,52 +124,91 @@ func (w *world) play(p *plan) {
 		return
 	}
 	for serial, lead := range leads {
-		at, voter := p.Close-lead, Cast{Job: p.ID, Serial: int64(serial), Weight: pick[int64](rng, 1, 1, 2, 7, 500)}
-		if p.Groups > 0 {
-			voter.Group = pick(rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
-		}
-		sleepUntil(at - 3000 - int64(serial%50)*100)
-		pass, make := b.pass(p.key, voter)
-		choose := func() (Cast, [][]int) {
-			c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
-			c.Vote = slices.Repeat([]int64{0}, counters)
-			c.Vote[one], c.Vote[4+x], c.Vote[7+y], c.Vote[10] = 1, 1, 1, int64(number)
-			return c, [][]int{{one}, {x, y}, {number}}
-		}
-		send := func(c Cast, data []byte, path string, gateway int) {
-			group.Go(func() { sleepUntil(at); b.send(c, data, path, gateway) })
-		}
-		c, answers := choose()
-		x, g := rng.Float64(), rng.IntN(len(w.gateways))
-		if x > 0.98 && lead > 2000 {
-			after := rng.Int64N(300)
-			group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
-			continue
-		}
-		switch data := make(answers...); {
-		case x < 0.06: // two different ballots of one voter, at two gateways at once
-			other, otherAnswers := choose()
-			send(c, data, "curl-twin", g)
-			send(other, make(otherAnswers...), pick(rng, "curl-twin", "client"), g+1)
-		case x < 0.10: // one ballot at two gateways at once
-			send(c, data, "curl-copy", g)
-			send(c, data, "curl-copy", g+1)
-		case x < 0.13: // a spoilt ballot, which must not stand in the way of the good one
-			bad, spoilt := c, slices.Clone(data)
-			bad.Bad = true
-			spoilt[len(spoilt)/2+rng.IntN(len(spoilt)/2)] ^= 1 << rng.IntN(8)
-			send(bad, spoilt, "curl", g)
-			send(c, data, "client", 0)
-		case x < 0.20: // the pass is revoked while its ballot is on its way
-			r, after := &Revoke{Job: p.ID, Serial: c.Serial}, pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
-			send(c, data, "client", 0)
-			group.Go(func() {
-				sleepUntil(at + after)
-				w.record(func() { w.Revokes = append(w.Revokes, r) })
-				w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
-			})
+		b.vote(p, serial, lead, &group)
+	}
+}
+
+// arrivals returns how long before the close each voter comes.
+func (p *plan) arrivals() []int64 {
+	rng := p.rng
+	// Two voters in five come at any time, some in one burst, a few too late, and the rest in the last 8 s, ever denser.
+	span := p.lead - 1000
+	burst, leads := rng.Int64N(span), make([]int64, p.voters)
+	for i := range leads {
+		switch x := rng.Float64(); {
+		case x < 0.04:
+			leads[i] = -1 - rng.Int64N(1500)
+		case x < 0.5:
+			leads[i] = int64(10 * math.Pow(800, rng.Float64()))
+		case x < 0.6:
+			leads[i] = burst + rng.Int64N(100)
 		default:
-			send(c, data, "client", 0)
+			leads[i] = rng.Int64N(span)
 		}
+	}
+	return leads
+}
+
+func (p *plan) spec() *api.JobSpec {
+	spec := &api.JobSpec{
+		Title: p.Kind, Questions: questions, Committee: uint32(p.N), Threshold: uint32(p.T), Registrar: p.key[32:], MaxVoters: uint32(p.voters + 3), MaxWeight: uint64(p.MaxWeight),
+		MinBallots: uint32(p.Min), ClosesMs: p.Close, KeygenWindowMs: p.KeyWin, DecryptWindowMs: p.DecWin, Fee: uint64(p.Fee),
+	}
+	if p.Groups > 0 {
+		p.GroupMin = min(p.GroupMin, int(spec.MaxVoters))
+		spec.Groups, spec.GroupMinimum = []string{"north", "south", "west"}, uint32(p.GroupMin)
+	}
+	return spec
+}
+
+// vote makes one voter's ballots, and has them sent in one of several ways.
+func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
+	w, rng := b.world, p.rng
+	at, voter := p.Close-lead, Cast{Job: p.ID, Serial: int64(serial), Weight: pick[int64](rng, 1, 1, 2, 7, 500)}
+	if p.Groups > 0 {
+		voter.Group = pick(rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
+	}
+	sleepUntil(at - 3000 - int64(serial%50)*100)
+	pass, make := b.pass(p.key, voter)
+	choose := func() (Cast, [][]int) {
+		c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
+		c.Vote = slices.Repeat([]int64{0}, counters)
+		c.Vote[one], c.Vote[4+x], c.Vote[7+y], c.Vote[10] = 1, 1, 1, int64(number)
+		return c, [][]int{{one}, {x, y}, {number}}
+	}
+	send := func(c Cast, data []byte, path string, gateway int) {
+		group.Go(func() { sleepUntil(at); b.send(c, data, path, gateway) })
+	}
+	c, answers := choose()
+	x, g := rng.Float64(), rng.IntN(len(w.gateways))
+	if x > 0.98 && lead > 2000 {
+		after := rng.Int64N(300)
+		group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })
+		return
+	}
+	switch data := make(answers...); {
+	case x < 0.06: // two different ballots of one voter, at two gateways at once
+		other, otherAnswers := choose()
+		send(c, data, "curl-twin", g)
+		send(other, make(otherAnswers...), pick(rng, "curl-twin", "client"), g+1)
+	case x < 0.10: // one ballot at two gateways at once
+		send(c, data, "curl-copy", g)
+		send(c, data, "curl-copy", g+1)
+	case x < 0.13: // a spoilt ballot, which must not stand in the way of the good one
+		bad, spoilt := c, slices.Clone(data)
+		bad.Bad = true
+		spoilt[len(spoilt)/2+rng.IntN(len(spoilt)/2)] ^= 1 << rng.IntN(8)
+		send(bad, spoilt, "curl", g)
+		send(c, data, "client", 0)
+	case x < 0.20: // the pass is revoked while its ballot is on its way
+		r, after := &Revoke{Job: p.ID, Serial: c.Serial}, pick[int64](rng, -200, -5, 5, 15, 30, 60, 150)
+		send(c, data, "client", 0)
+		group.Go(func() {
+			sleepUntil(at + after)
+			w.record(func() { w.Revokes = append(w.Revokes, r) })
+			w.submit(w.sign(p.key, p.expiry(), &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: uint64(r.Job), Serials: []uint32{uint32(r.Serial)}}}}), &r.Answers)
+		})
+	default:
+		send(c, data, "client", 0)
 	}
 }

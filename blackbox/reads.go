@@ -35,7 +35,8 @@ func (w *world) noteFinal(p *Poll, job *api.Job, reader string) {
 // readFinal notes the final record that one node gives, or that it gives none.
 func (w *world) readFinal(p *Poll, from *node, when string) (reason string) {
 	var r api.GetJobResponse
-	if reason = call(from, "GetJob", 3000, &api.GetJobRequest{Id: uint64(p.ID)}, &r); reason == "" {
+	reason = call(from, "GetJob", 3000, &api.GetJobRequest{Id: uint64(p.ID)}, &r)
+	if reason == "" {
 		w.noteFinal(p, r.Job, from.name+" "+when)
 	}
 	return reason
@@ -44,7 +45,8 @@ func (w *world) readFinal(p *Poll, from *node, when string) (reason string) {
 func (w *world) saw(r Read) {
 	w.record(func() {
 		high, known := w.highest[r.Key]
-		if w.ReadCount++; !known || r.Value > high || r.Value < high && !r.Floor {
+		w.ReadCount++
+		if !known || r.Value > high || (r.Value < high && !r.Floor) {
 			w.Reads, w.highest[r.Key] = append(w.Reads, r), max(high, r.Value)
 		}
 	})
@@ -73,7 +75,8 @@ func (w *world) observe(n *node) {
 		},
 		func(saw func(string, int64)) string {
 			var c *Cast
-			if w.record(func() { c = w.lastReceipt }); c == nil {
+			w.record(func() { c = w.lastReceipt })
+			if c == nil {
 				return ""
 			}
 			reason := call(n, "GetReceipt", 15_000, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial)}, new(api.GetReceiptResponse))
@@ -84,7 +87,8 @@ func (w *world) observe(n *node) {
 		},
 		func(saw func(string, int64)) string {
 			var id int64
-			if w.record(func() { id = w.highest["jobs"] }); id == 0 {
+			w.record(func() { id = w.highest["jobs"] })
+			if id == 0 {
 				return ""
 			}
 			var r api.GetJobResponse

@@ -33,88 +33,23 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 		w.alarm("P7: the network never came back; %s says: %s %s", n.name, n.readyz(), n.lastWords())
 		return
 	}
-	readFinals := func(when string) {
-		if n := ready(w.all, 30_000); n != nil {
-			w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
-		}
-		each(w.servers, 8, func(n *node) {
-			until := now() + 15_000
-			for _, p := range polls {
-				reason := w.readFinal(p, n, when)
-				for ; passing(reason) && now() < until; nap(100) {
-					reason = w.readFinal(p, n, when)
-				}
-				if reason != "" {
-					w.alarm("P1: %s answers %s for job %d %s", n.name, reason, p.ID, when)
-				}
-			}
-		})
-	}
-	until := now() + 90_000
-	for _, n := range w.operators {
-		for n.leaving.Load() && !n.left.Load() && now() < until {
-			nap(100)
-		}
-		if n.leaving.Load() && !n.left.Load() {
-			w.alarm("P37: %s has not left 90 s after the last poll ended: %s", n.name, n.lastWords())
-		}
-	}
-	readFinals("after the faults")
-	network, heal := w.connect(), w.loseThree()
-	each(polls, 4, func(p *Poll) {
-		says, code := w.cli("audit", fmt.Sprint(p.ID), "--timeout", "20s")
-		if p.Audit, p.AuditAt = code, now(); code != 0 {
-			p.AuditSays = strings.Join(strings.Fields(says), " ")
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
-		defer cancel()
-		if r, err := network.Result(ctx, uint64(p.ID)); err != nil {
-			p.Result = &Result{Err: err.Error()}
-		} else {
-			p.Result = &Result{Picks: r.Questions[0].Totals, ShutOut: r.ShutOut}
-		}
-	})
-	heal()
+
+	w.awaitLeavers()
+	w.readFinals(polls, "after the faults")
+	w.auditAll(polls)
 	w.erased()
 	w.secretsInLogs()
 
 	each(w.servers, 16, func(n *node) { n.kill(syscall.SIGKILL) })
 	each(w.servers, 16, (*node).start)
-	readFinals("after a power cut")
+	w.readFinals(polls, "after a power cut")
 	each(w.later, 16, func(do func()) { do() })
 	if says, code := w.cli("audit", "log", "--timeout", "20s"); code != 0 {
 		w.alarm("P16: audit log exits with %d: %.300s", code, says)
 	}
 	each(w.operators, 64, func(n *node) { n.kill(syscall.SIGKILL) })
 	nap(500)
-	get := func(reason, what string) {
-		if reason != "" {
-			w.alarm("run: %s: %s", what, reason)
-		}
-	}
-	for _, p := range polls {
-		for more := true; more; {
-			var r api.ListBatchesResponse
-			get(w.persist("ListBatches", 5000, &api.ListBatchesRequest{Job: uint64(p.ID), From: uint32(len(p.Batches)), Limit: 500}, &r), "ListBatches")
-			p.Batches, more = append(p.Batches, r.Batches...), len(r.Batches) > 0
-		}
-	}
-	for key := range w.Funds {
-		var account api.GetAccountResponse
-		var operator api.GetOperatorResponse
-		get(w.persist("GetAccount", 5000, &api.GetAccountRequest{Account: must(hex.DecodeString(key))}, &account), "GetAccount")
-		if name := w.Operators[key]; name != "" {
-			get(w.persist("GetOperator", 5000, &api.GetOperatorRequest{Identity: must(hex.DecodeString(key))}, &operator), "GetOperator")
-			if o := operator.Operator; w.node(name).left.Load() && (!o.GetLeft() || o.GetStake() != 0) {
-				w.alarm("P37: %s exited with 0, but has not got its stake back: %v", name, o)
-			}
-		}
-		w.Holdings[key] = int64(account.Balance + operator.Operator.GetStake())
-	}
-	var head api.ListJobsResponse
-	if get(w.persist("ListJobs", 5000, &api.ListJobsRequest{Limit: 1}, &head), "ListJobs"); len(head.Jobs) > 0 {
-		w.Jobs = int64(head.Jobs[0].Id)
-	}
+	w.readState(polls)
 	w.over.Store(true)
 	nap(1200) // for the observers' last checkpoints
 	for more := true; more; {
@@ -207,5 +142,87 @@ func (w *world) secretsInLogs() {
 		if slices.ContainsFunc(secrets, func(secret string) bool { return strings.Contains(log, secret) }) {
 			w.alarm("P44: the log of %s holds a key or a pass", n.name)
 		}
+	}
+}
+
+func (w *world) readFinals(polls []*Poll, when string) {
+	if n := ready(w.all, 30_000); n != nil {
+		w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
+	}
+	each(w.servers, 8, func(n *node) {
+		until := now() + 15_000
+		for _, p := range polls {
+			reason := w.readFinal(p, n, when)
+			for ; passing(reason) && now() < until; nap(100) {
+				reason = w.readFinal(p, n, when)
+			}
+			if reason != "" {
+				w.alarm("P1: %s answers %s for job %d %s", n.name, reason, p.ID, when)
+			}
+		}
+	})
+}
+
+func (w *world) awaitLeavers() {
+	until := now() + 90_000
+	for _, n := range w.operators {
+		for n.leaving.Load() && !n.left.Load() && now() < until {
+			nap(100)
+		}
+		if n.leaving.Load() && !n.left.Load() {
+			w.alarm("P37: %s has not left 90 s after the last poll ended: %s", n.name, n.lastWords())
+		}
+	}
+}
+
+func (w *world) auditAll(polls []*Poll) {
+	network, heal := w.connect(), w.loseThree()
+	each(polls, 4, func(p *Poll) {
+		says, code := w.cli("audit", fmt.Sprint(p.ID), "--timeout", "20s")
+		p.Audit, p.AuditAt = code, now()
+		if code != 0 {
+			p.AuditSays = strings.Join(strings.Fields(says), " ")
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+		defer cancel()
+		if r, err := network.Result(ctx, uint64(p.ID)); err != nil {
+			p.Result = &Result{Err: err.Error()}
+		} else {
+			p.Result = &Result{Picks: r.Questions[0].Totals, ShutOut: r.ShutOut}
+		}
+	})
+	heal()
+}
+
+// readState reads every batch and every account.
+func (w *world) readState(polls []*Poll) {
+	get := func(reason, what string) {
+		if reason != "" {
+			w.alarm("run: %s: %s", what, reason)
+		}
+	}
+	for _, p := range polls {
+		for more := true; more; {
+			var r api.ListBatchesResponse
+			get(w.persist("ListBatches", 5000, &api.ListBatchesRequest{Job: uint64(p.ID), From: uint32(len(p.Batches)), Limit: 500}, &r), "ListBatches")
+			p.Batches, more = append(p.Batches, r.Batches...), len(r.Batches) > 0
+		}
+	}
+	for key := range w.Funds {
+		var account api.GetAccountResponse
+		var operator api.GetOperatorResponse
+		get(w.persist("GetAccount", 5000, &api.GetAccountRequest{Account: must(hex.DecodeString(key))}, &account), "GetAccount")
+		if name := w.Operators[key]; name != "" {
+			get(w.persist("GetOperator", 5000, &api.GetOperatorRequest{Identity: must(hex.DecodeString(key))}, &operator), "GetOperator")
+			if o := operator.Operator; w.node(name).left.Load() && (!o.GetLeft() || o.GetStake() != 0) {
+				w.alarm("P37: %s exited with 0, but has not got its stake back: %v", name, o)
+			}
+		}
+		w.Holdings[key] = int64(account.Balance + operator.Operator.GetStake())
+	}
+	var head api.ListJobsResponse
+	get(w.persist("ListJobs", 5000, &api.ListJobsRequest{Limit: 1}, &head), "ListJobs")
+	if len(head.Jobs) > 0 {
+		w.Jobs = int64(head.Jobs[0].Id)
 	}
 }

@@ -31,7 +31,7 @@ func (n *node) serveSocks(listener net.Listener) {
 			}
 			to := n.all[at]
 			await := func() {
-				for n.cuts(to) && !n.deaf.Load() || to.cuts(n) && !to.mute.Load() {
+				for (n.cuts(to) && !n.deaf.Load()) || (to.cuts(n) && !to.mute.Load()) {
 					nap(10)
 				}
 			}
@@ -52,7 +52,8 @@ func (n *node) serveSocks(listener net.Listener) {
 					defer close(chunks)
 					for buffer := make([]byte, 64<<10); ; {
 						size, err := src.Read(buffer)
-						if chunks <- (chunk{slices.Clone(buffer[:size]), time.Now().Add(*delay)}); err != nil {
+						chunks <- (chunk{slices.Clone(buffer[:size]), time.Now().Add(*delay)})
+						if err != nil {
 							return
 						}
 					}
@@ -60,7 +61,7 @@ func (n *node) serveSocks(listener net.Listener) {
 				for c := range chunks {
 					time.Sleep(time.Until(c.due))
 					await()
-					if _, err := dst.Write(c.data); err != nil || (n.flaky.Load() || to.flaky.Load()) && rand.IntN(25) == 0 {
+					if _, err := dst.Write(c.data); err != nil || ((n.flaky.Load() || to.flaky.Load()) && rand.IntN(25) == 0) {
 						in.Close()
 						out.Close()
 					}
