@@ -117,3 +117,33 @@ func TestBugTheStateOfASnapshotDoesNotResume(t *testing.T) {
 		t.Errorf("it has been sent %d times the snapshot's size, and %v", carried.Load()/info.Size(), err)
 	}
 }
+
+// A liar has begun a transfer with false bytes, and broken it off. If that cost the next peer
+// its turn, the liar could do it again at every round, and the log would name an honest replica.
+func TestAFalsePartCostsAnHonestPeerNoTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, smallLog)
+	c.outrun(0, 1)
+	c.stop(2)
+	c.wipe(2)
+	type transfer struct{ peer, claim string }
+	transfers := make(chan transfer, 1000)
+	dial := c.configs[2].NewClient
+	c.configs[2].NewClient = func(key ed25519.PublicKey) *http.Client {
+		client := dial(key)
+		client.Transport = poisoner{client.Transport, func(snapshot []byte) []byte {
+			transfers <- transfer{string(key), string(snapshot[:claimSize])}
+			if len(transfers) == 1 {
+				return append(snapshot[:bodyStart], "a lie"...)
+			}
+			return snapshot
+		}}
+		return client
+	}
+	c.start(2)
+	c.check()
+	lie, resumed := <-transfers, <-transfers
+	if lie.claim == resumed.claim && (<-transfers).peer != resumed.peer {
+		t.Error("the peer that finished the false part was passed over")
+	}
+}

@@ -184,6 +184,9 @@ func (r *Replica) receiveSnapshot(fetch core.SnapshotFetch, staged *pebble.DB) (
 	defer body.Close()
 	stream := bufio.NewReaderSize(body, streamBuffer)
 	file, err := r.shelf.Receive(stream, fetch.AtLeast, has)
+	if errors.Is(err, snapshot.ErrUnproved) && has.Size > 0 && r.shelf.Part().Size == 0 {
+		return r.receiveSnapshot(fetch, staged) // what was false may be the part, from another peer
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrCutShort, err)
 	}
