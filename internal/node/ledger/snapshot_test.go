@@ -5,12 +5,14 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -116,8 +118,12 @@ func (m miser) RoundTrip(r *http.Request) (*http.Response, error) {
 	whole, _ := io.ReadAll(response.Body)
 	response.Body.Close()
 	if len(whole) > proofSize {
-		whole = whole[:min(len(whole), proofSize+int(binary.BigEndian.Uint64(whole[8:]))+history)]
-		m.asked <- r.URL.Query().Get("from")
+		query, state := r.URL.Query(), int(binary.BigEndian.Uint64(whole[8:]))
+		if query.Get("of") == hex.EncodeToString(whole[16:48]) {
+			state -= must(strconv.Atoi(query.Get("has"))) // which the reply leaves out
+		}
+		whole = whole[:min(len(whole), proofSize+state+history)]
+		m.asked <- query.Get("from")
 	}
 	response.Body = io.NopCloser(bytes.NewReader(whole))
 	return response, nil
