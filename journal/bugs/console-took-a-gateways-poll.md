@@ -8,7 +8,7 @@ reply, an empty list made the console say "not launched", and the next press pai
 **Fix.** It uses `Client.FindRequest`: a poll counts only if its proved record has this requester and this registrar, and "none" takes two gateways. A
 saved request is settled by sending the same bytes, and becomes a draft again only after a final refusal.
 
-**Cost.** With two gateways of which one is down or lies, a launch is refused until a second honest one answers. Nothing is paid meanwhile.
+**Cost.** With two gateways of which one is down or lies, a draft that [may be in a backup](launch-with-one-gateway-down.md) is not launched until a second honest one answers. Nothing is paid meanwhile.
 
 **Test.** These fail on version 2.0:
 

@@ -7,6 +7,6 @@
 **Fix.** Such an error is also `client.ErrNoWitness`. The console says that only one gateway answers, and to try later. The command line also says that
 naming a single gateway in `--gateway` takes its word.
 
-**Cost.** None. Launching, adding and replacing still wait for a second gateway.
+**Cost.** None. Adding and replacing still wait for a second gateway.
 
 **Test.** `go test ./internal/cli/organiser -run TestWithOneGatewayDownTheOrganiserIsToldSo`

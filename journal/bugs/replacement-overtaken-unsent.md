@@ -9,6 +9,7 @@ found its number gone, and gave up.
 one planned. The console also refuses at once to replace a link that the log shows to have voted: a ledger of version 2.0 never refuses that for good.
 
 **Cost.** One more read from two gateways. If another copy gives out a number between a revocation and the look that follows it, the voter is still
-left with no link from this copy. The organiser is told so, and to add them anew.
+left with no link from this copy. The organiser is told so, and to add them anew. That is still open: the ledger does not say
+which number a revocation paid for. `TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone` is expected to fail.
 
 **Test.** `go test ./internal/cli ./internal/cli/organiser -run TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber`

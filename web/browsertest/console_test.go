@@ -309,6 +309,9 @@ func (o *office) addVoter(title, email string) {
 	o.click("#add-voter")
 	o.await("dialog[open]", title)
 	o.fill("new-email", email)
+	if title != "Add a voter" {
+		o.inspect("console-recall")
+	}
 	o.click("#add")
 }
 

@@ -39,6 +39,7 @@ func (d *Desk) copyTo(pattern string) (string, error) {
 	}
 	defer file.Close()
 	_, err = d.db.Exec("VACUUM INTO ?", file.Name())
+	d.newDrafts.Clear()
 	return file.Name(), errors.Join(err, file.Sync())
 }
 

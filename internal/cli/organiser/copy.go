@@ -14,6 +14,7 @@ import (
 // Copy makes a draft with a poll's questions, wording and voters.
 func (d *Desk) Copy(id string) (string, error) {
 	copied := newPoll(plan.Poll{})
+	d.newDrafts.Store(copied.ID, nil)
 	return copied.ID, d.transact(func(tx *sql.Tx) error {
 		p, err := getPoll(tx, id)
 		if err != nil {

@@ -3,8 +3,10 @@ package organiser
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -24,7 +26,14 @@ import (
 
 const funds, perMinute = 100_000, 1200
 
+func TestMain(m *testing.M) {
+	// These tests mostly wait, so overlap them even on two cores.
+	flag.Set("test.parallel", "6")
+	os.Exit(m.Run())
+}
+
 func TestDesk(t *testing.T) {
+	t.Parallel()
 	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4)})
 	for name, test := range map[string]func(*office){
 		"a lost reply makes one poll":                  lostLaunch,

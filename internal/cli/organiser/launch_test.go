@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -181,4 +183,37 @@ func TestBugAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
 	if left, _ := o.Balance(o.Context()); funds-left > fair.Price {
 		t.Errorf("the poll costs %d, and the account paid %d. The console asks %v", fair.Price, funds-left, m.Gateways)
 	}
+}
+
+func TestANewDraftIsLaunchedWithOneGatewayDown(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.backUp() // from which the draft may have been launched elsewhere
+	down := func(*http.Request) (*http.Response, error) { return nil, errors.New("it is down") }
+	reform := withLiar(o, network, network.GatewayURLs(), down, nil)
+	o.refused(o.Launch(t.Context(), o.id, funds), "duplicate it")
+	var err error
+	o.id, err = o.Copy(o.id)
+	o.must(err)
+	o.must(o.Launch(t.Context(), o.id, funds))
+	reform()
+	o.run()
+	o.await(isOpen)
+	o.wantOnePoll()
+}
+
+// The second looks for the draft's poll while the first one's request is on its way.
+func TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, network := newLoneOffice(t)
+	other := o.elsewhere()
+	rival := overtakenBy(o, network, func() error { return other.Launch(t.Context(), o.id, funds) })
+	o.must(o.Launch(t.Context(), o.id, funds))
+	o.must(rival())
+	o.run()
+	o.await(isOpen)
+	o.wantOnePoll()
 }

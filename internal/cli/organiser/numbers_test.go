@@ -10,7 +10,6 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -255,14 +255,7 @@ func TestBugTwoConsolesAtOnceGiveTwoVotersOneLink(t *testing.T) {
 	o.open()
 	o.stop()
 	other := o.elsewhere()
-	rival := sync.OnceValue(func() error { return other.AddVoter(t.Context(), o.id, roll.Voter{Name: "X", Weight: 1}) })
-	overtaken := func(r *http.Request) (*http.Response, error) {
-		if path.Base(r.URL.Path) == "Submit" {
-			rival()
-		}
-		return http.DefaultTransport.RoundTrip(r)
-	}
-	withLiar(o, network, network.GatewayURLs(), overtaken, overtaken)
+	rival := overtakenBy(o, network, func() error { return other.AddVoter(t.Context(), o.id, roll.Voter{Name: "X", Weight: 1}) })
 	err := o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Y", Weight: 1})
 	o.must(rival())
 	o.refused(err, "Another copy")
@@ -331,4 +324,19 @@ func TestWithOneGatewayDownTheOrganiserIsToldSo(t *testing.T) {
 	o.refused(o.AddVoter(t.Context(), o.id, late), "Only one of the network's gateways")
 	reform()
 	o.must(o.AddVoter(t.Context(), o.id, late))
+}
+
+func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+	told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
+	o.must(rival())
+	wantALiveLink(o, 5, told)
 }

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"path"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,19 @@ func withLiar(o *office, network *devnet.Network, gateways []string, lying, hone
 	o.must(err)
 	o.config.Client = c
 	return func() { o.config.Client = before }
+}
+
+// overtakenBy holds the desk's next write until a rival has done its work, and returns what gives the rival's error.
+func overtakenBy(o *office, network *devnet.Network, rival func() error) func() error {
+	rival = sync.OnceValue(rival)
+	held := func(r *http.Request) (*http.Response, error) {
+		if path.Base(r.URL.Path) == "Submit" {
+			rival()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	withLiar(o, network, network.GatewayURLs(), held, held)
+	return rival
 }
 
 // altering changes the true answers to one call.
