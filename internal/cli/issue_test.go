@@ -278,3 +278,15 @@ func TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber(t *testing.T) {
 	s.run("vote " + s.pass("ann.csv") + " For")
 	s.run("vote " + s.pass("bob.csv") + " For")
 }
+
+// A ledger of version 2.0 signs no refusal. To the command that is the same as one whose replies are lost.
+func TestReplacingAPassThatHasVotedNeedsNoRefusalOfTheLedgers(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
+	gateway := s.deafGateway(true, func() {})
+	defer gateway.Close()
+	s.refused(exitRefused, "no new pass was issued", "poll issue 1 --replace ann@example.org --gateway "+gateway.URL)
+	s.run("poll issue 1 --voters 1 --group South")
+}

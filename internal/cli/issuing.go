@@ -57,9 +57,7 @@ func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519
 
 // revoke first moves on to the next free number, if another copy of the register has taken the one that was planned.
 func (u *issuing) revoke(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) (err error) {
-	if hasRoll(job) {
-		u.First, err = c.NumberForReplacing(ctx, job.GetId(), *u.Replaces, u.First)
-	}
+	u.First, err = c.NumberForReplacing(ctx, job, *u.Replaces, u.First)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -160,7 +161,7 @@ func unfinishedPoll(ctx context.Context, s *session, c *client.Client, path stri
 	}
 	poll, err := c.Settle(ctx, saved.write)
 	if is[*client.UnsettledError](err) {
-		return 0, fmt.Errorf(`an earlier "poll create" comes first, so this one has paid nothing: %w`, err)
+		return 0, saved.explainUnsettled(fmt.Errorf(`an earlier "poll create" comes first, so this one has paid nothing: %w`, err))
 	}
 	if err != nil {
 		return 0, saved.forget()
@@ -204,13 +205,22 @@ func (p *payment) settle(ctx context.Context, s *session, c *client.Client) (uin
 	poll, err := c.Settle(ctx, p.write)
 	switch {
 	case is[*client.UnsettledError](err):
-		return 0, withHint(err, "run this command again, now or later: it finds out, and does not pay twice")
+		return 0, p.explainUnsettled(err)
 	case err != nil:
 		return 0, cmp.Or(p.forget(), err)
 	case p.resumed && !s.json:
 		s.note("An earlier run of this command had begun this, and it is paid only once.")
 	}
 	return poll, nil
+}
+
+// explainUnsettled also shows a way out once the write can no longer be made, since a ledger of version 2.0 refuses nothing for good.
+func (p *payment) explainUnsettled(err error) error {
+	const again = "run this command again, now or later: it finds out, and does not pay twice"
+	if unsettled, ok := errors.AsType[*client.UnsettledError](err); ok && time.Now().After(unsettled.Expires) {
+		return withHint(err, again+`; if this lasts, and "quorumglass balance" shows that nothing was paid, delete %s`, p.path)
+	}
+	return withHint(err, again)
 }
 
 // forget comes once the person has been told the outcome. From then on the same command pays anew.

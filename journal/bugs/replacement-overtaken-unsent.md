@@ -6,7 +6,7 @@ found its number gone, and gave up.
 **Cause.** It looked at the network's count only after the step that cannot be undone.
 
 **Fix.** Before each try it reads the count, and if that has moved on while the old link is not yet revoked, it saves the next number in place of the
-one planned. The console also refuses at once to replace a link that the log shows to have voted: a ledger of version 2.0 never refuses that for good.
+one planned.
 
 **Cost.** One more read from two gateways. If another copy gives out a number between a revocation and the look that follows it, the voter is still
 left with no link from this copy. The organiser is told so, and to add them anew. That is still open: the ledger does not say

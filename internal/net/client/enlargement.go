@@ -51,22 +51,6 @@ func (c *Client) Claim(ctx context.Context, registrar ed25519.PrivateKey, e *Enl
 	return err
 }
 
-// NumberForReplacing returns the voter number that revoking the pass old will pay for. That is the one
-// that was planned, unless the network has counted further and old is still not revoked. Save it before revoking.
-func (c *Client) NumberForReplacing(ctx context.Context, poll uint64, old, planned uint32) (uint32, error) {
-	roll, err := c.Roll(ctx, poll)
-	next := roll.Size + roll.Revoked
-	if err != nil || next <= planned {
-		return planned, err
-	}
-	// In this order, the count above cannot include an earlier try at this revocation.
-	revoked, err := c.IsRevoked(ctx, poll, old)
-	if err != nil || revoked {
-		return planned, err
-	}
-	return next, nil
-}
-
 // settleEnlargement reports whether e's own write is proved to have raised the roll. It signs one only if no earlier one can be made.
 func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement, save func() error) (bool, error) {
 	if e.Write != nil {
