@@ -40,7 +40,19 @@ func (d *Desk) witnessedRoll(ctx context.Context, id string) (client.Roll, error
 	if err != nil {
 		return client.Roll{}, err
 	}
-	return i.client.Roll(ctx, i.Number)
+	public, err := i.client.Roll(ctx, i.Number)
+	if err == nil {
+		d.witnessed.Store(id, public)
+	}
+	return public, err
+}
+
+// bestRoll is the last that was witnessed, if any was.
+func (d *Desk) bestRoll(p *Poll) client.Roll {
+	if public, ok := d.witnessed.Load(p.ID); ok {
+		return public.(client.Roll)
+	}
+	return p.shownRoll()
 }
 
 func (p *Poll) shownRoll() client.Roll {
@@ -216,7 +228,7 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 	defer cancel()
 	return d.changeVoters(ctx, id, func(p *Poll, voters []Voter, public client.Roll) error {
 		if p.unlisted(voters, public) == 0 {
-			return Problem("This console knows of every voter already.")
+			return Problem("This console knows of every voter already. To add one, open “Add a voter” again.")
 		}
 		v, err := p.admit(v, voters)
 		p.Recalled = append(p.Recalled, v)

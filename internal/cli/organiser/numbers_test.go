@@ -340,3 +340,17 @@ func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
 	o.must(rival())
 	wantALiveLink(o, 5, told)
 }
+
+// The page offers to add a voter only if none is unlisted, and it is always the same gateway that shows a poll.
+func TestOneGatewaysRollDoesNotKeepThePageFromAdding(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	o.refused(o.Recall(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "knows of every voter")
+	withLiar(o, network, network.GatewayURLs()[:1], altering("GetJob", func(r *api.GetJobResponse) { r.Job.Roll = &api.Roll{Size: 32} }), nil)
+	o.must(o.Refresh(t.Context(), o.id))
+	if status, err := o.Status(o.id); err != nil || status.Unlisted > 0 {
+		t.Errorf("the page asks who %d voters are, whom two gateways have denied (%v)", status.Unlisted, err)
+	}
+}
