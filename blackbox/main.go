@@ -47,6 +47,7 @@ var (
 	errands    = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
 	from       = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
 	userClocks = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
+	slowReads  = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
 	keep       = flag.Bool("keep", false, "leave the nodes' folders behind")
 )
 

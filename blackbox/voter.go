@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -26,6 +27,9 @@ func (w *world) openBooth(p *Poll) *booth {
 	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(p.Close))
 	defer cancel()
 	b := &booth{world: w, client: inner.Of(w.connect())}
+	if *slowReads > 0 {
+		b.client = must(inner.New(inner.Config{Genesis: b.client.Genesis(), Gateways: w.urls(), HTTPClient: &http.Client{Transport: slowReader{}}}))
+	}
 	var err error
 	b.poll, err = b.client.Open(ctx, uint64(p.ID))
 	if err != nil {
@@ -33,6 +37,16 @@ func (w *world) openBooth(p *Poll) *booth {
 		return nil
 	}
 	return b
+}
+
+// A slowReader is a voter's link on which every call is slow, as with a busy ledger, though a ballot is not.
+type slowReader struct{}
+
+func (slowReader) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path != "/cast" {
+		linger(r, *slowReads)
+	}
+	return web.Transport.RoundTrip(r)
 }
 
 // pass returns the text of a new pass, and a maker of ballots for it.
