@@ -66,8 +66,13 @@ func about(mean time.Duration) time.Duration { return rand.N(2 * mean) }
 func (s *siege) press(ctx context.Context, who string, t target, requests []request, pace time.Duration) {
 	client, url := t.client(s.Read)
 	defer client.CloseIdleConnections()
+	closing := &http.Client{Transport: &http.Transport{DialContext: t.dialer().DialContext, DisableKeepAlives: true}}
 	for sleep.For(ctx, about(pace)) == nil {
 		r := requests[rand.IntN(len(requests))]
+		client := client
+		if r.closes {
+			client = closing
+		}
 		s.count(who+r.attack, 1, 0)
 		s.attackers.Go(func() {
 			if !hold(ctx, client, url, r, s.Read) {

@@ -23,6 +23,8 @@ type request struct {
 	// withheld is how many more bytes are declared than are sent.
 	withheld int
 	streams  bool
+	// closes sends it over HTTP/1.1, with a header that asks for the connection to be closed.
+	closes bool
 }
 
 func fixed(body []byte) func() []byte { return func() []byte { return body } }
@@ -64,6 +66,7 @@ func (s *siege) requests(ctx context.Context, job *api.Job) (atLedger, atGateway
 	return both, slices.Concat(both, ballots, []request{
 		{attack: unread, path: apiconnect.GatewayServiceGetBallotsProcedure, body: fixed(encoded(&api.GetBallotsRequest{Job: job.Id}))},
 		{attack: stalled, path: rpc.CastPath, body: fixed(make([]byte, 191<<10)), withheld: 1},
+		{attack: "calls that close their connections", path: apiconnect.LedgerServiceGetStatusProcedure, body: fixed(nil), closes: true},
 	}), err
 }
 

@@ -154,27 +154,47 @@ func agreed[T any, K comparable](pl *pool, serve request[T], key func(T) K, done
 		refusal api.Reason
 	}
 	var none T
-	sharing, left, over := map[opinion]int{}, len(pl.peers), false
+	holders, answered, over := map[opinion][]int{}, map[int]bool{}, false
 	end := func(value T, err error) {
 		if !over {
 			over = true
 			done(value, err)
 		}
 	}
-	for peer := range pl.peers {
+	quorum := max(pl.w.genesis.Signers, 1)
+	var askAgain func(peer int, pause time.Duration)
+	ask := func(peer int, pause time.Duration) {
 		pinned(pl, peer, serve, func(value T, err error) {
 			o := opinion{refusal: api.ReasonOf(err)}
 			if err == nil {
 				o.key = key(value)
 			}
-			sharing[o]++
-			left--
-			if sharing[o] == max(pl.w.genesis.Signers, 1) && !o.refusal.Retryable() {
+			if !slices.Contains(holders[o], peer) {
+				holders[o] = append(holders[o], peer)
+			}
+			answered[peer] = true
+			if len(holders[o]) == quorum && !o.refusal.Retryable() {
 				end(value, err)
-			} else if left == 0 {
+			} else if len(answered) == len(pl.peers) {
 				end(none, errUnavailable)
 			}
+			askAgain(peer, pause)
 		})
+	}
+	askAgain = func(peer int, pause time.Duration) {
+		if over {
+			return
+		}
+		pl.after(pause, func() {
+			if !over && len(answered) >= quorum {
+				ask(peer, 2*pause)
+			} else {
+				askAgain(peer, pause)
+			}
+		})
+	}
+	for peer := range pl.peers {
+		ask(peer, 250*time.Millisecond)
 	}
 	pl.after(30*time.Second, func() { end(none, errUnavailable) })
 }
