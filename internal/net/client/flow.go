@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ var errNoFaster = errors.New("this gateway is no faster than another")
 // A flow counts the bytes that have come for the calls made with one context.
 type flow struct {
 	bytes atomic.Int64
+	last  atomic.Pointer[time.Time]
 	outer *flow
 }
 
@@ -49,10 +51,15 @@ func withFlow(ctx context.Context) (context.Context, *flow) {
 }
 
 func (f *flow) add(n int) {
-	for ; f != nil; f = f.outer {
+	now := time.Now()
+	for ; f != nil && n > 0; f = f.outer {
 		f.bytes.Add(int64(n))
+		f.last.Store(&now)
 	}
 }
+
+// quietFor returns the time since the last byte.
+func (f *flow) quietFor() time.Duration { return time.Since(*cmp.Or(f.last.Load(), new(time.Time))) }
 
 func isFlowing(bytes int64, period time.Duration) bool {
 	return float64(bytes) >= leastRate*period.Seconds()

@@ -65,18 +65,22 @@ func download(ctx context.Context, gateways senders, rate int) error {
 	c := connectTo(new(Client), slices.Repeat([]conduct{honest}, len(gateways))...)
 	c.link.client = &http.Client{Transport: slowlink.New(rate, gateways)}
 	_, err := ask(ctx, c, question[int64]{patience: bulkPatience, put: func(ctx context.Context, g *gateway) (int64, error) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, g.url, nil)
-		response, err := c.link.Do(request)
-		if err != nil {
-			return 0, err
-		}
-		n, err := io.Copy(io.Discard, response.Body)
-		if err != nil {
-			return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
-		}
-		return n, nil
+		return fetchFrom(ctx, c, g)
 	}})
 	return err
+}
+
+func fetchFrom(ctx context.Context, c *Client, g *gateway) (int64, error) {
+	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, g.url, nil)
+	response, err := c.link.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	n, err := io.Copy(io.Discard, response.Body)
+	if err != nil {
+		return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
+	}
+	return n, nil
 }
 
 func TestASlowLinkCostsOnlyTime(t *testing.T) {
@@ -125,4 +129,22 @@ func TestAStallTimeoutWaitsOnlyForWhatIsComing(t *testing.T) {
 			time.Sleep(time.Minute)
 		})
 	}
+}
+
+// On a link that is full, a probe waits behind the download, and so the honest gateway seems to be down.
+func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := connectTo(new(Client), honest, after(5*time.Second, honest))
+		c.link.client = &http.Client{Transport: slowlink.New(400_000/8, make(senders, 2))}
+		_, err := ask(t.Context(), c, question[int64]{put: func(ctx context.Context, g *gateway) (int64, error) {
+			if g == c.gateways[0] {
+				return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
+			}
+			return fetchFrom(ctx, c, g)
+		}})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
 }

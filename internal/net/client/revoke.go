@@ -53,7 +53,7 @@ func (c *Client) Revocations(ctx context.Context, id uint64, batch *api.Batch) (
 // Voted returns the voter numbers that the log shows to have been counted, in some
 // of a poll's batches from the one numbered from. Call it again with next, until next is from.
 func (c *Client) Voted(ctx context.Context, id uint64, from uint32) (serials []uint32, next uint32, err error) {
-	proof, err := c.Batches(ctx, id, from)
+	proof, err := c.Batches(ctx, id, from, 0)
 	if err != nil || proof == nil {
 		return nil, from, err
 	}
