@@ -173,7 +173,7 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 		first := spare()
 		reached()
 		if first && !b.json {
-			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close.")
+			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close. Keep this running until then.")
 		}
 	}}
 	trace.Tickets, trace.Ticketed = b.keptTickets(), b.keepTickets
@@ -200,7 +200,7 @@ func (b *booth) cast(ctx context.Context) error {
 	}
 	receipt, err := b.send(ctx, data)
 	if err != nil {
-		return hintIfUnanswered(err, "the ballot may have been counted; run the same command again to find out")
+		return hintIfUnanswered(err, "the ballot may have been counted, or may yet be lost; run the same command again, now, until there is a receipt")
 	}
 	v, err := newReceiptView(b.client.Genesis(), receipt)
 	if err != nil {

@@ -63,9 +63,9 @@ class Organiser {
   }
 
   async signPoll(plan, options) {
-    const { evidence, gateways, link } = this.#network;
+    const { evidence, gateways, keys, link } = this.#network;
     await checkClock(this.#network, options);
-    const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), options);
+    const { settings } = await read(gateways, link, (call) => this.#settingsFrom(call), { ...options, keys });
     return JSON.stringify(signWrite(this.#secret, evidence.id, { request: this.#specOf(plan, settings) }));
   }
 
@@ -88,7 +88,8 @@ class Organiser {
   }
 
   async poll(id, options) {
-    const record = await read(this.#network.gateways, this.#network.link, (call) => this.#record(call, id), options);
+    const { gateways, keys, link } = this.#network;
+    const record = await read(gateways, link, (call) => this.#record(call, id), { ...options, keys });
     if (record.requested.spec.registrar !== this.#key) throw new Refusal("NotAllowed", `this key does not issue the passes of poll ${id}`);
     return this.#issuerOf(record);
   }

@@ -29,7 +29,8 @@ export interface Retrying {
 export interface Casting extends Retrying {
   /**
    * "inLine": a gateway says that the ballot has its place, even if the poll closes now. It is
-   * not yet counted. "retrying": no gateway says so, and the first attempt has had its time.
+   * not yet counted, and the voter must stay: if that gateway fails, it is this call that takes the
+   * ballot to another. "retrying": no gateway says so, and the first attempt has had its time.
    */
   onProgress?(state: "inLine" | "retrying"): void;
   /**
@@ -232,6 +233,8 @@ export class Refusal extends Error {
   readonly retryable: boolean;
   /** Set if only one of several gateways has said so, and nothing proves it. Show it, but drop nothing on its word. */
   readonly isLoneWord?: true;
+  /** With a lone word on a ballot: what each gateway that refused it said. */
+  readonly reasons?: Reason[];
   /** With AlreadyVoted: the receipt of the ballot that counts. */
   readonly receipt?: Receipt;
 }

@@ -91,8 +91,22 @@ test("a ticket goes to the next gateway, also if that has called the ballot late
   const honours = (response, { url }) => (url.endsWith("ticket=abc") ? answer({ receipt: good })(response) : response.writeHead(203).flushHeaders());
   let kept;
   assert.deepEqual(await castTo([slowTicket, honours], { onTickets: (tickets) => (kept = tickets) }), good);
-  assert.deepEqual(kept, ["abc"]);
+  assert.deepEqual(kept, ["0:abc"]);
   assert.deepEqual(await castTo([honours], { tickets: kept }), good);
+});
+
+test("a liar's tickets take one place, however often the ballot is cast", async () => {
+  const gives = (ticket, then) => (response) => then(response.setHeader("Quorumglass-Ticket", ticket));
+  const leaves = inLine((response) => response.destroy());
+  let kept;
+  const onTickets = (tickets) => (kept = tickets);
+  await castTo([gives("junk", leaves), answer({ receipt: good })], { onTickets });
+  await castTo([gives("more", leaves), gives("true", answer({ receipt: good }))], { onTickets, tickets: kept });
+  assert.deepEqual(kept, ["0:junk", "1:true"]);
+});
+
+test("a lone word comes with the other gateways' reasons", async () => {
+  await assert.rejects(castTo([refuse("Expired"), refuse("Revoked")]), { isLoneWord: true, reasons: ["Expired", "Revoked"] });
 });
 
 test("a ballot is given up for a reason", async () => {
@@ -113,4 +127,14 @@ test("a read gets past gateways that hang, lie or refuse", async () => {
   await assert.rejects(readFrom([refuse("NotFound"), hang]), { reason: "NotFound", isLoneWord: true });
   assert.ok(await readFrom([...oddShapes.map(json), honest]));
   await assert.rejects(readFrom([json({}), json({})]), { reason: "FalseAnswer" });
+});
+
+test("one gateway under two names is one witness", async () => {
+  const [alias, liar, second, honest] = await Promise.all([refuse("NotFound"), refuse("NotFound"), refuse("NotFound"), json({ isTrue: true })].map(serve));
+  const ask = (gateways, keys) => read(gateways, new Link(), (call) => call("GetJob"), { keys: new Map(keys) });
+  assert.ok(await ask([alias, liar, honest], [[liar, "a"], [honest, "b"]]));
+  assert.ok(await ask([alias, liar, honest], [[alias, "a"], [liar, "a"], [honest, "b"]]));
+  const stands = ({ reason, isLoneWord }) => reason === "NotFound" && !isLoneWord;
+  await assert.rejects(ask([liar, second, honest], [[liar, "a"], [second, "c"], [honest, "b"]]), stands);
+  await assert.rejects(ask([alias, liar], [[liar, "a"]]), stands);
 });

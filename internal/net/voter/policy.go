@@ -284,6 +284,15 @@ func (p *Policy) verdict(now time.Time) (refusal *Refusal, done bool) {
 	return nil, false
 }
 
+// Refusals returns what each gateway that has refused would have as the verdict. A lone
+// verdict is only the first of these, and the log may bear out another.
+func (p *Policy) Refusals() (refusals []Refusal) {
+	for _, r := range p.refusals {
+		refusals = append(refusals, *p.best(r.Reason))
+	}
+	return refusals
+}
+
 func (p *Policy) anyUntried() bool {
 	return slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.number == 0 })
 }

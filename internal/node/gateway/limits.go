@@ -29,6 +29,8 @@ const (
 	lookupsPerSecond = 200
 	// maxSearches bounds those that are under way.
 	maxSearches = 256
+	// ticketsPerSecond bounds the tickets that are checked before their ballots have come.
+	ticketsPerSecond = 2000
 )
 
 // limits is what the public may use of a gateway. docs/limits.md explains the sizes.
@@ -45,6 +47,7 @@ type limits struct {
 	// inLine holds the requests of voters whose passes have been checked.
 	inLine   *limit.Budget
 	lookups  *limit.Rate
+	tickets  *limit.Rate
 	searches *limit.Budget
 
 	// These count connections. The first two are at the public port, the rest at that for members.
@@ -72,6 +75,7 @@ func newLimits(config Config) *limits {
 		// A few more than the places, so that a short line has room for long headers and a ballot that is sent again.
 		inLine:   whole((config.Line + 1024) * perWaiting),
 		lookups:  limit.NewRate(lookupsPerSecond, lookupsPerSecond),
+		tickets:  limit.NewRate(ticketsPerSecond, ticketsPerSecond),
 		searches: whole(maxSearches),
 
 		public: whole(8192), voters: whole(16384),

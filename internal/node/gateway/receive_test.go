@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 func TestStalledUploadsKeepNoBallotOut(t *testing.T) {
@@ -89,6 +90,20 @@ func TestBallotsThatWaitForAPollAreSharedByCaller(t *testing.T) {
 		synctest.Wait()
 		if other.Code != http.StatusNotFound {
 			t.Errorf("another caller's ballot did not wait for the answer, and got status %d", other.Code)
+		}
+	})
+}
+
+func TestAStrangerPaysForTheTicketsThatItShows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gateway{limits: newLimits(Config{}), metrics: newMetrics(prometheus.NewRegistry(), nil, nil)}
+		junk := seal.Ticket{Signature: make([]byte, 64)}.String()
+		r := httptest.NewRequest(http.MethodPost, rpc.CastPath+"?ticket="+junk+"&ticket="+junk, nil)
+		for range 3 * ticketsPerSecond {
+			g.takeBallots(httptest.NewRecorder(), r)
+		}
+		if g.limits.tickets.Take(g.limits.client(r), 1) == 0 || g.limits.tickets.Take(limit.Remote("192.0.2.2:1"), 1) != 0 {
+			t.Error("a flood of tickets is checked for nothing, or at another caller's cost")
 		}
 	})
 }

@@ -24,7 +24,8 @@ type visit struct {
 }
 
 // takeBallots serves [rpc.CastPath]. It reads the tickets before the body, so
-// that a seal can wait for a ballot that is still coming over a slow link.
+// that a seal can wait for a ballot that is still coming over a slow link. That takes no upload
+// of a stranger, so it has a rate. Past it, a ticket is still honoured once its ballot has come.
 func (g *gateway) takeBallots(w http.ResponseWriter, r *http.Request) {
 	v := &visit{gateway: g, reply: w, uploaded: func() {}}
 	for _, text := range rpc.Tickets(r) {
@@ -33,7 +34,7 @@ func (g *gateway) takeBallots(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	for _, ticket := range v.shown {
-		if v.good == nil {
+		if v.good == nil && g.limits.tickets.Take(g.limits.client(r), 1) == 0 {
 			v.expect(ticket)
 		}
 	}

@@ -72,6 +72,11 @@ export class Policy {
     return this.#attempts.some(({ isInLine }) => isInLine);
   }
 
+  /** What each gateway that has refused would have as the verdict. */
+  get refusals() {
+    return this.#refusals.map(({ reason }) => this.#best(gistOf(reason)));
+  }
+
   inLine(gateway, now) {
     const aloneMs = receiptWaitMs + 2 * this.#roundTrip;
     this.#place(gateway, now, aloneMs);

@@ -12,6 +12,11 @@ export function urlsOf({ gateways }, reachAt = {}) {
   return (gateways ?? []).map(({ key, url }) => trimmed(reachAt[key] ?? url));
 }
 
+/** Takes the same, and returns each gateway's key by its URL. */
+export function keysOf(listing, reachAt) {
+  return new Map(urlsOf(listing, reachAt).map((url, i) => [url, listing.gateways[i].key]));
+}
+
 /** Takes the options of connect. Returns what checks the network's claims, whom to ask, and the link to them. */
 export async function settle({ gateways = [], networkId, genesis, trustGateway, roundTripMs, reachAt, ...options }) {
   if (!genesis && (gateways.length === 0 || !(networkId || trustGateway))) {
@@ -27,5 +32,5 @@ export async function settle({ gateways = [], networkId, genesis, trustGateway, 
   };
   const fetchGenesis = async (call) => trust((await call("GetGenesis", { brief: true }))?.genesis);
   const evidence = genesis ? trust(genesis) : await read(gateways, link, fetchGenesis, options);
-  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], link, reachAt };
+  return { evidence, gateways: [...gateways, ...urlsOf(evidence.genesis)], keys: keysOf(evidence.genesis), link, reachAt };
 }

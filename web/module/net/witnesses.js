@@ -7,11 +7,11 @@ import { read, witnessWaitMs } from "./read.js";
  * Puts ask(call) to all gateways, and returns the answer that ranks highest by compare. It waits for two that the
  * genesis knows by different keys, since another address may be a second name, but only for some seconds.
  */
-export async function readBest({ evidence, gateways, link }, ask, compare, { signal, onRetry, onLoneWord } = {}) {
+export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord } = {}) {
   const done = new AbortController();
   const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry };
   const [asked, answers, refusals] = [[...new Set(gateways)], [], []];
-  const keyOf = ({ gateway }) => evidence.genesis.gateways?.find(({ url }) => url.replace(/\/+$/, "") === gateway)?.key;
+  const keyOf = ({ gateway }) => keys.get(gateway);
   const suffice = (some) => some.length === asked.length || new Set(some.map(keyOf).filter(Boolean)).size >= 2;
   let timer, lie;
   const hear = async (gateway) => {

@@ -55,7 +55,7 @@ export function shutOut({ record, spec }, notes) {
     const note = notes.find(({ leftInLine }) => leftInLine.gateway === i);
     return { ...hold, url: record.requested.gateways[i]?.url, left: note?.leftInLine.ballots };
   });
-  const neededSince = [spec.closesMs - 60_000n, spec.opensMs, (record.keyed?.timeMs ?? 0n) + 10_000n].reduce((a, b) => (a > b ? a : b));
+  const neededSince = [spec.opensMs, (record.keyed?.timeMs ?? 0n) + 10_000n].reduce((a, b) => (a > b ? a : b));
   const silent = holds.filter((hold) => !hold.release);
   const restarted = holds.filter((hold) => hold.release?.servingSinceMs > neededSince);
   const turnedAway = holds.reduce((sum, hold) => sum + (hold.release?.turnedAway ?? 0), 0);
@@ -66,7 +66,7 @@ export function shutOut({ record, spec }, notes) {
   return [
     "Voters who came in time may have been shut out.",
     naming("These gateways did not release the poll:", silent),
-    naming("These gateways began again near the close:", restarted),
+    naming("These gateways began again while the poll was open:", restarted),
     left > 0 && `Ballots left in line, by the gateways' own counts: ${left}.`,
     naming("It is not known how many were left in line at", silent.filter((hold) => hold.left === undefined)),
     turnedAway > 0 && `Ballots turned away by a full line: ${turnedAway}.`,

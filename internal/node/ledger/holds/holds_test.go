@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
@@ -234,4 +235,18 @@ func TestAGatewayThatFailsLongAfterTheCloseLeavesItsVotersTime(t *testing.T) {
 	r.run(20 * time.Second)
 	delete(r.hears, b)
 	expect(t, r.run(time.Minute), "22.5s 1 [held lapsed]")
+}
+
+// docs/promises.md has the seal due 4 s after the close. A voter on a slow link needs longer to show a ticket.
+func TestBugASealThatWaitsForTicketsIsOverdue(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := newTrio()
+	r.job.Spec().DecryptWindowMs = (10 * time.Minute).Milliseconds()
+	r.record()
+	delete(r.hears, b)
+	if r.run(14*time.Second) == "nothing" {
+		t.Errorf("a gateway is down, and the seal comes at %s", r.run(time.Minute))
+	}
 }
