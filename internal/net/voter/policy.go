@@ -127,7 +127,7 @@ func (p *Policy) expiry(a attempt) time.Time {
 	case !a.placed:
 		// Uploads share the link, and each that runs out of time shows that it may be slower than was measured.
 		return a.sent.Add(p.silenceLimit() * time.Duration((1+a.silences)*p.uploads()))
-	case !a.inLine && !a.hasTicket && p.wasInLine && p.ticketAt.Before(a.expires):
+	case !a.inLine && !a.hasTicket && p.wasInLine && p.ticketAt.Before(a.expires) && p.lines() < 2:
 		// The gateway has called the ballot late, and would count it if it saw its ticket.
 		return p.ticketAt
 	}
@@ -143,6 +143,16 @@ func (p *Policy) expired(now time.Time) int {
 func (p *Policy) uploads() (n int) {
 	for _, a := range p.attempts {
 		if a.open && !a.placed {
+			n++
+		}
+	}
+	return n
+}
+
+// lines counts the gateways that have the ballot in line, or that it is on its way to with a ticket.
+func (p *Policy) lines() (n int) {
+	for _, a := range p.attempts {
+		if a.inLine || (a.open && !a.placed && a.hasTicket) {
 			n++
 		}
 	}

@@ -20,6 +20,10 @@ var (
 	// sealsAt3000 had the ballot only after the close, and saysLate only says so.
 	sealsAt3000 = always(word{after: 10, event: "late"}, word{3000, "refused", api.Reason_REASON_TOO_LATE})
 	saysLate    = always(word{after: 10, event: "late"})
+	// In a rush a voter has tried every gateway by the time that the first says "in line".
+	slowThenSilent = always(word{after: 1600, event: "inLine"})
+	slowlyLate     = always(word{after: 1000, event: "late"})
+	lateAtFirst    = until(2000, slowlyLate, healthy)
 	// on3G says "in line" after an upload of 2.8 s.
 	on3G = always(word{after: 2800, event: "inLine"}, word{after: 3500, event: "receipt"})
 )
@@ -60,6 +64,8 @@ var stories = []struct {
 	{"late, and waiting for the seal", []conduct{sealsAt3000, sealsAt3000, sealsAt3000, sealsAt3000}, 0, 0, "TooLate", 3010, 3},
 	{"in line at a slow one, and late at the rest", []conduct{countsAt(9000), saysLate, saysLate, saysLate}, 0, 0, "Receipt", 9000, 2},
 	{"late at the second, until it has a ticket", []conduct{always(word{after: 600, event: "inLine"}), until(1000, saysLate, healthy)}, 0, 0, "Receipt", 1900, 4},
+	{"late at three, of which one is enough", []conduct{slowThenSilent, lateAtFirst, lateAtFirst, lateAtFirst}, 0, 0, "Receipt", 2900, 5},
+	{"late at three, of which two stay so", []conduct{slowThenSilent, slowlyLate, slowlyLate, lateAtFirst}, 0, 0, "Receipt", 4900, 7},
 	{"falsely said to be late", []conduct{saysLate, healthy}, 0, 0, "Receipt", 310, 2},
 	{"one says late for ever, and two refuse", []conduct{saysLate, tooLate, tooLate}, 0, 0, "TooLate", 4020, 3},
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},

@@ -42,6 +42,8 @@ const gistOf = (reason) => (reason === "NotCounted" ? "TooLate" : reason);
 
 /** Whether an attempt may still be on its way. */
 const isUploading = ({ isOpen, isPlaced }) => isOpen && !isPlaced;
+/** Whether it is in line, or on its way there with a ticket. */
+const hasOrGetsAPlace = (attempt) => attempt.isInLine || (isUploading(attempt) && attempt.hasTicket);
 
 /** Tell it what each gateway says, and take a step at first, after each such event, and when the last step says. */
 export class Policy {
@@ -89,7 +91,7 @@ export class Policy {
     // Uploads share the link, and each that runs out of time shows that it may be slower than was measured.
     if (!isPlaced) return sent + this.#silence() * (1 + silences) * this.#attempts.filter(isUploading).length;
     // A gateway that has called the ballot late has not seen its ticket, and would count it if it had.
-    return isInLine || hasTicket ? expires : Math.min(expires, this.#ticketAt ?? Infinity);
+    return isInLine || hasTicket || this.#attempts.filter(hasOrGetsAPlace).length >= 2 ? expires : Math.min(expires, this.#ticketAt ?? Infinity);
   }
 
   /** The gateway had the ballot only after the close, and will answer at the seal. That may be false, so a second is tried at once. */
