@@ -6,8 +6,8 @@
 
 **Cause.** The [wait for tickets](gateway-lost-its-line.md) grows with the window.
 
-**Fix.** None. A voter who is told "in line" waits a second and two round trips, and needs about three more to show the ticket elsewhere; that gateway tells the replicas within half a second.
-So a wait that keeps the promise loses voters whose round trips take over about 400 ms. That is the worse bug. Neither the promise nor the checker is changed.
+**Fix.** None. A voter who is told "in line" waits up to 1.4 s, and needs about three round trips on a new connection to show the ticket elsewhere; that gateway tells the replicas within half a second.
+So a wait that keeps the promise loses voters whose round trips take over about 700 ms. That is the worse bug. Neither the promise nor the checker is changed.
 
 **Cost.** Up to 11 s more than is promised, of a window of 160 s or more.
 

@@ -16,8 +16,9 @@ import (
 const (
 	// leastPatience is how long a gateway has to say "in line", on a perfect link.
 	leastPatience = 400 * time.Millisecond
-	// receiptWait is how long a ballot is in line at only one gateway.
-	receiptWait = time.Second
+	// receiptWait is how long a ballot is in line at only one gateway, on a perfect link. On any
+	// other it is longestAlone at most, since a seal waits only so long for its ticket.
+	receiptWait, longestAlone = time.Second, 1400 * time.Millisecond
 	// renewAfter is how long "in line" is believed before the gateway is asked to
 	// say it again: one that lost its power closes no connection.
 	renewAfter = 10 * time.Second
@@ -112,7 +113,7 @@ func New(order []int, link Link) *Policy {
 
 // InLine notes that a gateway has put the ballot in line.
 func (p *Policy) InLine(gateway int, now time.Time) {
-	alone := receiptWait + 2*p.link.RoundTrip
+	alone := min(receiptWait+2*p.link.RoundTrip, longestAlone)
 	p.place(gateway, now, alone)
 	p.attempts[gateway].inLine = true
 	p.wasInLine, p.ticketAt = true, cmp.Or(p.ticketAt, now.Add(alone))

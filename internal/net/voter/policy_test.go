@@ -43,6 +43,7 @@ var stories = []struct {
 	{"three of four hang, far away", []conduct{hung, hung, hung, healthy}, 80, 0, "Receipt", 1980, 4},
 	{"the first dies with the ballot in line", []conduct{dies, healthy}, 0, 0, "Receipt", 500, 2},
 	{"the first falls silent with the ballot in line", []conduct{swallows, healthy}, 0, 0, "Receipt", 1310, 2},
+	{"it falls silent, and the link had seemed slow", []conduct{swallows, healthy}, 1400, 0, "Receipt", 1710, 2},
 	{"it falls silent, and two more hang", []conduct{swallows, hung, hung, healthy}, 0, 0, "Receipt", 2110, 4},
 	{"an outage keeps it in line at two", []conduct{countsAt(9000), countsAt(9000), healthy}, 0, 0, "Receipt", 9000, 2},
 	{"two die silently", []conduct{until(5000, swallows, hung), until(5000, swallows, hung), healthy}, 0, 0, "Receipt", 10_710, 4},

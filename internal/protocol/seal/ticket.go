@@ -16,7 +16,7 @@ const (
 	ticketLabel = "quorumglass/v2/ticket\n"
 	ticketSize  = 8 + 2 + 32 + ed25519.SignatureSize
 
-	// leastTicketWait covers the second for which a voter waits at one gateway, the way to
+	// leastTicketWait covers the 1.4 s for which a voter waits at one gateway, the way to
 	// the next, and that one's word to the replicas. It leaves the seal within 3 s of the close.
 	leastTicketWait = 2800 * time.Millisecond
 )

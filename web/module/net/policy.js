@@ -8,8 +8,8 @@ import { Race, sooner } from "./race.js";
 const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];
 /** How long a gateway has to say "in line", on a perfect link. */
 const leastPatienceMs = 400;
-/** How long a ballot is in line at only one gateway. */
-const receiptWaitMs = 1000;
+/** How long a ballot is in line at only one gateway: on a perfect link, and at most, since a seal waits only so long for its ticket. */
+const [receiptWaitMs, longestAloneMs] = [1000, 1400];
 /** How long "in line" is believed: a gateway that lost its power closes no connection. */
 const renewAfterMs = 10_000;
 /** Adds one more gateway, in case those that say "in line" all lie. */
@@ -80,7 +80,7 @@ export class Policy {
   }
 
   inLine(gateway, now) {
-    const aloneMs = receiptWaitMs + 2 * this.#roundTrip;
+    const aloneMs = Math.min(receiptWaitMs + 2 * this.#roundTrip, longestAloneMs);
     this.#place(gateway, now, aloneMs);
     this.#attempts[gateway].isInLine = true;
     this.#wasInLine = true;
