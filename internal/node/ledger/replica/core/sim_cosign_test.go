@@ -85,6 +85,21 @@ func (m *machine) log(im *image, e Entry) {
 	}
 }
 
+// keepInTouch takes one barrier at a time, as the real driver does. With no liar about, no
+// pause, cut or slow disk may then show a rival, which stepCosigner would see as a fault.
+func (m *machine) keepInTouch(reads []Outcome) {
+	for _, read := range reads {
+		if read.ID != m.touch {
+			continue
+		}
+		m.touch = 0
+		if read.Err == nil {
+			m.cosigner.CaughtUp(m.disk.head)
+		}
+	}
+	m.node.SetAstray(m.cosigner.Rival() != nil)
+}
+
 func (m *machine) stepCosigner() {
 	w, out := m.w, m.cosigner.Output()
 	if out.Floor != nil {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -38,6 +39,7 @@ type process struct {
 	wakeAt   time.Duration
 
 	cosigner *cosign.Cosigner // nil in a world with no notary
+	touch    uint64           // the read that will tell the cosigner that it has caught up, or zero
 	draft    savedState       // at the last savepoint applied
 
 	writes            []Write
@@ -221,6 +223,7 @@ func (m *machine) step(event func(*Node)) {
 		w.send(message)
 	}
 	if w.notary != nil {
+		m.keepInTouch(out.Reads)
 		m.stepCosigner()
 	}
 	if out.Rebuild {
@@ -396,7 +399,7 @@ func (m *machine) commit(limit time.Duration) bool {
 func (m *machine) read() {
 	m.step(func(n *Node) {
 		if id, err := n.Read(); err == nil {
-			m.reads[id] = m.w.judge.last
+			m.reads[id], m.touch = m.w.judge.last, cmp.Or(m.touch, id)
 		}
 	})
 }
