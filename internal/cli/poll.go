@@ -85,6 +85,9 @@ func listCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !s.json {
+			s.note(`This list is one gateway's word; "quorumglass poll show" proves a poll.`)
+		}
 		return s.print(polls)
 	})
 }

@@ -159,7 +159,7 @@ func (s *session) warn(format string, args ...any) {
 }
 
 func (s *session) labelLoneWord(gateway string) {
-	s.warn("only %s could be reached, so some of this is its word alone", gateway)
+	s.warn("no second gateway bears out %s, so some of this is its word alone", gateway)
 }
 
 func (s *session) warnIfToy(g *client.Genesis) {
