@@ -68,7 +68,9 @@ func (k *keepers) tryReset(replica int, args ...string) (string, error) {
 func (k *keepers) floors(replicas ...int) []string {
 	args := []string{"plan", "plan.json"}
 	for _, i := range replicas {
-		k.nodes[i].Kill()
+		k.nodes[i].Kill() // all first: a floor that is older than another's start is refused
+	}
+	for _, i := range replicas {
 		args = append(args, fmt.Sprintf("floor-%d.json", i+1))
 		k.reset(i, true, "last signed", "floor", args[len(args)-1])
 	}
