@@ -6,6 +6,6 @@
 
 **Fix.** It also writes, and removes, a small file in each of the two folders, and names the one that fails.
 
-**Cost.** Up to 272 KiB written, unsynced, each time that readiness is asked for.
+**Cost.** Two files are made and removed each time that readiness is asked for. Their room is only reserved: writing it had raised the operators' writes in `rush` from 2 GB to 8.
 
 **Test.** `go test ./internal/node/operator -run TestAnOperatorWithAFullDiskIsNotReady`.

@@ -18,6 +18,9 @@ func Probe(dir string, size int) error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(make([]byte, size))
+	err = reserve(f, size)
+	if errors.Is(err, errors.ErrUnsupported) {
+		_, err = f.Write(make([]byte, size))
+	}
 	return errors.Join(err, f.Close(), os.Remove(f.Name()))
 }
