@@ -4,8 +4,10 @@
 
 **Cause.** Closed polls were exempt from the window that holds batches back.
 
-**Fix.** They obey it, but go first and have at least six places. Short lines go before long ones, so that their polls are sealed and decrypted meanwhile. A swamped ledger narrows the window too.
+**Fix.** They obey it, but go first and have at least 24 places. Short lines go before long ones, so that their polls are sealed and decrypted meanwhile. A swamped ledger narrows the window too.
 
-**Cost.** [k replicas](one-replica-said-swamped.md) that falsely say "swamped" can slow a gateway to six batches at a time.
+A first try had six places, and served long lines last. It failed `rush-tight` three times of three, twice by losing owed ballots of the largest poll, where version 2 passed each time. So a long line now always keeps a quarter of its batches under way.
 
-**Test.** `go test ./internal/node/gateway/line -run TestBugAStarvedGateway`. `TestAStarvedGatewayHoldsBackAllItsPollsTogether` demanded the exemption. It now wants six batches at the close, and all the rest well before the seal.
+**Cost.** See [the runs](overload-fails-polls.md).
+
+**Test.** `go test ./internal/node/gateway/line -run 'TestBugAStarvedGateway|TestALongLineKeepsMoving'`.

@@ -31,21 +31,10 @@ func TestAStarvedGatewayHoldsBackAllItsPollsTogether(t *testing.T) {
 	if got := b.drain(); len(got) != leastWindow {
 		t.Fatalf("behind batches that are stuck, it began %q", got)
 	}
-	b.until(time.Minute - 1)
-	b.drain()
-	before := len(b.batches)
 	b.until(time.Minute)
 	b.drain()
-	if len(b.batches)-before != closedWindow {
-		t.Errorf("at the close it began %d batches", len(b.batches)-before)
-	}
-	for after := slow; after < 5*slow; after += slow {
-		b.until(time.Minute + after)
-		b.Starved(b.now, true)
-		b.drain()
-	}
 	if len(b.batches) != 19 {
-		t.Errorf("well before the seal it has begun %d batches of 19", len(b.batches))
+		t.Errorf("by the close it has begun %d batches of 19", len(b.batches))
 	}
 }
 
@@ -218,4 +207,23 @@ func TestOneSlowPollDoesNotKeepTheWindowFromAnother(t *testing.T) {
 		}
 	}
 	t.Errorf("half its time has gone, and the other poll has had none of %d batches", len(b.batches))
+}
+
+func TestALongLineKeepsMovingAmongHundredsOfShortOnes(t *testing.T) {
+	b := newBench(t, Config{Capacity: 10_000, Workers: 1000})
+	b.until(time.Minute - time.Second)
+	b.Starved(b.now, true)
+	for id := uint64(2); id < 300; id++ {
+		b.open(id, time.Minute)
+		b.admit(id, &Ballot{Weight: 1})
+	}
+	for serial := range uint32(900) {
+		b.cast(serial)
+	}
+	b.until(time.Minute)
+	b.drain()
+	long := len(b.lane(1).batches)
+	if long < 3 || 2*long > len(b.batches) {
+		t.Errorf("the long line has %d of %d batches", long, len(b.batches))
+	}
 }
