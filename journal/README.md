@@ -98,4 +98,5 @@ before this repository and is not in it.
 | [last-check](last-check.md) | the promises, checked after the last fixes; 35 of 40 runs passed, and no answer was wrong |
 | [newcomer](newcomer.md) | six tasks in the console with only the README, and what got in the way |
 | [check-of-version-2](check-of-version-2.md) | version 2's changed tests, promises and workloads, checked by somebody who wrote none of it |
+| [outside-check-1](outside-check-1.md) | the first outside check of the fixes of version 2.1: every run, and each promise |
 | [bugs](bugs.md) | a line for each bug that testing found |
