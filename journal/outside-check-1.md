@@ -33,7 +33,7 @@ On version 2.0 (0762436, seed 0)* the hung leader shows P4, P5 and P17, killed c
 | 74bcc5c | 0 | `hung-leader` | P4 (3) |
 | 74bcc5c | 31, 61410 | an old disk and failing syncs; 25 faults at the close* | passed |
 | 74bcc5c | 0 | `slow-open`, and the same with no delay* | P10 as above; passed |
-| 2fded9e | 130127 | the whole script, while the full CI held the machine at a load of 130 | Of 29 runs before `starve`, 21 passed. Failed: `gateway` (5), `hung-leader` (1, 3), `disks`, `syncs` and `power` (6; `syncs` also 3), `clocks` (4), `short-3` (7), and `liar-of-two` (2, 21 times, before its fix) |
+| 2fded9e | 130127 | the whole script, while the full CI held the machine at a load of 130 | 793 polls, 39,981 ballots, 162 faults. Of 30 runs, 22 passed. Failed: `gateway` (5), `hung-leader` (1, 3), `disks`, `syncs` and `power` (6; `syncs` also 3), `clocks` (4), `short-3` (7), and `liar-of-two` (2, 21 times, before its fix) |
 | da4273a | 0, 13772, 0 | `slow-open`; a liar among two; `hung-leader`* | passed; P19 (2); P4 (3) |
 
 ## What stands
