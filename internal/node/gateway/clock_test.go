@@ -13,11 +13,12 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
-// A teller tells the true time, which is an hour behind this machine's.
+// A teller tells the true time, which is an hour behind this machine's, plus ahead.
 type teller struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 	genesis *genesis.Genesis
 	number  uint32
+	ahead   time.Duration
 	inReach atomic.Bool
 }
 
@@ -28,7 +29,7 @@ func (r *teller) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStat
 		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "out of reach")
 	}
 	id := r.genesis.ID()
-	return &api.GetStatusResponse{Network: id[:], Replica: r.number, Leader: 1, Open: true, TimeMs: trueTime().UnixMilli()}, nil
+	return &api.GetStatusResponse{Network: id[:], Replica: r.number, Leader: 1, Open: true, TimeMs: trueTime().Add(r.ahead).UnixMilli()}, nil
 }
 
 // A gateway starts with its clock an hour fast. For its first half second it reaches one replica of three.
@@ -68,4 +69,46 @@ func TestBugAGatewayClosesPollsByItsOwnClock(t *testing.T) {
 				time.UnixMilli(spec.ClosesMs).Sub(now).Round(time.Minute), timely, p.release != nil)
 		}
 	})
+}
+
+// A ballot reaches a gateway that has just started, before any replica has told it the time.
+func TestAnEarlyArrivalIsJudgedByLedgerTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead, closesIn time.Duration
+		timely          bool
+	}{
+		"a slow clock, after the close":  {2 * time.Hour, -10 * time.Minute, false},
+		"a fast clock, before the close": {0, 10 * time.Minute, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			replica := &teller{number: 1, ahead: c.ahead}
+			_, handler := apiconnect.NewLedgerServiceHandler(replica, rpc.HandlerOptions())
+			g := standIns(t, 1, handler)
+			replica.genesis = g.genesis
+			p := &poll{id: 1, fetched: make(chan struct{}), search: g.newSearch()}
+			defer p.stop()
+			g.polls[1] = p
+
+			verdict := make(chan bool, 1)
+			go func() {
+				_, timely, err := g.arrive(t.Context(), 1)
+				verdict <- timely && err == nil
+			}()
+			for arrived := false; !arrived; time.Sleep(time.Millisecond) {
+				g.step(func(time.Time) { arrived = p.arrivals > 0 })
+			}
+			replica.inReach.Store(true)
+			g.learnTime()
+
+			spec := &api.JobSpec{ClosesMs: trueTime().Add(c.ahead + c.closesIn).UnixMilli(), DecryptWindowMs: 60_000}
+			g.step(func(now time.Time) {
+				p.record = &api.Job{Id: 1, Stage: api.Stage_STAGE_VOTING, Requested: &api.Requested{Spec: spec}, Drawn: new(api.Drawn)}
+				g.openLane(now, p)
+				close(p.fetched)
+			})
+			if timely := <-verdict; timely != c.timely {
+				t.Errorf("the ballot is in time: %v", timely)
+			}
+		})
+	}
 }
