@@ -9,8 +9,8 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
       - alert: LedgerHasNoQuorum
-        # A replica that is down has no series, so this counts those that were seen this week.
-        expr: count(last_over_time(quorumglass_ledger_ready[7d])) unless count(quorumglass_ledger_ready == 1)
+        # A replica that is down has no series, so this counts those that were seen this week. Once raised, it lasts until one is ready.
+        expr: count(last_over_time(quorumglass_ledger_ready[7d]) or ALERTS{alertname="LedgerHasNoQuorum"}) unless count(quorumglass_ledger_ready == 1)
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "No replica can serve. Open polls are losing their windows."}

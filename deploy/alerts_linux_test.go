@@ -40,7 +40,7 @@ func TestAlertsFire(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("needs Prometheus's promtool")
 	}
-	out, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
+	out, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml", "testdata/long_outage_test.yml").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v: %s", err, out)
 	}

@@ -15,6 +15,13 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No replica can serve. Open polls are losing their windows."}
       - {eval_time: 1h, alertname: LedgerHasNoQuorum, exp_alerts: *firing}
+  - name: all are down, and then one serves again
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_ledger_ready{instance="a"}', values: 1 stale _x8 1 1}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: LedgerHasNoQuorum, exp_alerts: *firing}
+      - {eval_time: 11m, alertname: LedgerHasNoQuorum, exp_alerts: []}
   - name: an operator's own Prometheus, which sees no replica
     interval: 1m
     input_series:

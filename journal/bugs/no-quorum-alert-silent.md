@@ -6,6 +6,6 @@
 
 **Fix.** It fires if any replica was seen in the last week and none is ready now. An operator's own Prometheus, which sees no replica, stays quiet.
 
-**Cost.** The rule reads a week of one series for each replica. After a week with no replica at all only `NodeDown` is left.
+**Cost.** The rule reads a week of one series for each replica. It [once lapsed after that week](no-quorum-alert-lapses.md).
 
 **Test.** `go test ./deploy -run TestAlertsFire`, which runs `promtool test rules`, and skips where that is not installed. With promtool 2.42 it fails on the old rule and passes on the new.
