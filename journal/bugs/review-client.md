@@ -16,7 +16,7 @@ Go holds a request's texts to the ledger's limits, and the second verifier does 
 
 **Changed tests.**
 - `TestRealPolls` wants `ok` with a liar and one honest gateway: stricter. Its polls closed after 30 s whatever the machine. It now starts again with 60 s, and then 120 s,
-  but only if a step of its staging fails after the close. No check has changed.
+  but only if [its ballots are made too late](review-second-reader.md). No check has changed.
 - `TestAudit/receipt` and `TestGroupsAreWorkedOutAgain`: the same cases and the same wants. As strict.
 - The audit's given tests have longer windows, which no check rests on. All eight small ones were run as they now are on 0762436, and failed for their own reasons.
 - `TestTheModulePaysOnNobodysWord` no longer wants every lone quote refused, only a false one. That is the change of design above.

@@ -99,8 +99,8 @@ func TestTheModulePaysOnNobodysWord(t *testing.T) {
 		want(t, n.organise(t, liar.address, false, quote), n.organise(t, n.gateway, false, quote))
 	})
 	t.Run("a false quote with no second gateway", func(t *testing.T) {
-		const quote = `console.log(await organiser.quote(plan, { signal: AbortSignal.timeout(7000) }).then(({ fee }) => fee, () => "none"));`
-		want(t, n.organise(t, liar.address, true, quote), "none")
+		const quote = `console.log(await organiser.quote(plan, { signal: AbortSignal.timeout(7000) }).then(({ fee }) => fee, (error) => error.reason ?? error.name));`
+		want(t, n.organise(t, liar.address, true, quote), "TimeoutError")
 	})
 	t.Run("a true quote with no second gateway", func(t *testing.T) {
 		honest := newWire(t, n.gateway)

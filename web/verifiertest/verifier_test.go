@@ -215,22 +215,14 @@ func creation(window time.Duration, args string) []string {
 	return strings.Fields(fmt.Sprintf("poll create --committee 3 --closes %ds %s", int(window.Seconds()), args))
 }
 
-// voteInTime makes three polls and votes in them. A step that fails while all are still open fails the test.
+// voteInTime makes three polls and votes in them, unless the ballots are made too late to cast. Any step that fails fails the test.
 func (s *site) voteInTime() bool {
 	must(0, os.WriteFile(filepath.Join(s.dir, "poll.yaml"), []byte(everyKind), 0o600))
 	must(0, os.WriteFile(filepath.Join(s.dir, "roll.csv"), []byte(groups), 0o600))
-	firstClose := time.Now().Add(s.window - time.Second) // a close is rounded to the second
-	step := func(program string, args ...string) bool {
-		output, code := s.run(program, args...)
-		if code != 0 && time.Now().Before(firstClose) {
-			s.t.Fatalf("%.60s exited with %d: %s", fmt.Sprint(args), code, output)
-		}
-		return code == 0
-	}
+	const timeToCast, tooLate = 10 * time.Second, 75
+	castBy := time.Now().Add(s.window - timeToCast)
 	for _, args := range []string{"poll.yaml --voters 3", plain + "--roll roll.csv --group-minimum 2 --fee 1001", plain + "--voters 5"} {
-		if !step(s.binary, creation(s.window, args)...) {
-			return false
-		}
+		s.succeed(s.binary, creation(s.window, args)...)
 	}
 	a, b := [][]int{{0}}, [][]int{{1}}
 	votes := slices.Concat(s.votes(1,
@@ -238,8 +230,12 @@ func (s *site) voteInTime() bool {
 		[][]int{{}, {-1}, {-1}, {0, 0}, {0, 0}, {1, -1, -1}, {3, 2, 1}, {3, 1, 2}},
 		[][]int{{1}, {1}, {3}, {0, 10}, {1, 1}, {1, 2, 3}, {1, 2, 3}, {1, 2, 3}}),
 		s.votes(2, a, b, a, b, b), s.votes(3, a))
-	setup := map[string]any{"gateways": s.GatewayURLs(), "genesis": string(s.Genesis.Marshal()), "votes": votes}
-	return step("node", must(filepath.Abs("vote.js")), string(must(json.Marshal(setup))))
+	setup := map[string]any{"gateways": s.GatewayURLs(), "genesis": string(s.Genesis.Marshal()), "castByMs": castBy.UnixMilli(), "votes": votes}
+	output, code := s.run("node", must(filepath.Abs("vote.js")), string(must(json.Marshal(setup))))
+	if code != 0 && code != tooLate {
+		s.t.Fatalf("voting exited with %d: %s", code, output)
+	}
+	return code == 0
 }
 
 // A gateway that lies can hold up a quick check that has no other, but cannot make it find a fault.
