@@ -95,6 +95,14 @@ func Pinned(ctx context.Context) bool {
 	return r.pinned
 }
 
+type hasteKey struct{}
+
+// Hasten makes calls with the returned context go to a second server as well once
+// the first has taken d, even if it passes its probes. See [Call.Haste].
+func Hasten(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, hasteKey{}, d)
+}
+
 type noteKey struct{}
 
 // NoteServer makes one call with the returned context set *server to the server whose answer it returns.
@@ -178,8 +186,9 @@ func (p *Pool) Do(request *http.Request) (response *http.Response, err error) {
 	}
 	// Attempts may outlast this call, after which the request is its caller's again.
 	original, lastErr := request.Clone(ctx), errors.New("no answer")
+	haste, _ := ctx.Value(hasteKey{}).(time.Duration)
 	err = Run(ctx, Call[*http.Response]{
-		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Insist: r.insist,
+		Peers: p.inTurn(ctx), Health: p.Health, Patience: p.hedgeAfter, Haste: haste, Insist: r.insist,
 		Ask: func(ctx context.Context, i int) (*http.Response, error) {
 			return p.attempt(i, original.Clone(ctx), body)
 		},

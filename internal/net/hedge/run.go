@@ -42,6 +42,8 @@ type Call[T any] struct {
 	Patience time.Duration
 	// Urgent cuts that short for a peer that has fallen silent to all callers.
 	Urgent bool
+	// Haste, if not zero, takes the place of Patience for the first attempt, unless the peers are swamped or all slow.
+	Haste time.Duration
 
 	// Ask is called concurrently, and must return soon after ctx ends.
 	Ask func(ctx context.Context, peer int) (T, error)
@@ -109,6 +111,7 @@ type attempt struct {
 	began     time.Time
 	patience  time.Duration
 	ofSuspect bool
+	hasty     bool
 }
 
 type answer[T any] struct {
@@ -151,7 +154,7 @@ func (r *running[T]) newAttempt(peer int, now time.Time) attempt {
 		return attempt{began: now, patience: max(silence, r.race.Pause(now)), ofSuspect: true}
 	}
 	// Peers that pass their probes and are late all the same are a sign of load, so add to it more slowly.
-	a := attempt{began: now, patience: r.Patience}
+	a := attempt{began: now, patience: r.Patience, hasty: r.Haste > 0 && r.attempts == 1}
 	for other := range r.pending {
 		if r.Health.probe != nil && !r.suspect[other] {
 			a.patience += r.Patience
@@ -168,6 +171,8 @@ func (r *running[T]) countedUntil(peer int) time.Time {
 		return a.began.Add(a.patience)
 	case r.suspect[peer]:
 		return a.began
+	case a.hasty && !r.Health.strained():
+		return a.began.Add(r.Haste)
 	}
 	until := a.began.Add(r.Health.Allow(max(a.patience, r.Patience)))
 	if r.Urgent {

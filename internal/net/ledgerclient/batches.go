@@ -2,6 +2,7 @@ package ledgerclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
@@ -10,6 +11,19 @@ import (
 // spreadFor is how many batches go round the replicas after the leader has said
 // that it is busy. Its queue comes and goes, so its last word alone would not do.
 const spreadFor = 256
+
+// sealPatience is well within the least time from a poll's close to its seal.
+const sealPatience = time.Second
+
+// BeforeSeal is for a call that a seal may be waiting for. A replica whose disk hangs passes its
+// probes for seconds and answers no such call, so another is soon asked too. That is not done
+// in a rush or while the leader is busy, when a late answer most likely stands in a queue.
+func (c *Client) BeforeSeal(ctx context.Context) context.Context {
+	if c.rush.Load() || c.batchesSent.Load() < c.spreadUntil.Load() {
+		return ctx
+	}
+	return hedge.Hasten(ctx, sealPatience)
+}
 
 // SendBatch is SubmitBatch at the replica that suits. A first try goes to the leader,
 // which saves a hop. But taking a batch costs as much as ordering and applying it, so
@@ -23,7 +37,7 @@ func (c *Client) SendBatch(ctx context.Context, request *api.SubmitBatchRequest,
 	case number <= c.spreadUntil.Load():
 		ctx = hedge.Prefer(ctx, number)
 	}
-	response, err := c.SubmitBatch(ctx, request)
+	response, err := c.SubmitBatch(c.BeforeSeal(ctx), request)
 	if response.GetLeaderBusy() {
 		c.spreadUntil.Store(c.batchesSent.Load() + spreadFor)
 	}

@@ -2,10 +2,17 @@ package ledgerclient
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 // A taker counts the batches that it is sent.
@@ -40,5 +47,76 @@ func TestBatchesGoRoundTheReplicasOnlyWhileTheLeaderIsBusy(t *testing.T) {
 	toFollower(spreadFor)
 	if recovered := toFollower(10); idle != 0 || busy < spreadFor-1 || recovered != 0 {
 		t.Errorf("the follower took %d, then %d of %d, and then %d", idle, busy, 2*spreadFor, recovered)
+	}
+}
+
+// A hung replica passes its probes, and holds a batch until it finds itself stuck.
+type hung struct{ fake }
+
+func (*hung) SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+	time.Sleep(5 * time.Second)
+	return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its disk hangs")
+}
+
+// inMemory serves requests with no socket, so that a test can run on made-up time.
+type inMemory struct{ http.Handler }
+
+func (m inMemory) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	m.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+type load struct{ swamped, rush, busy bool }
+
+// timeBatch says how long a batch takes that goes to a hung leader first.
+func timeBatch(t *testing.T, load load) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &hung{fake{replica: 1, leader: 1, swamped: load.swamped, rush: load.rush}}
+		var servers []hedge.Server
+		for _, replica := range []apiconnect.LedgerServiceHandler{leader, new(taker)} {
+			_, handler := apiconnect.NewLedgerServiceHandler(replica)
+			servers = append(servers, hedge.Server{URL: "http://replica", Client: &http.Client{Transport: inMemory{handler}}})
+		}
+		c := (&Client{direct: true, followLeader: true}).connect(network, servers, 5*time.Second)
+		c.Pool.SetHome(0)
+		c.Status(t.Context())
+		if load.busy {
+			c.batchesSent.Store(1) // so that the leader's turn is next
+			c.spreadUntil.Store(spreadFor)
+		}
+
+		began := time.Now()
+		if _, err := c.SendBatch(t.Context(), new(api.SubmitBatchRequest), 0); err != nil {
+			t.Error(err)
+		}
+		took = time.Since(began)
+		time.Sleep(time.Minute) // for the attempt that lost
+	})
+	return took
+}
+
+func TestABatchLeavesAHungLeaderAfterASecond(t *testing.T) {
+	if took := timeBatch(t, load{}); took != time.Second {
+		t.Errorf("the batch took %v", took)
+	}
+}
+
+// Nothing that the leader says tells its silence from a queue, so a copy would only add to the load.
+func TestABatchIsNotSentTwiceToALoadedLedger(t *testing.T) {
+	for _, load := range []load{{swamped: true}, {rush: true}, {busy: true}} {
+		if took := timeBatch(t, load); took != 5*time.Second {
+			t.Errorf("with %+v, the batch took %v", load, took)
+		}
+	}
+}
+
+// The cure is for a replica to say sooner that its disk hangs, which the fake must then do too.
+func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	if took := timeBatch(t, load{rush: true}); took >= 5*time.Second {
+		t.Errorf("the batch took %v, by when its poll may have been sealed", took)
 	}
 }
