@@ -82,7 +82,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 }
 
 func TestIndexesListEveryDocument(t *testing.T) {
-	for _, folder := range []string{"../docs", "../journal"} {
+	for _, folder := range []string{"../docs", "../journal", "../journal/bugs"} {
 		index := prose(t, filepath.Join(folder, "README.md"))
 		entries, _ := filepath.Glob(filepath.Join(folder, "*.md"))
 		for _, entry := range entries {

@@ -1,0 +1,204 @@
+# The bugs of version 2
+
+One file for each: how it showed, what caused it, the fix and its cost, and the test that shows it.
+Those that are still open are in [the README](../../README.md#known-issues).
+
+- [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
+- [A share could leave while its answer was not on the disk](answer-found-and-not-written.md)
+- [A replica that knew its log was not the network's went on answering](astray-replica-answers.md)
+- [Go's audit left out checks that the documents list](audit-left-out-checks.md)
+- [On a slow link an audit accused honest members](audit-on-a-slow-link.md)
+- [A ballot never got through a link that had slowed](ballot-never-through-a-slow-link.md)
+- [A gateway went on sending batches that no member would sign](batches-after-the-last-moment.md)
+- [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
+- [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
+- [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
+- [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
+- [The console's report and archive never got a gateway's late count of its line](console-report-late-warning.md)
+- [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
+- [One gateway could make the console run the gateway's own poll, or pay twice](console-took-a-gateways-poll.md)
+- [A counted ballot was refused as `Gone`, and the page said that none was counted](counted-ballot-refused-as-gone.md)
+- [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
+- [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
+- [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
+- [Wordless polls stopped every watch, list and repair](dense-polls.md)
+- [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
+- [Duplicate undid corrected addresses and added voters](duplicate-undid-corrections.md)
+- [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
+- [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
+- [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
+- [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
+- [With a replica of version 2.0, no voter could be added, and each try spoilt the roll](enlargement-with-no-leaf.md)
+- [One replica kept members' old epoch keys on their disks](epoch-keys-kept-by-one-replica.md)
+- [Every read of an open poll with its proof went to every replica](every-read-asked-every-replica.md)
+- [One failed read gave up the only sound database](failed-read-gives-up-database.md)
+- [One failed read lost a lone replica's blob](failed-read-loses-blob.md)
+- [Reads that failed for a whole start still cost the only sound copy](failed-reads-cost-the-snapshot.md)
+- [One gateway of two was believed about a balance](false-balance.md)
+- [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
+- [One gateway's quote emptied the organiser's account](false-quote.md)
+- [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
+- [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
+- [One flipped bit lowered the floor, without a word](flipped-bit-lowers-floor.md)
+- [After a restart, the floor could forget the entry that a signed refusal rests on](floor-entry-falls.md)
+- [A plan trusted the floor of a replica that had run on, and said that nothing was lost](floor-of-a-replica-that-ran-on.md)
+- [A founding could not be started again as the runbook said](founding-cannot-start-again.md)
+- [A kill in `found join` could leave a copy of the seed that the founding erases](founding-seed-left-behind.md)
+- [A gateway closed polls by its own wrong clock, for good](gateway-closes-by-its-own-clock.md)
+- [A gateway died with its line, and the result gave no warning](gateway-failed-and-no-warning.md)
+- [A gateway with two names was its own witness](gateway-is-its-own-witness.md)
+- [One gateway's failure at the close lost the voters in its line](gateway-lost-its-line.md)
+- [After a reset with loss, gateways showed voters a lost poll](gateway-shows-a-lost-poll.md)
+- [One flipped bit made a replica run on half a state](half-a-state.md)
+- [A half-made epoch key kept an operator from leaving or rejoining](half-made-key-keeps-a-leaver.md)
+- [One replica could end a leaver's hand-over](hand-over-ended-by-one-replica.md)
+- [The headline named an option that nobody had picked](headline-named-nobodys-option.md)
+- [A liar or a stranger could steer a gateway's heartbeats away from the replicas](heartbeats-sent-to-a-false-address.md)
+- [One replica chose a leaver's heirs](heirs-chosen-by-one-replica.md)
+- [One replica kept an epoch key on the disk by hiding a poll](hidden-poll-keeps-an-epoch-key.md)
+- [The second verifier refused two honest archives](honest-archives-refused.md)
+- [While one replica's blobs hung, no other could restart](hung-blobs-keep-a-peer-out.md)
+- [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
+- [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
+- [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
+- [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
+- [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
+- [Junk tickets took a voter's two places, and a gateway's processors](junk-tickets.md)
+- [A keeper that rejoined under the first edition left without handing over](keeper-forgotten-by-edition-1.md)
+- [Keepers that left, rejoined and left again took the ballots with them](keepers-that-rejoin.md)
+- [One failed sync stopped all of an epoch key's shares](key-ended-by-a-failed-sync.md)
+- [After a full disk an operator never renewed its key again](key-not-renewed-after-a-full-disk.md)
+- [A key that came back was destroyed, though a poll needed it](key-that-comes-back.md)
+- [A poll with next to no key window was taken, and blamed live members](key-window-of-100-ms.md)
+- [A key from a pipe, or in a folder that cannot be written, could no longer pay](key-with-no-folder.md)
+- [A signer that lagged stopped all checkpoints, while deadlines ran](lagging-signer.md)
+- [A ballot that was late at several gateways was uploaded again to all of them](late-ballot-uploaded-everywhere.md)
+- [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
+- [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
+- [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
+- [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
+- [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
+- [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
+- [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
+- [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
+- [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
+- [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
+- [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
+- [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
+- [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
+- [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
+- [Members that sank every poll were never set aside](members-that-sink-polls.md)
+- [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
+- [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
+- [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
+- [Operators that joined together each called every replica three times](newcomers-call-every-replica.md)
+- [A transfer that was refused to a new account was made later](newcomers-refused-transfer.md)
+- [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
+- [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
+- [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
+- [One gateway's `null` stopped every web voter of a poll](null-stopped-every-voter.md)
+- [A payment was made after Q replicas had signed that it never would be](old-disks-undo-a-refusal.md)
+- [A floor file from an earlier reset made a plan say that nothing was lost](old-floor-file-hides-a-loss.md)
+- [An old register of a poll that began with no voters gave out a pass again](old-register-with-no-roll.md)
+- [Old settings made a gateway the only witness](old-settings-dropped-the-witness.md)
+- [A gateway passed off an older poll as the one just requested](older-poll-passed-off.md)
+- [One gateway chose the next voter number](one-gateway-chose-voter-numbers.md)
+- [With one of two gateways down, the organiser was told to check their connection](one-gateway-down-blamed-on-the-user.md)
+- [With one of two gateways down, nobody could create a poll](one-gateway-down-stopped-every-poll.md)
+- [One gateway could keep the console's page from adding a voter](one-gateway-hid-add-a-voter.md)
+- [One header from a stranger stalled all that a gateway relays](one-header-stalls-the-relay.md)
+- [One message held up all the mail](one-message-held-up-all.md)
+- [One replica could still be both witnesses of a roll, and of a quick audit's slices](one-replica-hid-a-roll.md)
+- [One replica's word could hold a gateway to six batches at a time](one-replica-said-swamped.md)
+- [Gateways passed on one replica's refusal, so two gateways could be one liar](one-replicas-refusal-relayed.md)
+- [A damaged snapshot stranded the only sound database](only-snapshot-damaged.md)
+- [An organiser, or one replica, could take an operator's memory](operator-memory.md)
+- [One gateway, or one replica, could tell an operator that it had left](operator-told-it-had-left.md)
+- [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
+- [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
+- [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
+- [An outage made a miss out of a short window](outage-makes-a-miss.md)
+- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
+- [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)
+- [An over-weight ballot took its batch with it](over-weight-ballot-takes-its-batch.md)
+- [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
+- [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
+- [The page believed one gateway's refusal](page-believed-one-refusal.md)
+- [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
+- [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
+- [With one replica paused, a read that Q must agree on could wait out its whole time](paused-replica-stalls-agreed-reads.md)
+- [A lying replica could take any amount of a peer's memory](peer-takes-any-memory.md)
+- [A wrong clock alone deleted pieces, and stopped the renewal of keys](pieces-deleted-by-a-wrong-clock.md)
+- [One replica had honest members overwrite their pieces](pieces-overwritten.md)
+- [Polls that were sealed together all missed their deadline](polls-sealed-together-all-miss.md)
+- [After a power cut the gate dropped confirmed entries, and a second history was signed](promises-not-synced.md)
+- [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
+- [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
+- [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
+- [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
+- [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)
+- [A leader's early stamps had every replica refuse a write, which it then committed](refused-by-early-stamps.md)
+- [The refusal of a read was taken for the refusal of the write that it was to prove](refused-proof-taken-for-refused-write.md)
+- [A refused request was taken after a change of settings](refused-request-taken-later.md)
+- [The cures for refused writes gave strangers work that they did not pay for](refused-writes-unpaid.md)
+- [A lost register, made again from a sorted roll, gave each voter another's pass](register-from-a-sorted-roll.md)
+- [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
+- [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
+- [`poll issue --replace --address` checked nothing](replace-checked-no-address.md)
+- [The console gave up a replacement whose revocation had been made](replacement-given-up.md)
+- [A replacement that another copy had overtaken revoked the link, and gave no new one](replacement-overtaken-unsent.md)
+- [On a ledger of version 2.0, replacing a pass that had voted stopped every later `poll issue`](replacing-a-used-pass-on-an-old-ledger.md)
+- [One replica took over an honest gateway's voting page](replica-serves-a-page.md)
+- [A reset that is said to lose nothing forgets signed refusals](reset-forgets-refusals.md)
+- [After a gateway's restart, an organiser with no seat could fill its line again](restart-forgets-used-up-numbers.md)
+- [A replica that restarts while another is down may wait for it (open)](restart-while-another-is-down.md)
+- [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
+- [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
+- [After a restore two voters could get one link, and one voter two](restored-console-links.md)
+- [On a slow link a result never arrived](result-on-a-slow-link.md)
+- [An operator that kept raising its stake stopped others from handing over](rising-stake-stops-hand-overs.md)
+- [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
+- [With a gateway down, the seal of a poll with a long window is overdue](seal-overdue-for-tickets.md)
+- [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
+- [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
+- [One gateway made the second verifier's quick audit call an honest poll faulty](second-verifier-blames-the-ledger.md)
+- [A poll's secret stayed on the disk after a slow clock was set right](secret-kept-after-the-clock-is-set.md)
+- [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
+- [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
+- [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
+- [The state in a snapshot did not resume](snapshot-does-not-resume.md)
+- [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
+- [A final poll's notes were read stale](stale-notes.md)
+- [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
+- [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
+- [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
+- [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
+- [A step back of ledger time hung a gateway for good](time-steps-back.md)
+- [A tiny workbook took gigabytes](tiny-workbook.md)
+- [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
+- [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
+- [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
+- [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
+- [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
+- [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)
+- [A voter who had been in line was told that no ballot came](voter-in-line-told-late.md)
+- [Those who had voted were reminded that they had not](voters-told-they-had-not-voted.md)
+- [A waiting `poll remind` sent revoked links, missed votes, and hung later commands if it was killed](waiting-reminder.md)
+- [A weight of 1,200 was read as 1](weight-with-a-comma.md)
+- [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
+- [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
+- [A pass that had been written was written again for the next voter](written-pass-written-again.md)
+
+## Reviews of the fixes
+
+Each is by somebody who had not written the fix, and who tried to break it.
+
+- [Review: tickets, and the seal's wait for them](review-casting.md)
+- [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
+- [Review: the console and the command line](review-console.md)
+- [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
+- [Review of the operator's fixes](review-operator.md)
+- [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
+- [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
+- [A second reading of what the reviewers themselves changed](review-second-reader.md)
