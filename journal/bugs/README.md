@@ -61,6 +61,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
 - [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
+- [A paused gateway says "in line" after the seal](in-line-after-the-seal.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
 - [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
 - [Junk tickets took a voter's two places, and a gateway's processors](junk-tickets.md)
@@ -80,6 +81,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
+- [A liar's reason stands when the true one is not proved](liars-reason-when-none-is-proved.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
@@ -167,11 +169,13 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
+- [A voter who is slow, or has left, is lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
+- [A swamped ledger excuses a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)

@@ -19,6 +19,6 @@
 
 **Open: "or swamped" in promise 4 is a weaker promise.** Completion and deadlines are as before. But `LedgerUnavailable` was wrong unless a replica was under a fault, and now load excuses it.
 Swamped means 25 ms of lag with 200 waiting or watching, and does not show that any member's work was kept out. So on a busy ledger, or one that strangers flood, a dead committee is not named and gets no miss.
-The checker still holds the old promise. The sentence is true of the code, and was left. A cure would attest only time in which members' work waited. No test shows this yet.
+The checker still holds the old promise. The sentence is true of the code, and was left. A cure would attest only time in which members' work waited. [A test shows it](swamped-ledger-excuses-a-committee.md).
 
 **Not done.** No attack on processes, no simulation, no check that the mended tests fail on a broken product, and no reading of withdrawn floors.

@@ -250,3 +250,18 @@ func TestBugASealThatWaitsForTicketsIsOverdue(t *testing.T) {
 		t.Errorf("a gateway is down, and the seal comes at %s", r.run(time.Minute))
 	}
 }
+
+// A gateway says "in line" at the close, and dies. Its voter waits 1.4 s, and needs three round trips of 600 ms to reach the other.
+func TestBugTheSealDoesNotWaitForASlowVotersTicket(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const closes, onTheWay = 10 * time.Second, 1400*time.Millisecond + 3*600*time.Millisecond
+	r := newTrio()
+	r.record()
+	r.run(closes)
+	delete(r.hears, b)
+	if sealed := r.run(closes + onTheWay); sealed != "nothing" {
+		t.Errorf("a voter who was in line shows their ticket at %v, and the seal came at %s", closes+onTheWay, sealed)
+	}
+}
