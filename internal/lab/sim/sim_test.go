@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
@@ -139,6 +141,22 @@ func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
 		}
 		if got := Run(s, nil).Violations; !slices.Equal(got, []string{"run: too little traffic: no poll began"}) {
 			t.Errorf("%v%s", s, strings.Join(got, "\n"))
+		}
+	}
+}
+
+// Each of these breaks a promise once its faults last four times as long. See journal/bugs/long-faults.md.
+func TestBugLongFaultsBreakAPromise(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for _, seed := range []uint64{10482, 20233} {
+		s := Draw(seed)
+		for i := range s.Faults {
+			s.Faults[i].For *= 4
+		}
+		for _, violation := range Run(s, nil).Violations {
+			t.Errorf("seed %d: %s", seed, violation)
 		}
 	}
 }
