@@ -193,7 +193,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
-- [Two simulated runs with long faults break promise 4](long-faults.md)
+- [Three simulated runs with long faults fail the checker](long-faults.md)
 
 ## Reviews of the fixes
 

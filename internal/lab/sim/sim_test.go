@@ -150,8 +150,9 @@ func TestBugLongFaultsBreakAPromise(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	for _, seed := range []uint64{10482, 20233} {
+	for _, seed := range []uint64{10482, 20233, 20346} {
 		s := Draw(seed)
+		s.LeastWindow = 2 * time.Second
 		for i := range s.Faults {
 			s.Faults[i].For *= 4
 		}
