@@ -33,7 +33,7 @@ func TestBugOrganiserInviteHangsAfterAKilledReminder(t *testing.T) {
 	s := newShell(t)
 	s.run(createPoll)
 	remind := s.waitingReminder("2h")
-	remind.Process.Signal(syscall.SIGHUP)
+	remind.Process.Kill() // as a closed terminal does, but this cannot be ignored
 	remind.Wait()
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
