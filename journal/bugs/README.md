@@ -77,7 +77,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
-- [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
+- [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
@@ -119,6 +119,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
+- [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)

@@ -1,12 +1,14 @@
-# A liar that keeps a gateway's watch can hide a new poll (open)
+# A liar that kept a gateway's watch could hide a new poll
 
 **Showed.** By reading, and then with stand-in replicas. A gateway should fetch a poll as soon as it has its key, so
-that voters can get in line while the ledger is out. With a liar, it does not until a ballot names the poll.
+that voters can get in line while the ledger is out. With a liar, it did not until a ballot named the poll.
 
 **Cause.** `follow` watches one replica, and stays with it for as long as it sends keepalives. Nothing shows what it leaves out.
+It could also bury a true poll under false ones, which all wait in one queue.
 
-**Fix.** None has been tried. Watching k replicas at once should do: what a watch says only ever leads to asking for proof.
+**Fix.** A *scout* watches each replica, on a connection of its own. It fetches the polls that its replica names one at a time, at that replica's charge and
+past the queue, and tries until each is fetched or refused. So one honest replica that is up to date is enough, and a liar holds up only its own scout.
 
-**Cost.** If the ledger is out at the first ballot, that gateway puts nobody in line. The result may carry the warning.
+**Cost.** A connection and a watch from each gateway at each replica, with a message for each stage of each poll. The simulation has no scouts, since its replicas hide nothing from a watch.
 
-**Test.** `STRICT=1 go test ./internal/node/gateway -run TestBugALiarThatKeepsTheWatchHidesAPoll`, which is expected to fail.
+**Test.** `go test ./internal/node/gateway -run 'TestBugALiarThatKeepsTheWatchHidesAPoll|TestNoReplicaHidesAPollAmongFalseOnes'`.

@@ -13,11 +13,10 @@ gateway is short of processors. A voter number that members have no room for is 
 counts voters who were turned away and are not known to have got in since.
 
 **Cost.** With 10,000 polls that stand still the reserves hold about 36,000 more ballots, by arithmetic. A fragile poll that is down to its
-reserve takes only so many ballots at a time, so in a rush its voters must send again. Nothing tells it from an attacker's poll, so only
-eviction or a disk could give it more.
+reserve takes only so many ballots at a time, so in a rush its voters must send again.
 
 **Test.** `go test ./internal/node/gateway -run TestBugAnOrganiserWithNoSeat`, and in `line/room_test.go`: `TestBugPollsThatStandStill…`,
 `TestBugAnotherOrganisers…`, `TestBugOneSlowSeat…`, `TestBugLateBallotsOfOtherPolls…`, `TestBugCountedBallotsThatAnybody…` and
 `TestEveryPollHasAPlaceHoweverManyStandStill`.
 
-**Still open.** That short line is `TestBugPollsThatStandStillShortenAFragilePollsLine`. [The false warning](counted-ballots-turned-away.md) has since been mended.
+[That short line](still-polls-shorten-a-line.md) and [the false warning](counted-ballots-turned-away.md) have since been mended.

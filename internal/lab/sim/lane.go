@@ -74,7 +74,7 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 		g.cameInTime[history.Short(v.Digest[:])] = true
 	}
 	placeOf(b).replies = append(placeOf(b).replies, reply)
-	if b.InLine() || (!timely && !b.Answered()) {
+	if b.InLine() || (!timely && b.Late()) {
 		placed(b.InLine())
 	}
 	if timely {

@@ -26,10 +26,14 @@ func startWithoutPoll(t *testing.T, config devnet.Config) *fixture {
 
 // addPoll opens a poll of 3 of 5, which is the default threshold. It holds a weight of 1,000.
 func addPoll(f *fixture, duration, decryptWindow time.Duration) *fixture {
+	return addPollOf(f, 3, duration, decryptWindow)
+}
+
+func addPollOf(f *fixture, threshold uint32, duration, decryptWindow time.Duration) *fixture {
 	id, err := f.client.Request(f.Context(), f.network.Treasury, &api.JobSpec{
 		Title:     "Lunch",
 		Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
-		Committee: 5, Threshold: 3, Registrar: keyfile.Public(f.network.Treasury),
+		Committee: 5, Threshold: threshold, Registrar: keyfile.Public(f.network.Treasury),
 		MaxVoters: 1000, MaxWeight: 1000, MinBallots: 1, Fee: 100,
 		ClosesMs: time.Now().Add(duration).UnixMilli(), KeygenWindowMs: 60_000, DecryptWindowMs: decryptWindow.Milliseconds(),
 	})

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
@@ -88,4 +89,48 @@ func TestBugAnOrganiserWithNoSeatFillsAGatewaysWholeLine(t *testing.T) {
 			}
 		})
 	}
+}
+
+// One member is dead, so polls of 5 of 5 stand still, and one of 4 of 5 does not. The line is short only to keep the test short.
+func TestPollsThatStandStillTurnNoOtherPollsVoterAway(t *testing.T) {
+	t.Parallel()
+	network := startWithoutPoll(t, devnet.Config{Gateways: 1, Flags: func(n *devnet.Node) []string {
+		if n.Kind == devnet.Gateway {
+			return []string{"--line", "64"}
+		}
+		return nil
+	}})
+	victim := addPollOf(network, 4, time.Hour, time.Minute)
+	var stalled []*fixture
+	for range 4 {
+		stalled = append(stalled, addPollOf(network, 5, time.Hour, time.Minute))
+	}
+	network.network.Operators[0].Kill()
+	const flood = 64/4 + 1 // more than such a poll may have
+	for _, f := range stalled {
+		refused := make(chan struct{}, flood)
+		for serial := range uint32(flood) {
+			data := f.ballot(serial, 0)
+			go func() {
+				f.cast(0, data)
+				refused <- struct{}{}
+			}()
+		}
+		<-refused
+	}
+	time.Sleep(1500 * time.Millisecond)
+
+	var ballots [][]byte
+	for serial := range uint32(12) {
+		ballots = append(ballots, victim.ballot(serial, 1))
+	}
+	var voters sync.WaitGroup
+	for serial, data := range ballots {
+		voters.Go(func() {
+			if _, err := victim.cast(0, data); err != nil {
+				t.Errorf("voter %d got %v", serial, err)
+			}
+		})
+	}
+	voters.Wait()
 }

@@ -1,0 +1,161 @@
+package line
+
+// "In line" is a promise, so a place in line is never taken back, and polls that stand still can use
+// up any number of them. A voter whom other polls keep out of the line therefore waits in the lobby.
+// There a ballot is served, and holds its poll, just as in line. But its voter is promised nothing, so it
+// can be turned out again. Whoever keeps ballots waiting thus only loses room to those whose ballots move.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// Abandon says that a prepared batch is no longer wanted. Its calls should be ended, to free its ballots' memory.
+type Abandon struct{ Batch *Batch }
+
+func (Abandon) action() {}
+
+// A lobby counts the ballots that wait there, and lists the lanes that have any.
+type lobby struct {
+	ballots int
+	lanes   []*lane
+}
+
+// lobbySize is the line's free places, but never under an eighth of them all.
+func (ls *Lines) lobbySize() int { return max(ls.config.Capacity-ls.places, ls.leastLobby()) }
+
+func (ls *Lines) leastLobby() int { return max(ls.config.Capacity/8, 1) }
+
+// keptOutByOthers reports whether the poll would have a place for one more, if it had the line to itself.
+func (l *lane) keptOutByOthers() bool {
+	places := l.lines.config.Capacity
+	if l.mayStall {
+		places /= 2
+	}
+	return 2*l.waiting < places
+}
+
+// hasLobbyRoom reports whether a fresh ballot can wait in the lobby, if need be in another poll's room.
+// One that is turned out may have used up some of its members' room, so its voter gets only one such try.
+func (l *lane) hasLobbyRoom(now time.Time, b *Ballot) bool {
+	ls := l.lines
+	if !l.keptOutByOthers() || l.wasted[b.Serial] > 0 {
+		return false
+	}
+	return ls.lobby.ballots < ls.lobbySize() || l.whoGivesWay(now) != nil
+}
+
+// whoGivesWay returns the lane that must make room for this one in a full lobby, if any. Each lane is sure of half
+// an even share. The rest goes to those that have waited least, and among those that are alike, to the shorter.
+func (l *lane) whoGivesWay(now time.Time) *lane {
+	ls := l.lines
+	sure := ls.lobbySize() / (2 * (len(ls.lobby.lanes) + 1))
+	var stillest *lane
+	for _, other := range ls.lobby.lanes {
+		if len(other.lobby) > sure && (stillest == nil || other.lobbySince.Before(stillest.lobbySince)) {
+			stillest = other
+		}
+	}
+	own, since := len(l.lobby), now
+	if own > 0 {
+		since = l.lobbySince
+	}
+	if stillest != nil && since.Sub(stillest.lobbySince) >= slow {
+		return stillest
+	}
+	longest := ls.longestInLobby()
+	if own < sure || (own+1 < len(longest.lobby) && longest.lobbySince.Sub(since) < slow) {
+		return longest
+	}
+	return nil
+}
+
+func (ls *Lines) longestInLobby() *lane {
+	return slices.MaxFunc(ls.lobby.lanes, func(a, b *lane) int { return len(a.lobby) - len(b.lobby) })
+}
+
+// makeLobbyRoom is for a ballot that has been given a place, in the lobby or in the line, and is about to take it.
+func (l *lane) makeLobbyRoom(now time.Time, b *Ballot) {
+	ls := l.lines
+	var loser *lane
+	switch {
+	case ls.lobby.ballots < ls.lobbySize() || b.reserved:
+		return
+	case b.inLobby:
+		loser = l.whoGivesWay(now)
+	case ls.lobbySize() > ls.leastLobby():
+		loser = ls.longestInLobby() // the line takes back a place that it had lent
+	default:
+		return
+	}
+	loser.turnOutNewest()
+	loser.advance(now)
+	ls.wakeAt(loser.wake)
+}
+
+// turnOutNewest takes a batch's ballots all together, or the rest would be checked and stored again for each.
+func (l *lane) turnOutNewest() {
+	out := []*Ballot{l.lobby[len(l.lobby)-1]}
+	at := slices.IndexFunc(l.batches, func(b *Batch) bool { return slices.Contains(b.Ballots, out[0]) })
+	if at >= 0 {
+		out = l.batches[at].Ballots
+	}
+	if at >= 0 && l.batches[at].stage != preparing {
+		l.lines.act(Abandon{l.batches[at]})
+	}
+	if len(out) == 1 && out[0].offered {
+		l.wasted[out[0].Serial]++
+	}
+	for _, b := range out {
+		l.turnOut(b)
+	}
+	// These lists are otherwise tidied only as they move, and would keep the ballots in memory.
+	for _, list := range []*[]*Ballot{&l.ballots, &l.queue, &l.copies, &l.asked} {
+		*list = slices.DeleteFunc(*list, (*Ballot).Answered)
+	}
+}
+
+// turnOut leaves a ballot's voter as one who found the line full.
+func (l *lane) turnOut(b *Ballot) {
+	if b.Answered() {
+		return
+	}
+	if b.byTicket {
+		l.honoured.remove(b.Serial)
+	}
+	l.answer(b, nil, l.lineIsFull())
+	if !slices.ContainsFunc(l.places[b.Serial], (*Ballot).live) {
+		l.came.remove(b.Serial)
+	}
+	l.turnAway(b.Serial)
+}
+
+func (l *lane) lineIsFull() error {
+	return api.Refuse(api.Reason_REASON_OVERLOADED, "this gateway's line for poll %d is full; try another gateway, or again in 1 s", l.ID)
+}
+
+// countInLobby adds a ballot to the lobby, or with -1 takes it off.
+func (l *lane) countInLobby(b *Ballot, change int) {
+	all := &l.lines.lobby
+	all.ballots += change
+	if change > 0 && len(l.lobby) == 0 {
+		all.lanes = append(all.lanes, l)
+	}
+	if change > 0 {
+		l.lobby = append(l.lobby, b)
+	} else {
+		l.lobby = without(l.lobby, b)
+	}
+	if len(l.lobby) == 0 {
+		all.lanes = without(all.lanes, l)
+		return
+	}
+	l.lobbySince = l.lobby[0].arrived
+}
+
+func without[T comparable](list []T, item T) []T {
+	at := slices.Index(list, item)
+	return slices.Delete(list, at, at+1)
+}
