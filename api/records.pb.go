@@ -1653,9 +1653,12 @@ func (x *Batch) GetTotalWeight() uint64 {
 
 // Revoked records that the registrar withdrew passes that had not voted.
 type Revoked struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	Serials       []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs  int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Serials []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	// From edition 2: the size of the roll plus all serials that are revoked, these
+	// included. It tells registrars who work at once which spare serials are whose.
+	NumbersUsed   uint32 `protobuf:"varint,3,opt,name=numbers_used,json=numbersUsed,proto3" json:"numbers_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,11 +1707,20 @@ func (x *Revoked) GetSerials() []uint32 {
 	return nil
 }
 
+func (x *Revoked) GetNumbersUsed() uint32 {
+	if x != nil {
+		return x.NumbersUsed
+	}
+	return 0
+}
+
 // Enlarged records that the registrar put more voters on the roll.
 type Enlarged struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TimeMs        int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	RollSize      uint32                 `protobuf:"varint,2,opt,name=roll_size,json=rollSize,proto3" json:"roll_size,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TimeMs   int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	RollSize uint32                 `protobuf:"varint,2,opt,name=roll_size,json=rollSize,proto3" json:"roll_size,omitempty"`
+	// As in Revoked.
+	NumbersUsed   uint32 `protobuf:"varint,3,opt,name=numbers_used,json=numbersUsed,proto3" json:"numbers_used,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1753,6 +1765,13 @@ func (x *Enlarged) GetTimeMs() int64 {
 func (x *Enlarged) GetRollSize() uint32 {
 	if x != nil {
 		return x.RollSize
+	}
+	return 0
+}
+
+func (x *Enlarged) GetNumbersUsed() uint32 {
+	if x != nil {
+		return x.NumbersUsed
 	}
 	return 0
 }
@@ -4513,13 +4532,15 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12=\n" +
 	"\vcertificate\x18\x03 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x18\n" +
 	"\askipped\x18\x04 \x03(\rR\askipped\x12!\n" +
-	"\ftotal_weight\x18\x05 \x01(\x04R\vtotalWeight\"<\n" +
+	"\ftotal_weight\x18\x05 \x01(\x04R\vtotalWeight\"_\n" +
 	"\aRevoked\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\aserials\x18\x02 \x03(\rR\aserials\"@\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\x12!\n" +
+	"\fnumbers_used\x18\x03 \x01(\rR\vnumbersUsed\"c\n" +
 	"\bEnlarged\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
-	"\troll_size\x18\x02 \x01(\rR\brollSize\"\x90\x01\n" +
+	"\troll_size\x18\x02 \x01(\rR\brollSize\x12!\n" +
+	"\fnumbers_used\x18\x03 \x01(\rR\vnumbersUsed\"\x90\x01\n" +
 	"\aRelease\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\rR\n" +
 	"turnedAway\x12(\n" +

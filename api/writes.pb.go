@@ -90,7 +90,8 @@ func (x *SignedWrite) GetSignature() []byte {
 type Write struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Network []byte                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	// 16 random bytes, which tell two like writes apart.
+	// 16 random bytes, which tell two like writes apart. From edition 2, a request is a
+	// Duplicate if its signer has made one with the same nonce in the last twenty minutes.
 	Nonce []byte `protobuf:"bytes,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// At most ten minutes ahead of ledger time.
 	ExpiresMs int64 `protobuf:"varint,3,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`

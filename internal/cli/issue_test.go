@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -289,4 +290,24 @@ func TestReplacingAPassThatHasVotedNeedsNoRefusalOfTheLedgers(t *testing.T) {
 	defer gateway.Close()
 	s.refused(exitRefused, "no new pass was issued", "poll issue 1 --replace ann@example.org --gateway "+gateway.URL)
 	s.run("poll issue 1 --voters 1 --group South")
+}
+
+// The network has made the first copy's write, and then another's, before the first hears of it.
+func TestARegisterThatIsOvertakenGivesOutTheNumberThatItPaidFor(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll + "--spare 5")
+	for i, first := range []string{"--replace 0", "--voters 1 --group South"} {
+		mine, theirs := fmt.Sprintf("mine-%d.csv", i), fmt.Sprintf("theirs-%d.csv", i)
+		issue := fmt.Sprintf("poll issue 1 %s --credentials %s", first, mine)
+		before := s.backUpRegister()
+		s.killedOnceSent(issue)
+		killed := s.backUpRegister()
+		before()
+		s.run(fmt.Sprintf("poll issue 1 --replace %d --credentials %s", i+1, theirs))
+		killed()
+		s.run(issue)
+		s.run("vote " + s.pass(mine) + " For")
+		s.run("vote " + s.pass(theirs) + " For")
+	}
 }

@@ -40,18 +40,24 @@ func (u *issuing) claim(ctx context.Context, c *client.Client, registrar ed25519
 	if u.Replaces != nil {
 		err = u.revoke(ctx, c, registrar, job, save)
 	} else {
-		err = c.Claim(ctx, registrar, u.Grows, save)
+		err = u.enlarge(ctx, c, registrar, job, save)
 	}
 	if errors.Is(err, client.ErrOvertaken) {
 		return errOtherRegister
 	}
-	if err != nil || !hasRoll(job) {
+	return err
+}
+
+func (u *issuing) enlarge(ctx context.Context, c *client.Client, registrar ed25519.PrivateKey, job *api.Job, save func() error) error {
+	if err := c.Claim(ctx, registrar, u.Grows, save); err != nil {
 		return err
 	}
-	public, err := c.Roll(ctx, job.GetId())
-	if err == nil && public.Size+public.Revoked > u.end() {
-		return errOtherRegister
+	planned := u.end() - (u.Grows.Size - u.Grows.Before)
+	first, err := c.FirstOfEnlargement(ctx, job, *u.Grows, planned)
+	if first != planned && u.First != planned { // some of its voters have their numbers already, and the rest would not follow on
+		return client.ErrOvertaken
 	}
+	u.First += first - planned
 	return err
 }
 
@@ -67,7 +73,11 @@ func (u *issuing) revoke(ctx context.Context, c *client.Client, registrar ed2551
 	if err := save(); err != nil {
 		return err
 	}
-	return c.Revoke(ctx, registrar, job.GetId(), *u.Replaces)
+	if err := c.Revoke(ctx, registrar, job.GetId(), *u.Replaces); err != nil || !hasRoll(job) {
+		return err
+	}
+	u.First, err = c.NumberOfRevocation(ctx, job, *u.Replaces, u.First)
+	return err
 }
 
 // isWritten reports whether the issuing's file has its passes, which somebody may then have been sent.

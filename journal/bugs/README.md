@@ -183,6 +183,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A tiny workbook took gigabytes](tiny-workbook.md)
 - [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
+- [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)
+- [Two copies of a console that replaced links at once left a voter with none](two-replacements-at-once.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)

@@ -8,7 +8,6 @@ is not enough for "none", every launch took two.
 **Fix.** The desk remembers, but not in its file, which drafts were begun since it was last opened, backed up or restored. No backup has those, so
 for them a look that gets no answer stops nothing. For any other draft it says to wait, or to launch a duplicate if the organiser knows that it never was.
 
-**Cost.** Such a launch takes up to 15 s longer. Two consoles that launch one draft at the same moment still both pay, as in version 2.0: only the ledger
-could tell, and it has no rule that a registrar is used once. `TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice` is expected to fail.
+**Cost.** Such a launch takes up to 15 s longer. For two consoles that launch at the same moment, see [two launches](two-launches-at-once.md).
 
 **Test.** `go test ./internal/cli/organiser -run TestANewDraftIsLaunchedWithOneGatewayDown`

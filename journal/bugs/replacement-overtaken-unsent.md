@@ -8,8 +8,6 @@ found its number gone, and gave up.
 **Fix.** Before each try it reads the count, and if that has moved on while the old link is not yet revoked, it saves the next number in place of the
 one planned.
 
-**Cost.** One more read from two gateways. If another copy gives out a number between a revocation and the look that follows it, the voter is still
-left with no link from this copy. The organiser is told so, and to add them anew. That is still open: the ledger does not say
-which number a revocation paid for. `TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone` is expected to fail.
+**Cost.** One more read from two gateways. For a copy that gives out a number at the same moment, see [two replacements](two-replacements-at-once.md).
 
 **Test.** `go test ./internal/cli ./internal/cli/organiser -run TestAReplacementThatWasOvertakenUnsentTakesTheNextNumber`

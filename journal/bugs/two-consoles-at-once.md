@@ -6,10 +6,10 @@
 
 **Fix.** `Client.Claim` saves its signed write, and the ledger's outcome names a leaf only if that very write raised the roll. For several
 voters at once it also reads the log from just before it signed, to see that no smaller enlargement came first. After any addition
-or replacement the roll is read again, and the numbers are not used if the network has counted further.
+or replacement the roll is read again, to see whether the network has counted further.
 
-**Cost.** Adding several voters reads the leaves that the whole network logs until the write is made. The copy that loses a
-replacement has revoked the old link and gives no new one: it says to add the voter anew.
+**Cost.** Adding several voters reads the leaves that the whole network logs until the write is made. The copy that loses says so, and
+adds nobody. Replacements have [a fix of their own](two-replacements-at-once.md).
 
 **Test.** The first fails without `Claim`:
 

@@ -21,7 +21,6 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -205,9 +204,6 @@ func TestANewDraftIsLaunchedWithOneGatewayDown(t *testing.T) {
 // The second looks for the draft's poll while the first one's request is on its way.
 func TestBugTwoConsolesThatLaunchOneDraftAtOncePayTwice(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	o, network := newLoneOffice(t)
 	other := o.elsewhere()
 	rival := overtakenBy(o, network, func() error { return other.Launch(t.Context(), o.id, funds) })

@@ -76,15 +76,6 @@ func freeSerial(p *Poll, voters []Voter, public client.Roll) (uint32, error) {
 	return next, nil
 }
 
-// checkStillFree comes after the write that takes a number. If the network has counted further, another desk may have taken the same.
-func checkStillFree(ctx context.Context, c *client.Client, poll uint64, serial uint32) error {
-	public, err := c.Roll(ctx, poll)
-	if err == nil && public.Size+public.Revoked > serial+1 {
-		return errOtherCopy
-	}
-	return err
-}
-
 // isHopeless reports whether an addition or a replacement can be given up after this error.
 // Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.
 func (p *Poll) isHopeless(err error) bool {
@@ -197,11 +188,11 @@ func (d *Desk) settleAddition(ctx context.Context, id string) (refusal, err erro
 	}
 	a := p.Adding
 	refusal = c.Claim(ctx, d.registrar(p), &a.Claim, func() error { return d.set(id, func(p *Poll) { p.Adding = a }) })
+	if refusal == nil {
+		a.Serial, refusal = c.FirstOfEnlargement(ctx, p.job, a.Claim, a.Serial)
+	}
 	if errors.Is(refusal, client.ErrOvertaken) {
 		refusal = errOtherCopy
-	}
-	if refusal == nil {
-		refusal = checkStillFree(ctx, c, p.Number, a.Serial)
 	}
 	if refusal != nil && !p.isHopeless(refusal) {
 		return nil, refusal

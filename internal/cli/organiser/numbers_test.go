@@ -18,7 +18,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -328,9 +327,6 @@ func TestWithOneGatewayDownTheOrganiserIsToldSo(t *testing.T) {
 
 func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	o, network := newLoneOffice(t)
 	o.open()
 	o.stop()
@@ -339,6 +335,34 @@ func TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone(t *testing.T) {
 	told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
 	o.must(rival())
 	wantALiveLink(o, 5, told)
+	o.must(o.vote(other.link(6)))
+}
+
+// The write that the ledger takes first gets the first spare number, though its desk asks last.
+func TestTwoConsolesThatReplaceLinksKeepTheOrderOfTheLog(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	o.losingReply(func(ctx context.Context) error { return o.Replace(ctx, o.id, 5, address(5)) })
+	o.must(other.Replace(t.Context(), o.id, 7, address(7)))
+	o.must(o.finishWrites(t.Context(), o.id))
+	o.must(o.vote(o.link(5)))
+	o.must(o.vote(other.link(7)))
+}
+
+func TestTwoConsolesThatAddAndReplaceAtOnceEachGiveALinkOfItsOwn(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+	o.must(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}))
+	o.must(rival())
+	o.must(o.vote(o.link(31)))
+	o.must(o.vote(other.link(6)))
 }
 
 // The page offers to add a voter only if none is unlisted, and it is always the same gateway that shows a poll.

@@ -112,6 +112,12 @@ func deriveRegistrar(account ed25519.PrivateKey, id string, voters roll.Roll) ed
 	return ed25519.NewKeyFromSeed(mac.Sum(nil))
 }
 
+// nonce is the same at every attempt, so that the ledger takes only one request, though two copies of the desk each send theirs.
+func (p *proposal) nonce() client.Nonce {
+	digest := sha256.Sum256(append(p.registrar.Seed(), "nonce"...))
+	return client.Nonce(digest[:])
+}
+
 // serials shuffles the voter numbers. Which numbers have voted is public, and in the
 // roll's order they would tell anyone with a members' list who has. The key decides, so every attempt agrees.
 func (p *proposal) serials() []uint32 {

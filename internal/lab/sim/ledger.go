@@ -191,5 +191,6 @@ func (l *ledger) fates(job *api.Job, leaves []uint64) *evidence.Fates {
 func (w *world) newWrite(signer []byte, write *api.Write) *rulespb.Write {
 	w.commands.writes++
 	write.ExpiresMs = w.time().Add(2 * time.Minute).UnixMilli()
+	write.Nonce = hashOf("nonce", w.commands.writes)[:16]
 	return &rulespb.Write{Id: hashOf("write", w.commands.writes), Signer: signer, Write: write}
 }

@@ -14,8 +14,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
-// ErrOvertaken means that another write has raised the roll, so the new voter numbers are its author's.
-var ErrOvertaken = errors.New("the roll was raised by somebody else")
+// ErrOvertaken means that another write has come first, so the new voter numbers are its author's.
+var ErrOvertaken = errors.New("the voter numbers were taken by somebody else")
 
 // An Enlargement raises a poll's roll from Before to Size, for a registrar who will give
 // out the new numbers. The ledger says "done" to all who ask for the same size. The
@@ -109,6 +109,15 @@ func (c *Client) findRaising(ctx context.Context, e *Enlargement) (evidence.Even
 			return evidence.Event{}, interrupted(ctx, nil)
 		}
 	}
+}
+
+// FirstOfEnlargement returns the first voter number that e has paid for, once [Client.Claim] has returned nil.
+// That is the one that was planned, unless another copy of the registrar came first with a revocation.
+func (c *Client) FirstOfEnlargement(ctx context.Context, job *api.Job, e Enlargement, planned uint32) (uint32, error) {
+	return c.firstPaidFor(ctx, job, planned, e.Size-e.Before, func() (uint32, error) {
+		raised, err := c.findRaising(ctx, &e)
+		return raised.GetEnlarged().GetNumbersUsed(), err
+	})
 }
 
 func (e *Enlargement) isRaisedBy(event evidence.Event) bool {

@@ -11,7 +11,8 @@ import (
 // A Nonce tells a write from others that ask for the same. The log keeps it.
 type Nonce = records.Nonce
 
-// SignRequestWith is [Client.SignRequest] with a nonce of the caller's, which must never be used again.
+// SignRequestWith is [Client.SignRequest] with a nonce of the caller's. For twenty minutes after a request
+// is made, the ledger refuses as Duplicate any other of that key with that nonce.
 func (c *Client) SignRequestWith(ctx context.Context, key ed25519.PrivateKey, spec *api.JobSpec, nonce Nonce) ([]byte, error) {
 	return c.sign(ctx, key, nonce, &api.Write{Action: &api.Write_Request{Request: WithDefaults(c.Genesis(), spec)}})
 }

@@ -30,6 +30,56 @@ func (c *Client) NumberForReplacing(ctx context.Context, job *api.Job, old, plan
 	return next, nil
 }
 
+// NumberOfRevocation returns the voter number that revoking the pass old has paid for. That is
+// the one that was planned, unless another copy of the registrar came first.
+func (c *Client) NumberOfRevocation(ctx context.Context, job *api.Job, old, planned uint32) (uint32, error) {
+	return c.firstPaidFor(ctx, job, planned, 1, func() (uint32, error) {
+		return read(ctx, c, func(ctx context.Context, g *gateway) (uint32, error) {
+			revoked, err := c.revocationFrom(ctx, g, job.GetId(), old)
+			if len(revoked.GetSerials()) != 1 { // another program's, and it alone knows which number is whose
+				return 0, err
+			}
+			return revoked.GetNumbersUsed(), nil
+		})
+	})
+}
+
+func (c *Client) revocationFrom(ctx context.Context, g *gateway, id uint64, serial uint32) (*api.Revoked, error) {
+	response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
+	if err != nil {
+		return nil, err
+	}
+	if len(response.GetProof().GetLeaves()) > 0 {
+		events, err := c.network.Events(response.GetProof())
+		if err != nil {
+			return nil, falseAnswer(err)
+		}
+		for _, event := range events {
+			if event.GetJob() == id && slices.Contains(event.GetRevoked().GetSerials(), serial) {
+				return event.GetRevoked(), nil
+			}
+		}
+	}
+	return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "it does not show yet that voter number %d is revoked", serial)
+}
+
+// firstPaidFor comes after the write that pays for count numbers. If the network has counted further than was planned,
+// another write has come before or after it, and its leaf says which. One of edition 1 does not, which gives [ErrOvertaken].
+func (c *Client) firstPaidFor(ctx context.Context, job *api.Job, planned, count uint32, numbersUsed func() (uint32, error)) (uint32, error) {
+	roll, err := c.Roll(ctx, job.GetId())
+	if err != nil || roll.Size+roll.Revoked <= planned+count {
+		return planned, err
+	}
+	used, err := numbersUsed()
+	switch {
+	case err != nil:
+		return planned, err
+	case used < planned+count, used > job.Spec().GetMaxVoters():
+		return planned, ErrOvertaken
+	}
+	return used - count, nil
+}
+
 // checkNotCounted is for a ledger of version 2.0, which signs no refusal, and so would never settle the revocation.
 // What it cannot learn it leaves to the ledger.
 func (c *Client) checkNotCounted(ctx context.Context, id uint64, serial uint32) error {

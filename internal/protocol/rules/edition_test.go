@@ -121,3 +121,22 @@ func TestAnExpiredWriteForAJobIsSettledByItsEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstRequestWithANonceIsMade(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 0))
+	request := func(by string) api.Reason {
+		command := w.request(by, w.spec())
+		command.GetWrite().Write.Nonce = make([]byte, 16)
+		return api.ReasonOf(w.submit(command, 0).Err)
+	}
+	if got := request("nobody"); got != api.Reason_REASON_INSUFFICIENT_FUNDS || request("nobody") != got {
+		t.Errorf("a request that was refused has used up its nonce, or got %v", got)
+	}
+	if got := request("alice"); got != 0 {
+		t.Fatalf("another's request has used up the nonce: %v", got)
+	}
+	w.now = w.now.Add(19 * time.Minute)
+	if got := request("alice"); got != api.Reason_REASON_DUPLICATE {
+		t.Errorf("the second request got %v", got)
+	}
+}

@@ -27,6 +27,7 @@ func (s *State) planEnlarge(signer []byte, enlarge *api.Enlarge, now int64) (pla
 	return will(enlarge.Job, func() {
 		record := s.edit(j)
 		record.Roll = &api.Roll{Size: size, Revoked: record.Roll.GetRevoked()}
-		s.log(&api.Event{Job: record.Id, Kind: &api.Event_Enlarged{Enlarged: &api.Enlarged{TimeMs: s.step.now, RollSize: size}}})
+		enlarged := &api.Enlarged{TimeMs: s.step.now, RollSize: size, NumbersUsed: s.numbersUsed(record)}
+		s.log(&api.Event{Job: record.Id, Kind: &api.Event_Enlarged{Enlarged: enlarged}})
 	}), nil
 }

@@ -51,5 +51,14 @@ func (s *State) revoke(j *openJob, serials []uint32) {
 	}
 	s.changed.markJob(j, parts{revoked: true})
 	record.Roll = &api.Roll{Size: record.Roll.GetSize(), Revoked: record.Roll.GetRevoked() + uint32(len(serials))}
-	s.log(&api.Event{Job: record.Id, Kind: &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: s.step.now, Serials: serials}}})
+	revoked := &api.Revoked{TimeMs: s.step.now, Serials: serials, NumbersUsed: s.numbersUsed(record)}
+	s.log(&api.Event{Job: record.Id, Kind: &api.Event_Revoked{Revoked: revoked}})
+}
+
+// numbersUsed is for the leaf of a revocation or an enlargement, each of which pays for spare serials.
+func (s *State) numbersUsed(record *api.Job) uint32 {
+	if s.edition < SecondEdition {
+		return 0
+	}
+	return record.RollSize() + record.Roll.GetRevoked()
 }

@@ -54,6 +54,7 @@ type commands struct {
 func (c *commands) write(signer []byte, w *api.Write) *rulespb.Command {
 	c.writes++
 	w.ExpiresMs = c.now.Add(time.Minute).UnixMilli()
+	w.Nonce = hashOf("nonce", c.writes)[:16]
 	return &rulespb.Command{Kind: &rulespb.Command_Write{Write: &rulespb.Write{Id: hashOf("write", c.writes), Signer: signer, Write: w}}}
 }
 

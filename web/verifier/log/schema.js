@@ -39,7 +39,7 @@ const messages = {
   Certificate: "1 entries []Entry, 2 sumDigest bytes, 3 signatures []MemberSignature, 4 piecesRoot bytes",
   Entry: "1 serial uint32, 2 weight uint64, 3 ballotDigest hex, 4 ciphertextDigest bytes, 5 group uint32",
   MemberSignature: "1 member uint32, 2 signature bytes",
-  Revoked: "1 timeMs int64, 2 serials []uint32",
+  Revoked: "1 timeMs int64, 2 serials []uint32, 3 numbersUsed uint32",
   Sealed: "1 timeMs int64, 2 holds []Hold, 3 cutShort bool, 4 serialsHash bytes",
   Hold: "1 release Release, 2 lapses []Lapse, 3 report Release",
   Release: "1 turnedAway uint32, 2 servingSinceMs int64, 3 signature bytes, 50 unreached uint32",
