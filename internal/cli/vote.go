@@ -160,8 +160,8 @@ func (b *booth) keptBallot(ctx context.Context) ([]byte, []answerView, error) {
 	return data, nil, nil
 }
 
-// send casts a ballot. The timeout is for reaching a gateway: once the ballot is in
-// line, it waits as much longer as a poll can stay unsealed after its close.
+// send casts a ballot. The timeout is for reaching a gateway: once one has the
+// ballot, it waits as much longer as a poll can stay unsealed after its close.
 func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	sending, cancel := context.WithTimeout(ctx, b.timeout+records.MaxGrace)
 	defer cancel()
@@ -169,14 +169,21 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 	reaching, reached := b.limit(ctx)
 	defer reached()
 	spare := context.AfterFunc(reaching, func() { giveUp(reaching.Err()) })
-	trace := client.CastTrace{InLine: func(string) {
+	arrived := func() {
 		first := spare()
 		reached()
 		if first && !b.json {
-			b.note("In line, but not yet counted. Waiting for the receipt, which may come after the close. Keep this running until then.")
+			b.note("Sent, but not yet counted. Keep this running until the receipt, which may come after the close.")
 		}
-	}}
-	trace.Tickets, trace.Ticketed = b.keptTickets(), b.keepTickets
+	}
+	trace := client.CastTrace{Tickets: b.keptTickets(), InLine: func(string) { arrived() }}
+	trace.Ticketed = func(tickets []string) {
+		b.keepTickets(tickets)
+		arrived()
+	}
+	if !b.json {
+		trace.Safe = func() { b.note("In line, but not yet counted. Waiting for the receipt.") }
+	}
 	return b.client.Cast(client.WithCastTrace(sending, trace), data)
 }
 

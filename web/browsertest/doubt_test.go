@@ -142,6 +142,24 @@ func TestBugOneRefusalAndALostSignalMakeThePageGiveUp(t *testing.T) {
 	}
 }
 
+// The first gateway lies. The other says that the pass is revoked, and no proof of that is to be had.
+func TestALiarsReasonDoesNotStandAgainstOneThatIsNotProved(t *testing.T) {
+	inBrowser(t)
+	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
+	poll := n.open(t, townMeeting(time.Hour))
+	order := gatewayOrder(n, poll, 0)
+	reasons := map[string]string{order[0]: "OverWeight", order[1]: "Revoked"}
+	page := meddledBooth(t, b, order[1], n.pass(poll, 0), func(gateway, call string, w http.ResponseWriter) bool {
+		return call == "cast" && sayRefusal(w, reasons[gateway])
+	})
+	page.answer()
+	page.encrypt()
+	page.cast()
+	if _, text := awaitEnd(page, time.Minute); !strings.Contains(text, "not known yet") {
+		t.Errorf("two gateways differ, and the page says: %s", text)
+	}
+}
+
 // The page's own gateway is honest, and takes three seconds to answer. The other lies.
 func TestBugOneGatewayTellsACountedVoterThatNothingWasCounted(t *testing.T) {
 	inBrowser(t)

@@ -28,9 +28,9 @@ export interface Retrying {
 
 export interface Casting extends Retrying {
   /**
-   * "inLine": a gateway says that the ballot has its place, even if the poll closes now. It is
-   * not yet counted, and the voter must stay: if that gateway fails, it is this call that takes the
-   * ballot to another. "retrying": no gateway says so, and the first attempt has had its time.
+   * "inLine": two gateways, or the poll's only one, keep the ballot's place even if the poll closes
+   * now. It is not yet counted, and the voter should stay: if both fail, it is this call that takes the
+   * ballot to another. Most receipts come sooner. "retrying": no gateway has the ballot, and the first attempt has had its time.
    */
   onProgress?(state: "inLine" | "retrying"): void;
   /**

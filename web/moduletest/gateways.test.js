@@ -32,6 +32,7 @@ const refuse = (reason) => (response) => response.writeHead(400).end(JSON.string
 const proxyError = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
 const inLine = (then) => (response) => response.writeHead(202).write(inLineBytes, () => then(response));
 const answer = (message) => inLine((response) => response.end(encode("CastResponse", message)));
+const holds = (then) => (response) => then(response.setHeader("Quorumglass-Ticket", "abc"));
 const hasVoted = (lookUp) => (response, { url }) => (url.includes("GetReceipt") ? lookUp : refuse("AlreadyVoted"))(response);
 
 /** Casts for voter 0 of poll 0, who tries the scripts in their order. */
@@ -116,9 +117,26 @@ test("a ballot is given up for a reason", async () => {
 });
 
 test("a voter is told when its place is lost, and regained", async () => {
-  const [told, turns] = [[], [inLine((response) => response.end()), answer({ receipt: good })]];
+  const [told, turns] = [[], [inLine((response) => response.end()), answer({ receipt: good })].map(holds)];
   await castTo([(response) => turns.shift()(response)], { onProgress: (state) => told.push(state) });
   assert.deepEqual(told, ["inLine", "retrying", "inLine"]);
+});
+
+test("a voter is told that the ballot is in line only when two gateways hold the poll for it", { concurrency: true }, (t) => {
+  const slowly = inLine((response) => setTimeout(() => response.end(encode("CastResponse", { receipt: good })), 200));
+  const paused = (then) => (response) => setTimeout(() => then(response.setHeader("Quorumglass-Fresh", 10)), 50);
+  const cases = {
+    "two hold it": [[holds(inLine(hang)), holds(slowly)], true],
+    "one does": [[holds(slowly), hang], false],
+    "the second has it only by a ticket": [[holds(inLine(hang)), slowly], false],
+    "the only one does": [[holds(slowly)], true],
+    "the only one was paused as it answered": [[paused(holds(slowly))], false],
+  };
+  return Promise.all(Object.entries(cases).map(([name, [scripts, isTold]]) => t.test(name, async () => {
+    const told = [];
+    await castTo(scripts, { onProgress: (state) => told.push(state) });
+    assert.equal(told.includes("inLine"), isTold);
+  })));
 });
 
 test("a read gets past gateways that hang, lie or refuse", async () => {

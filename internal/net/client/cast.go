@@ -43,8 +43,11 @@ type CastTrace struct {
 	// Sent is called for each attempt.
 	Sent func(gateway string)
 	// InLine is called whenever a gateway says that the ballot is in line. That
-	// is its word only, and the ballot is not yet counted.
+	// is its word only, and nothing to tell a voter: the gateway may yet fail.
 	InLine func(gateway string)
+	// Safe is called once, when two gateways keep the poll open for the ballot, or the only
+	// one does. No one gateway's failure can then lose it. It is not yet counted.
+	Safe func()
 	// Refused is called with a gateway's own refusal, which may be false.
 	Refused func(gateway string, reason api.Reason)
 	// Ticketed is called with all the ballot's tickets when it gains one. They show that it
@@ -77,14 +80,18 @@ func (c *Client) earlierReceipt(ctx context.Context, url string, credential ball
 	return nil, falseAnswer(fmt.Errorf("it says that serial %d has voted, and cannot show it", credential.Serial))
 }
 
-// fatesOf returns what some gateway can prove of a serial.
-func (c *Client) fatesOf(ctx context.Context, id uint64, serial uint32) (*evidence.Fates, error) {
+// fatesOf returns what some gateway can prove of a serial, if that decides the caller's question.
+// A true proof may leave leaves out, so one that does not is only that gateway's no.
+func (c *Client) fatesOf(ctx context.Context, id uint64, serial uint32, decides func(*evidence.Fates) bool) (*evidence.Fates, error) {
 	return read(ctx, c, func(ctx context.Context, g *gateway) (*evidence.Fates, error) {
 		response, err := g.ledger.GetFates(ctx, &api.GetFatesRequest{Job: id, Serials: []uint32{serial}})
 		if err != nil {
 			return nil, err
 		}
 		fates, err := c.network.Fates(id, response.GetProof(), response.GetSerials())
+		if err == nil && !decides(fates) {
+			return nil, api.Refuse(api.Reason_REASON_NOT_FOUND, "the log that it shows does not decide the fate of voter %d", serial)
+		}
 		return fates, falseAnswer(err)
 	})
 }

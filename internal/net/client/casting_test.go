@@ -29,12 +29,48 @@ func TestAProvedRefusalOutweighsALiars(t *testing.T) {
 	}
 }
 
+func TestALiarCannotWithholdTheProofOfARefusal(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)}), t.Context()
+	poll := w.open(ctx, time.Hour)
+	must(w.client.Cast(ctx, w.ballot(poll, 1)))
+	must(0, w.client.Revoke(ctx, w.Treasury, poll.Job.Id, 0))
+	leavesItOut := alters("GetFates", func(r *api.GetFatesResponse) { r.Proof.Leaves = r.Proof.Leaves[:1] })
+	liar, _ := w.liar(t, refuses("cast", api.Reason_REASON_OVER_WEIGHT), leavesItOut)
+	for _, c := range []*client.Client{w.via(liar, w.honest), w.via(w.honest, liar)} {
+		if _, err := c.Cast(ctx, w.ballot(poll, 0)); api.ReasonOf(err) != api.Reason_REASON_REVOKED {
+			t.Errorf("the pass is revoked, and its voter is told %v", err)
+		}
+	}
+}
+
+func TestAStaleInLineIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	data := w.ballot(w.open(t.Context(), time.Hour), 0)
+	for fresh, want := range map[time.Duration]int{0: 0, time.Hour: 2} {
+		gateway, _ := w.liar(t, lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+			rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
+				rpc.GiveTicket(w, "ticket", fresh)
+				placed(rpc.InLine)
+				return nil, api.Refuse(api.Reason_REASON_NOT_COUNTED, "it was sealed")
+			})
+		}})
+		told := 0
+		trace := client.CastTrace{InLine: func(string) { told++ }, Safe: func() { told++ }}
+		w.via(gateway).Cast(client.WithCastTrace(t.Context(), trace), data)
+		if told != want {
+			t.Errorf("of a word that is fresh for %v, the caller is told %d times", fresh, told)
+		}
+	}
+}
+
 func TestALiarsTicketsTakeOnePlace(t *testing.T) {
 	t.Parallel()
 	var given atomic.Int64
 	givesJunk := lie{"cast", func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
 		rpc.AnswerCast(w, r, func(placed func(rpc.Place)) (*api.Receipt, error) {
-			rpc.GiveTicket(w, fmt.Sprint("junk", given.Add(1)))
+			rpc.GiveTicket(w, fmt.Sprint("junk", given.Add(1)), time.Minute)
 			placed(rpc.InLine)
 			return nil, api.Refuse(api.Reason_REASON_BAD_PROOF, "so I say")
 		})

@@ -7,15 +7,11 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/voter"
 )
 
 // The liar refuses first. The honest gateway says Revoked, and the proof of that is not to be had in time.
 func TestBugALiarsReasonStandsWhenTheTrueOneIsNotProved(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	g, err := newGateway("http://127.0.0.1:1", http.DefaultClient)
 	if err != nil {
 		t.Fatal(err)

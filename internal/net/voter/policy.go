@@ -65,6 +65,8 @@ type attempt struct {
 	isCopy               bool
 	// hasTicket is set if it was sent after some gateway had said "in line".
 	hasTicket bool
+	// holds is set if its gateway keeps the poll open for it.
+	holds bool
 	// sent is when it began, and expires when its place is no longer believed.
 	sent, expires time.Time
 }

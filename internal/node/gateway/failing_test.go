@@ -67,8 +67,8 @@ func (f *fixture) ticketFrom(gateway int, data []byte) (ticket string) {
 	f.Helper()
 	ctx, hangUp := context.WithCancel(f.Context())
 	defer hangUp()
-	_, err := rpc.Sending{Ballot: data}.To(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], func(_ rpc.Place, given string) {
-		ticket = given
+	_, err := rpc.Sending{Ballot: data}.To(ctx, http.DefaultClient, f.network.GatewayURLs()[gateway], func(word rpc.Word) {
+		ticket = word.Ticket
 		hangUp()
 	})
 	if ticket == "" {
@@ -100,7 +100,7 @@ func TestAGatewayThatHasReleasedHonoursATicket(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, sending := withATicket(t, leisurely)
 			send := func(s rpc.Sending, placed chan<- rpc.Place, answer chan<- error) {
-				_, err := s.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(place rpc.Place, _ string) { placed <- place })
+				_, err := s.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(word rpc.Word) { placed <- word.Place })
 				answer <- err
 			}
 			places, answer, stolen := make(chan rpc.Place, 2), make(chan error, 1), make(chan error, 1)
@@ -164,6 +164,26 @@ func TestBugAResultDoesNotSayThatAGatewayDiedWithItsLine(t *testing.T) {
 			if !signs.Possible() || !slices.Equal(slices.Concat(signs.Lapsed, signs.Restarted), f.network.GatewayURLs()[:1]) {
 				t.Errorf("a voter in line was lost, and the signs are %+v", signs)
 			}
+		})
+	}
+}
+
+// The voter leaves on being told that the ballot is in line. Either gateway then dies.
+func TestAVoterWhoLeavesOnceInLineIsCounted(t *testing.T) {
+	t.Parallel()
+	for gateway := range 2 {
+		t.Run(fmt.Sprint("without gateway ", gateway), func(t *testing.T) {
+			f := open(t, time.Hour)
+			signalAll(f.network.Operators, syscall.SIGSTOP)
+			ctx, leave := context.WithCancel(t.Context())
+			defer leave()
+			f.client.Cast(client.WithCastTrace(ctx, client.CastTrace{Safe: leave}), f.ballot(0, 1))
+			f.network.Gateways[gateway].Kill()
+			signalAll(f.network.Operators, syscall.SIGCONT)
+			f.network.Gateways[1-gateway].Stop() // it serves its line first
+			f.must(f.network.Start(t.Context()))
+			_, err := f.client.Receipt(t.Context(), f.poll.Job.Id, 0)
+			f.must(err)
 		})
 	}
 }

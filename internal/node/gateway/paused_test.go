@@ -9,11 +9,9 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A pausedReply stands still until some time, as soon as the gateway begins to answer.
@@ -27,23 +25,34 @@ func (r pausedReply) Header() http.Header {
 	return r.ResponseWriter.Header()
 }
 
-func TestBugAGatewayThatIsPausedAsItAnswersSaysInLineAfterTheSeal(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		g := &gateway{identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
-		g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
-		g.pulse.beat(time.Now())
-		spec := &api.JobSpec{ClosesMs: time.Now().Add(time.Second).UnixMilli(), DecryptWindowMs: 60_000}
-		p := &poll{id: 1, record: &api.Job{Id: 1, Requested: &api.Requested{Spec: spec}}}
-		sealed := time.UnixMilli(records.SealsBy(spec))
+// A direct is a link to a gateway that takes no time.
+type direct func(w http.ResponseWriter)
 
-		v := &visit{gateway: g, reply: pausedReply{httptest.NewRecorder(), sealed.Add(time.Second)}}
-		v.sayInLine(p, [32]byte{1}, func(place rpc.Place) {
-			if late := time.Since(sealed); place == rpc.InLine && late > 0 {
-				t.Errorf(`it says "in line" %v after the seal's last moment`, late)
+func (serve direct) Do(*http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	serve(w)
+	return w.Result(), nil
+}
+
+// The poll closes after a second. A second later, a voter would have too little time left to reach another gateway.
+func TestBugAGatewayThatIsPausedAsItAnswersSaysInLineAfterTheSeal(t *testing.T) {
+	const stale, sealed = 2 * time.Second, 31 * time.Second
+	for pause, believed := range map[time.Duration]bool{0: true, stale - time.Millisecond: true, stale: false, sealed + time.Second: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &gateway{identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+			g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
+			g.pulse.beat(time.Now())
+			spec := &api.JobSpec{ClosesMs: time.Now().Add(time.Second).UnixMilli(), DecryptWindowMs: 60_000}
+			p := &poll{id: 1, record: &api.Job{Id: 1, Requested: &api.Requested{Spec: spec}}}
+			link := direct(func(w http.ResponseWriter) {
+				v := &visit{gateway: g, began: time.Now(), reply: pausedReply{w, time.Now().Add(pause)}}
+				v.sayInLine(p, [32]byte{1}, false, func(place rpc.Place) { w.WriteHeader(int(place)) })
+			})
+			var heard rpc.Word
+			rpc.Sending{}.To(t.Context(), link, "http://gateway", func(word rpc.Word) { heard = word })
+			if heard.Ticket == "" || heard.Stale == believed {
+				t.Errorf("after a pause of %v, the voter hears %+v", pause, heard)
 			}
 		})
-	})
+	}
 }

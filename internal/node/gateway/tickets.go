@@ -16,6 +16,7 @@ import (
 type visit struct {
 	*gateway
 	reply http.ResponseWriter
+	began time.Time // by this machine's clock
 	// shown are the tickets that it came with, and good is one of them that is known to hold.
 	shown []seal.Ticket
 	good  *seal.Ticket
@@ -27,7 +28,7 @@ type visit struct {
 // that a seal can wait for a ballot that is still coming over a slow link. That takes no upload
 // of a stranger, so it has a rate. Past it, a ticket is still honoured once its ballot has come.
 func (g *gateway) takeBallots(w http.ResponseWriter, r *http.Request) {
-	v := &visit{gateway: g, reply: w, uploaded: func() {}}
+	v := &visit{gateway: g, reply: w, began: time.Now(), uploaded: func() {}}
 	for _, text := range rpc.Tickets(r) {
 		if ticket, ok := seal.ParseTicket(text); ok {
 			v.shown = append(v.shown, ticket)

@@ -19,6 +19,8 @@ const (
 	// leastTicketWait covers the 1.4 s for which a voter waits at one gateway, the way to
 	// the next, and that one's word to the replicas. It leaves the seal within 3 s of the close.
 	leastTicketWait = 2800 * time.Millisecond
+	// AfterLapse is how much longer a seal waits for a gateway that was at work until its silence began.
+	AfterLapse = time.Second
 )
 
 // A Ticket is a gateway's signed word that a ballot reached it in time. Any gateway of the
@@ -72,4 +74,13 @@ func ParseTicket(text string) (t Ticket, ok bool) {
 // has failed to show their tickets at another. Grace is its G.
 func TicketWait(grace time.Duration) time.Duration {
 	return min(max(leastTicketWait, grace/20), grace*3/4)
+}
+
+// FreshFor returns for how long a gateway's "in line" can be believed, even if it stops as it
+// says so. The poll is not sealed by then, if it has spoken to the replicas within the last [LapseAfter].
+// Until the close, that also leaves the voter most of [TicketWait] to reach another gateway.
+func FreshFor(spec *api.JobSpec, now time.Time) time.Duration {
+	closes, sealsBy := time.UnixMilli(spec.GetClosesMs()), time.UnixMilli(records.SealsBy(spec))
+	fresh := max(0, closes.Sub(now)) + AfterLapse
+	return max(0, min(fresh, sealsBy.Sub(now)-sealsBy.Sub(closes)/4))
 }

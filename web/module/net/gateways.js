@@ -65,13 +65,14 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
   }
 }
 
-/** Sends a ballot once, and returns the bytes of the gateway's CastResponse. onInLine is given the ticket, if there is one. */
+/** Sends a ballot once, and returns the bytes of the gateway's CastResponse. onInLine is given the ticket, if there is one, and whether the word is stale. */
 export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, onLate, signal }) {
   try {
     const query = [...(isCopy ? ["copy"] : []), ...tickets.map((ticket) => `ticket=${encodeURIComponent(ticket)}`)].join("&");
+    const sent = performance.now();
     const response = await post(`${gateway}/cast${query && "?"}${query}`, { body: ballot, signal });
     if (!response.ok) throw await refusalIn(response);
-    if (response.status === 202) onInLine(ticketIn(response));
+    if (response.status === 202) onInLine(ticketIn(response), isStale(response, performance.now() - sent));
     if (response.status === 203) onLate();
     return await bodyOf(response, largestVerdict);
   } catch (error) {
@@ -83,6 +84,11 @@ export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, o
 function ticketIn(response) {
   const ticket = response.headers.get("Quorumglass-Ticket") ?? "";
   return ticket.length <= longestTicket ? ticket : "";
+}
+
+/** Whether "in line" took so long that the poll may have been sealed meanwhile. The gateway may have been paused just as it answered. */
+function isStale(response, tookMs) {
+  return tookMs >= Number(response.headers.get("Quorumglass-Fresh") ?? Infinity);
 }
 
 function post(url, options) {

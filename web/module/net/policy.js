@@ -74,6 +74,16 @@ export class Policy {
     return this.#attempts.some(({ isInLine }) => isInLine);
   }
 
+  /** Whether two gateways keep the poll open for it, or the only one does. Only then is the voter told that it is in line. */
+  get isSafe() {
+    return this.#attempts.filter(({ isInLine, holds }) => isInLine && holds).length >= Math.min(2, this.#attempts.length);
+  }
+
+  /** The "in line" that the gateway has just said is backed by its own hold. */
+  holds(gateway) {
+    this.#attempts[gateway].holds = true;
+  }
+
   /** What each gateway that has refused would have as the verdict. */
   get refusals() {
     return this.#refusals.map(({ reason }) => this.#best(gistOf(reason)));

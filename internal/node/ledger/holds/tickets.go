@@ -13,12 +13,8 @@ import (
 // the poll already. So a poll that one has failed is not sealed until they have had time to
 // get there, nor while that other says that it has them in line. No other poll waits.
 
-const (
-	// afterLapse is for a gateway that said "in line" just before it fell silent, long after the close.
-	afterLapse = time.Second
-	// overtaking is how far one of a gateway's messages may be behind a later one.
-	overtaking = 2 * TickEvery
-)
+// overtaking is how far one of a gateway's messages may be behind a later one.
+const overtaking = 2 * TickEvery
 
 // Ticketed takes a gateway's list of the polls for which it has ballots that show a ticket.
 // The driver gives it before the releases of the same message.
@@ -65,7 +61,7 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 
 // justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.
 func (l *Listener) justLapsed(now time.Time, gateway Key, lapses []*api.Lapse) bool {
-	lately := now.Add(-seal.LapseAfter - afterLapse)
+	lately := now.Add(-seal.LapseAfter - seal.AfterLapse)
 	return l.lastHeard[gateway].After(lately) && slices.ContainsFunc(lapses, func(lapse *api.Lapse) bool { return lapse.FromMs > lately.UnixMilli() })
 }
 
