@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // An opinion is what a verifier makes of an archive.
@@ -62,10 +63,7 @@ func opinionOf(report *audit.Report, err error) opinion {
 }
 
 func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
-	node, err := exec.LookPath("node")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("SKIPPED the second verifier: Node is not installed")
-	}
+	node := bugtest.Tool(t, "node")
 	d := &f.docket
 	// Copying it also makes a change to it run this test again.
 	must(0, os.CopyFS(filepath.Join(d.dir, "verifier"), os.DirFS("../web/verifier")))

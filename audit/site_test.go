@@ -24,6 +24,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 )
 
@@ -154,10 +155,7 @@ type secondReport struct {
 }
 
 func askSecondVerifier(t *testing.T, genesis string, args ...string) (report secondReport) {
-	if _, err := exec.LookPath("node"); err != nil {
-		t.Skip("SKIPPED: Node is not installed")
-	}
-	command := exec.CommandContext(t.Context(), "node", append([]string{"../web/verifier/audit.mjs", "--json", "--genesis", genesis}, args...)...)
+	command := exec.CommandContext(t.Context(), bugtest.Tool(t, "node"), append([]string{"../web/verifier/audit.mjs", "--json", "--genesis", genesis}, args...)...)
 	var complaint strings.Builder
 	command.Stderr = &complaint
 	output, _ := command.Output() // the verdict tells

@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // The nodes are fresh, since a rule misses the first event of a counter that
@@ -37,10 +39,7 @@ func TestRunbookExplainsEveryAlert(t *testing.T) {
 }
 
 func TestAlertsFire(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("needs Prometheus's promtool")
-	}
-	out, err := exec.Command("promtool", "test", "rules", "testdata/alerts_test.yml", "testdata/long_outage_test.yml").CombinedOutput()
+	out, err := exec.Command(bugtest.Tool(t, "promtool"), "test", "rules", "testdata/alerts_test.yml", "testdata/long_outage_test.yml").CombinedOutput()
 	if err != nil {
 		t.Errorf("%v: %s", err, out)
 	}

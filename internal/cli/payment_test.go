@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -103,7 +104,7 @@ func TestACreateThatIsEditedAndRunAgainPaysOnce(t *testing.T) {
 func TestAKeyWithNoFolderPaysOnce(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
-		t.Skip("it needs /proc")
+		bugtest.Lack(t, "/proc")
 	}
 	s := newShell(t)
 	s.env = append(s.env, "HOME="+t.TempDir())

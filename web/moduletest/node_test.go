@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func must[T any](value T, err error) T {
@@ -35,11 +36,7 @@ var noteSources = sync.OnceFunc(func() {
 func node(t *testing.T, args ...string) *exec.Cmd {
 	t.Helper()
 	noteSources()
-	path, err := exec.LookPath("node")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("Node is not installed")
-	}
-	return exec.CommandContext(t.Context(), must(path, err), args...)
+	return exec.CommandContext(t.Context(), bugtest.Tool(t, "node"), args...)
 }
 
 type object = map[string]any

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func must[T any](value T, err error) T {
@@ -33,10 +34,7 @@ func needNode(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector has nothing to see in Node")
 	}
-	_, err := exec.LookPath("node")
-	if err != nil && os.Getenv("CI") != "true" {
-		t.Skip("SKIPPED the second verifier: Node is not installed")
-	}
+	bugtest.Tool(t, "node")
 	// Reading the scripts makes a change to them run these tests again.
 	for _, dir := range []string{".", "../verifier", "../module"} {
 		must(0, os.CopyFS(t.TempDir(), os.DirFS(dir)))

@@ -14,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // The desk's file is private, but SQLite's log beside it is not, and holds the same secrets.
@@ -24,7 +25,7 @@ func TestBugOrganiserSecretsAreInAFileThatOthersCanRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	if info, _ := os.Stat(dir); info.Mode().Perm() != 0o755 {
-		t.Skip("this needs the usual umask, 022")
+		bugtest.Lack(t, "the usual umask, 022")
 	}
 	network := devnettest.Start(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(1)})
 	o := &office{T: t}

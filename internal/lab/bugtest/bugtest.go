@@ -1,5 +1,5 @@
-// Package bugtest marks two kinds of test that an ordinary run treats apart: those of
-// bugs that are still open, and those that are too heavy for it.
+// Package bugtest marks the tests that an ordinary run treats apart: those of bugs that are
+// still open, those that are too heavy for it, and those that the machine lacks something for.
 package bugtest
 
 import (
@@ -66,4 +66,24 @@ func Heavy(t *testing.T) {
 	if os.Getenv("HEAVY") != "1" {
 		t.Skip("takes minutes or gigabytes; set HEAVY=1 to run it")
 	}
+}
+
+// Lack skips a test that needs something which this machine does not have.
+// CI must have everything, so there the test fails.
+func Lack(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") == "true" {
+		t.Fatal("this machine lacks " + what)
+	}
+	t.Skip("SKIPPED, for lack of " + what)
+}
+
+// Tool returns the path of a program. It is a [Lack] if that is not installed.
+func Tool(t testing.TB, name string) string {
+	t.Helper()
+	path, err := exec.LookPath(name)
+	if err != nil {
+		Lack(t, name)
+	}
+	return path
 }

@@ -3,6 +3,8 @@ package usage
 import (
 	"slices"
 	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestTicksCountOnlyOurCores(t *testing.T) {
@@ -15,7 +17,7 @@ func TestTicksCountOnlyOurCores(t *testing.T) {
 func TestTheLabKeepsOffTheNodesCores(t *testing.T) {
 	all := ownCores()
 	if len(all) < 2 {
-		t.Skip("it takes Linux and two cores")
+		bugtest.Lack(t, "Linux with two cores")
 	}
 	cores, takeBack, err := SetAside(1)
 	if err != nil || !slices.Equal(slices.Concat(ownCores(), cores), all) {

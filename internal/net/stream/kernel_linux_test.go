@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // The listener stands for a gateway that has no time to shake hands, though its kernel takes connections.
@@ -71,7 +72,7 @@ func TestTheKernelFindsADeadStreamNearAClose(t *testing.T) {
 	if !first.socket.control(func(fd int) bool {
 		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) == nil
 	}) {
-		t.Skip("this kernel has no socket filters")
+		bugtest.Lack(t, "socket filters")
 	}
 	accept()
 }

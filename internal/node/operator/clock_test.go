@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,7 @@ func fastBinary(t *testing.T) string {
 	source, _ := os.ReadFile(original)
 	const now = "sec, nsec, mono := runtimeNow()\n"
 	if err != nil || !bytes.Contains(source, []byte(now)) {
-		t.Skip("this Go tells the time in another way")
+		t.Fatalf("%s does not read the clock as this test expects (%v); change the test to suit this Go", original, err)
 	}
 	dir := t.TempDir()
 	changed, overlay, binary := filepath.Join(dir, "time.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "quorumglass")
@@ -33,7 +34,7 @@ func fastBinary(t *testing.T) string {
 	build := exec.Command("go", "build", "-trimpath", "-overlay", overlay, "-o", binary, "github.com/quorumglass/quorumglass/cmd/quorumglass")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Skipf("%v\n%s", err, output)
+		t.Fatalf("%v\n%s", err, output)
 	}
 	return binary
 }
@@ -82,15 +83,13 @@ func TestAKeyDatedByAFastClockIsRenewed(t *testing.T) {
 // The operator cannot tell whether its clock is right, since it reaches only one replica of three.
 func TestNoPieceIsDroppedUntilTheLedgerHasToldTheTime(t *testing.T) {
 	const retention = 10 * time.Second
-	n := start(t, devnet.Config{Ledgers: 3, Retention: retention}, 2)
-	p := n.open(2, 2, briefly, patience)
+	n := start(t, devnet.Config{Ledgers: 3, Retention: retention}, 3)
+	p := n.open(3, 2, briefly, patience)
 	p.vote(1, 1)
-	member := p.members[0]
-	p.expectTally()
+	// It is stopped while the poll is open, so it still has its piece however slow the machine is.
+	member := p.members[slices.IndexFunc(p.members, func(m *devnet.Node) bool { return len(n.files(m)) > 0 })]
 	member.Kill()
-	if len(n.files(member)) == 0 {
-		t.Skip("the machine is too slow: the retention ended before the member was stopped")
-	}
+	p.expectTally()
 	time.Sleep(retention)
 
 	var shut atomic.Bool

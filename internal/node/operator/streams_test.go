@@ -77,7 +77,7 @@ func TestOperatorsListenOnNothing(t *testing.T) {
 func (n *network) listening(node *devnet.Node) (ports []string) {
 	table, err := os.ReadFile("/proc/net/tcp")
 	if err != nil {
-		n.t.Skip(err)
+		bugtest.Lack(n.t, "/proc/net/tcp")
 	}
 	table6, _ := os.ReadFile("/proc/net/tcp6")
 	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", node.Pid()))

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 func TestPacer(t *testing.T) {
@@ -45,7 +47,7 @@ func TestProcessorsComeBackForABacklog(t *testing.T) {
 	runtime.SetDefaultGOMAXPROCS()
 	all := runtime.GOMAXPROCS(0)
 	if all == 1 {
-		t.Skip("there is only one processor")
+		bugtest.Lack(t, "a second processor")
 	}
 	await := func(processors int) {
 		t.Helper()

@@ -22,7 +22,7 @@ func HangWrites(t *testing.T, replica *devnet.Node) {
 	}
 	t.Cleanup(func() { file.Close() })
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
-		t.Skip("no leases here:", err)
+		t.Fatal("cannot take a lease on a file:", err)
 	}
 	if err := os.Rename(file.Name(), filepath.Join(replica.DataDir, "PROMISES")); err != nil {
 		t.Fatal(err)

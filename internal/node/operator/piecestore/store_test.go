@@ -10,6 +10,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 const job = 9
@@ -172,7 +174,7 @@ func TestFailedDiskConfirmsNothing(t *testing.T) {
 	for _, device := range []string{"/dev/full", "/dev/null"} { // a write fails; a sync fails
 		s := open(t, t.TempDir())
 		if _, err := os.Stat(device); err != nil {
-			t.Skip(err)
+			bugtest.Lack(t, device)
 		}
 		os.Symlink(device, s.path(job))
 		for attempt := range 2 {
