@@ -27,9 +27,6 @@ const liveFor, seenWithin, repairTime, tick, slack = 5000, 2000, 30_000, 20, 30
 // A ledger that has a quorum must log something within this time. No document gives a figure; this one is generous.
 const servesWithin = 6000
 
-// minWindow is the least time from a request to its close: docs/settings.md.
-const minWindow = 10_000
-
 type checker struct {
 	*History
 	violations []string
@@ -79,10 +76,7 @@ func check(h *History) *checker {
 	c.service()
 	due, jobs := maps.Clone(h.Funds), int64(0)
 	for _, p := range h.Polls {
-		a := c.oneAnswer("a request", p.Answers)
-		if a.Says != "ok" && !heldUp(p, a) {
-			c.fail("P25: a sound request was answered %v", p.Answers)
-		}
+		c.request(p)
 		if p.ID == 0 {
 			continue
 		}
@@ -120,41 +114,6 @@ func check(h *History) *checker {
 	slices.Sort(c.violations)
 	c.violations = slices.Compact(c.violations)
 	return c
-}
-
-// heldUp is true of a request that was refused since it came too near its close, or after.
-func heldUp(p *Poll, a Answer) bool {
-	return a.expired() || (a.Says == "InvalidJob" && a.Done+slack >= p.Close-minWindow) || (a.Says == "TooLate" && a.Done+slack >= p.Close)
-}
-
-// oneAnswer returns the first lasting answer to a signed write, which all others must equal. But once it has expired, one that was
-// refused may be refused for that instead.
-func (c *checker) oneAnswer(what string, answers []Answer) Answer {
-	answers = slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return passing(a.Says) })
-	if len(answers) == 0 {
-		c.fail("P7: %s had no answer in 90 s", what)
-		return Answer{}
-	}
-	first := answers[max(0, slices.IndexFunc(answers, func(a Answer) bool { return !a.expired() }))]
-	for _, a := range answers {
-		c.signed(what, a)
-		same := a.Says == first.Says && a.Number == first.Number
-		if !same && (first.Says == "ok" || !a.expired()) {
-			c.fail("P25: %s, signed once, was answered both %v and %v", what, first, a)
-			break
-		}
-	}
-	return first
-}
-
-// expired is true of a write that was refused as Expired when it had.
-func (a Answer) expired() bool { return a.Says == "Expired" && a.Done+slack >= a.Expires }
-
-// signed checks that a gateway's refusal is final: docs/api.md, "Writes". Version 2.0 signed none.
-func (c *checker) signed(what string, a Answer) {
-	if a.Says != "ok" && a.Sent >= c.Upgraded && slices.Contains(c.Gateways, a.Via) && a.Signers < c.Signers {
-		c.fail("P25: %s refused %s as %s with only %d signatures", a.Via, what, a.Says, a.Signers)
-	}
 }
 
 func sizeOf(checkpoint string) int64 {

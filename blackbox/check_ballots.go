@@ -196,6 +196,9 @@ func (c *checker) revocations(p *Poll, b *box) {
 			c.signed("a revocation", a)
 			switch {
 			case a.expired() && !b.revoked[r.Serial]:
+				if first {
+					c.heldUp("a revocation", r.Answers, a.Expires)
+				}
 			case a.Says == "ok" && b.revoked[r.Serial] && b.counted[r.Serial] == "":
 			case a.Says == "AlreadyVoted" && b.counted[r.Serial] != "" && !b.revoked[r.Serial], a.Says == "TooLate" && closed && !b.revoked[r.Serial]:
 			case a.Says == "TooLate" && closed && !first:

@@ -122,14 +122,15 @@ func (c *checker) sealedInTime(p *Poll, from, until int64) {
 		c.fail("P5: job %d was not sealed for %d ms of quorum after the close + G, under %s", p.ID, late, c.context(p.Close))
 	}
 	from = min(from, p.Close+grace(p))
-	if p.Job.Sealed != nil && !slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
-		last := p.Close
-		for _, b := range p.Batches {
-			last = max(last, b.TimeMs)
-		}
-		if ms := c.works(p, last, from); ms > 4000 {
-			c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-2000, c.context(p.Close))
-		}
+	last, due := p.Close, int64(2000)
+	for _, b := range p.Batches {
+		last = max(last, b.TimeMs)
+	}
+	if slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
+		due = 4000
+	}
+	if ms := c.works(p, last, from); p.Job.Sealed != nil && ms > due+seenWithin {
+		c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-due, c.context(p.Close))
 	}
 }
 

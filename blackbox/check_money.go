@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/quorumglass/quorumglass/api"
 )
@@ -74,7 +75,8 @@ func (c *checker) money(due map[string]int64) {
 		if t.ID == "" { // by the command, whose amounts all differ
 			a, times := t.Answers[0], int64(len(logged[fmt.Sprint(t.From, " ", t.Amount)]))
 			c.tally["transfer by command, exit "+a.Says]++
-			declined := a.Says != "0" && times == 0 && max(t.Skew, -t.Skew) > 240 // a clock that is four minutes off sends nothing
+			// A clock that is four minutes off sends nothing, and says so.
+			declined := a.Says != "0" && times == 0 && max(t.Skew, -t.Skew) > 240 && strings.Contains(a.Via, "clock")
 			if !declined && !(a.Says == "0" && times == 1) && !(a.Says == "4" && times <= 1) {
 				c.fail("P25: quorumglass transfer exited with %s, and paid %d times, under %s: %s", a.Says, times, c.context(a.Sent), a.Via)
 			}

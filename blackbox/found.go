@@ -74,11 +74,14 @@ func (w *world) found(script []*plan) {
 		panic(n.name + " did not start: " + n.lastWords())
 	}
 	var status api.GetStatusResponse
-	var genesis struct{ Replicas []struct{ Key string } }
+	var genesis struct {
+		Edition  int
+		Replicas []struct{ Key string }
+	}
 	w.persist("GetStatus", 2000, &api.GetStatusRequest{}, &status)
 	must(0, json.Unmarshal(must(os.ReadFile(w.genesis)), &genesis))
 	for _, r := range genesis.Replicas {
 		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
 	}
-	w.Network = status.Network
+	w.Network, w.Edition = status.Network, genesis.Edition
 }

@@ -14,6 +14,7 @@ type History struct {
 	Args        string
 	Began, Calm int64 // Calm is when the last poll and fault were over
 	Upgraded    int64 // when the last node of an older build was gone
+	Edition     int   // of the genesis
 	Signers     int
 	Doomed      bool
 	Replicas    []string

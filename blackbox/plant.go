@@ -85,6 +85,16 @@ var lies = []struct {
 	{"a transfer refused as expired too soon", "was refused as Expired", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Transfers = append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Says: "Expired", Done: h.Began, Expires: h.Calm}}})
 	}},
+	{"a transfer left to expire", "had 3000 ms", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, h.Transfers = nil, append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Says: "Expired", Sent: h.Began, Done: h.Calm, Expires: h.Began + 3000}}})
+	}},
+	{"an expired transfer judged again", "answered both", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Transfers = append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Says: "Expired", Done: h.Began, Expires: h.Began}, {Says: "InsufficientFunds", Sent: h.Calm}}})
+	}},
+	{"a request refused by a later edition's rule", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseRequest(h, p, 1, 9000, 8000) }},
+	{"a request refused too soon", "sound request", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseRequest(h, p, 2, 10_200, 10_100) }},
+	{"a request held up with no fault", "had 2000 ms", func(h *History, p *Poll, c *Cast, t *Transfer) { refuseRequest(h, p, 2, 12_000, 9000) }},
+	{"a poll made too near its close", "made only", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Edition, p.Job.Requested.TimeMs = 2, p.Close-9999 }},
 	{"a refusal that one replica signed", "only 1 signatures", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Transfers = append(h.Transfers, &Transfer{ID: "x", Answers: []Answer{{Via: h.Gateways[0], Says: "InsufficientFunds", Signers: 1}}})
 	}},
@@ -100,6 +110,12 @@ var lies = []struct {
 	}},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
+}
+
+// refuseRequest adds a request that was sent, and refused, so long before a poll's close.
+func refuseRequest(h *History, p *Poll, edition int, sent, done int64) {
+	h.Spans, h.Edition = nil, edition
+	h.Polls = append(h.Polls, &Poll{Close: p.Close, Answers: []Answer{{Says: "InvalidJob", Sent: p.Close - sent, Done: p.Close - done}}})
 }
 
 func timeOut(h *History, p *Poll, late int64) {
