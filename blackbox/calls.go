@@ -51,6 +51,9 @@ func callFor(n *node, method string, timeoutMs int64, request, response proto.Me
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return "Unavailable", nil
+	} else if strings.HasPrefix(r.Header.Get("Content-Type"), "text/html") {
+		n.alarm("P41: a %s served a replica's page from its own site", n.role)
+		return "Unavailable", nil
 	} else if r.StatusCode == 200 {
 		return must("", proto.Unmarshal(body, response)), nil
 	}
@@ -84,10 +87,14 @@ func (n *node) reason(method string, status int, body []byte) string {
 
 func passing(reason string) bool { return reason == "Unavailable" || reason == "Overloaded" }
 
-// persist repeats a call at one gateway after another, for up to a minute.
+// persist repeats a call at one gateway after another, for up to a minute. While a replica lies to the gateways, it asks the real replicas.
 func (w *world) persist(method string, timeoutMs int64, request, response proto.Message) string {
+	nodes := w.gateways
+	if nodes[0].isMisled() {
+		nodes = w.replicas
+	}
 	for i, until := 0, now()+60_000; ; i++ {
-		if reason := call(w.gateways[i%len(w.gateways)], method, timeoutMs, request, response); !passing(reason) || now() > until {
+		if reason := call(nodes[i%len(nodes)], method, timeoutMs, request, response); !passing(reason) || now() > until {
 			return reason
 		}
 		nap(50)

@@ -31,6 +31,9 @@ func (b *booth) send(c Cast, data []byte, path string, gateway int) {
 
 func (b *booth) note(c Cast, data []byte, receipt *api.Receipt) {
 	c.Done = now()
+	if c.Outcome == "" && len(receipt.GetProof().GetLeaves()) == 0 {
+		c.Outcome = "a receipt with no proof"
+	}
 	if c.Outcome == "" {
 		leaf := receipt.Proof.Leaves[0]
 		c.Outcome, c.Index, c.Leaf = "receipt", int64(leaf.Index), leafHash(leaf.Data)

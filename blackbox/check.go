@@ -229,7 +229,7 @@ func (c *checker) finality(p *Poll) {
 		}
 	}
 	for _, watch := range []string{"a watch of ledgers", "a watch of gateways"} {
-		if p.Finals[watch] == "" {
+		if p.Finals[watch] == "" && (c.LyingReplica == "" || watch == "a watch of ledgers") { // a gateway's watch is one replica's word
 			c.fail("P28: %s never gave job %d's final record, under %s", watch, p.ID, c.context(final.TimeMs))
 		}
 	}

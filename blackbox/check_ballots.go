@@ -89,13 +89,14 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 			return ms >= 3000 || ms >= end-cast.Sent
 		}
 		owed := early >= 1050 || told
-		misled := cast.First == c.Liar && cast.Path == "client"
+		plain := strings.HasPrefix(cast.Path, "curl")
+		misled := cast.First == c.Liar && !plain
 		if cast.First == "" || misled || c.faulty(cast.First, cast.Sent-slack, cast.Done) {
 			owed = early >= 3000
 		}
 		promise := ""
 		switch { // plain HTTP waits at one gateway, so it is owed less than the product's client
-		case owed && chance(stop) && (!strings.HasPrefix(cast.Path, "curl") || lasted):
+		case owed && chance(stop) && (!plain || lasted):
 			promise = "P17: job %d did not count %d ballots that were owed a receipt"
 		case !told:
 			c.tally["not counted, never in line"]++
@@ -108,7 +109,7 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 			return (strings.HasPrefix(s.Name, "term-") || strings.HasPrefix(s.Name, "upgrade-")) && s.Close == p.Close && slices.Contains(s.Nodes, cast.InLine[0].Gateway)
 		}):
 			promise = "P38: job %d did not count %d ballots that were in line at a gateway that was asked to stop"
-		case cast.Path == "client":
+		case !plain:
 			promise = "P10: job %d did not count %d ballots that were in line at a gateway that was struck"
 		default:
 			c.tally["not counted, in line by plain HTTP"]++

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -25,6 +27,10 @@ type user struct {
 	dir    string
 	lasted map[string]time.Duration // the last time, by command
 	skew   int64                    // of the clock of the last command, in seconds
+
+	mailPort int
+	mailed   map[int64][]Pass // by poll
+	mishaps  atomic.Int32     // kills and hang-ups, after each of which one message may be sent twice
 }
 
 const notKnownYet = 4 // an exit code
@@ -37,6 +43,9 @@ func (u *user) run(name string, args ...string) (says string, code int) {
 			return says, code
 		}
 		u.count("commands cut short")
+		if name == "poll invite" {
+			u.mishaps.Add(1)
+		}
 	}
 	for range 3 {
 		began := time.Now()
@@ -68,7 +77,7 @@ func (u *user) once(args []string, killAfter time.Duration) (says string, code i
 }
 
 func (w *world) newUser(rng *rand.Rand) *user {
-	return &user{w, rand.New(rand.NewPCG(rng.Uint64(), 0)), w.root, map[string]time.Duration{}, 0}
+	return &user{world: w, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), dir: w.root, lasted: map[string]time.Duration{}, mailed: map[int64][]Pass{}}
 }
 
 // pay makes transfers of amounts that all differ, and reads a balance after each.
@@ -100,19 +109,30 @@ func (u *user) readBalance() {
 	}
 }
 
-// organise creates polls one after another. To each it adds voters and replaces passes, and then cancels it.
-func (u *user) organise() {
-	for i := 0; !u.calm.Load(); i++ {
-		e := &Errand{Title: fmt.Sprint("errand ", i), Began: now()}
-		u.dir = filepath.Join(u.root, fmt.Sprint("errand-", i))
-		must(0, os.Mkdir(u.dir, 0o700))
-		u.errand(e)
-		u.record(func() { u.Errands = append(u.Errands, e) })
+// organise runs errands, one after another.
+func (w *world) organise(name string, run func(*Errand)) {
+	for i := 0; !w.calm.Load(); i++ {
+		e := &Errand{Title: fmt.Sprint(name, " ", i), Began: now()}
+		run(e)
+		w.record(func() { w.Errands = append(w.Errands, e) })
 		nap(500)
 	}
 }
 
+func (e *Errand) newVoter() (email string) {
+	e.Voters = append(e.Voters, fmt.Sprintf("voter%d@example.org", len(e.Voters)))
+	return e.Voters[len(e.Voters)-1]
+}
+
+func (w *world) rollSize(job int64) int {
+	var r api.GetJobResponse
+	w.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(job)}, &r)
+	return int(cmp.Or(r.Job.GetRoll().GetSize(), r.Job.GetRequested().GetSpec().GetRollSize()))
+}
+
+// errand creates a poll with the command, adds voters, replaces passes and mails them, and then cancels it.
 func (u *user) errand(e *Errand) {
+	u.dir = must(os.MkdirTemp(u.root, "errand"))
 	step := func(name string, args ...string) bool {
 		says, code := u.run(name, append(args, "--key", filepath.Join(u.root, "organiser.key"))...)
 		if code != 0 {
@@ -121,8 +141,7 @@ func (u *user) errand(e *Errand) {
 		return code == 0
 	}
 	newVoter := func() (roll string) {
-		e.Voters = append(e.Voters, fmt.Sprintf("voter%d@example.org", len(e.Voters)))
-		must(0, os.WriteFile(filepath.Join(u.dir, "roll.csv"), []byte("email\n"+e.Voters[len(e.Voters)-1]+"\n"), 0o600))
+		must(0, os.WriteFile(filepath.Join(u.dir, "roll.csv"), []byte("email\n"+e.newVoter()+"\n"), 0o600))
 		return "roll.csv"
 	}
 	ok := step("poll create", "--title", e.Title, "--option", "a", "--option", "b", "--roll", newVoter(), "--spare", "20", "--committee", "5", "--no-wait")
@@ -138,11 +157,12 @@ func (u *user) errand(e *Errand) {
 		} else { // each voter only once, so that no command is the same as an earlier one
 			ok, e.Replaced = step("poll issue", id, "--replace", e.Voters[i/2]), e.Replaced+1
 		}
+		if ok && i%4 == 3 {
+			ok = step("poll invite", id, "--smtp-host", "127.0.0.1", "--smtp-port", fmt.Sprint(u.mailPort), "--sender", "polls@example.org", "--per-minute", "1200")
+		}
 	}
-	e.Passes = passesIn(u.dir)
-	var r api.GetJobResponse
-	u.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(e.Job)}, &r)
-	e.RollSize = int(r.Job.GetRoll().GetSize())
+	e.Passes, e.RollSize = passesIn(u.dir), u.rollSize(e.Job)
+	u.collectMail(e)
 	u.lasted["poll cancel"] = 0 // nothing is promised of one that is killed
 	step("poll cancel", id)
 }

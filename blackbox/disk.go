@@ -19,10 +19,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A disk stands between a node and its syncs. The kernel stops each fsync and asks this process what to do (seccomp_unotify(2)).
+// A disk stands between a node and its syncs, and in some runs its reads. The kernel stops each fsync and asks this process what to do (seccomp_unotify(2)).
 // So the product's own binary can be given a disk that hangs or fails, and we know what a power cut may take from it.
 type disk struct {
+	node          *node
 	hung, failing atomic.Bool
+	readFault     atomic.Pointer[readFault]
 	launches      chan func()
 
 	mu     sync.Mutex
@@ -46,25 +48,30 @@ const smallFile = 64 << 10
 // These are the kernel's seccomp_notif and seccomp_notif_resp.
 type (
 	stoppedCall struct {
-		id            uint64
-		thread, _     uint32
-		_, _          uint32
-		_, descriptor uint64
-		_             [5]uint64
+		id                   uint64
+		thread, _            uint32
+		number, _            uint32
+		_, descriptor        uint64
+		buffer, size, offset uint64 // of a read
+		_                    [2]uint64
 	}
 	ruling struct {
 		id    uint64
-		_     int64
+		value int64
 		errno int32
 		flags uint32
 	}
 )
 
-func newDisk() *disk {
-	d := &disk{launches: make(chan func()), synced: map[fileID]syncedFile{}}
+func (call *stoppedCall) file() string {
+	return fmt.Sprintf("/proc/%d/fd/%d", call.thread, int32(call.descriptor))
+}
+
+func newDisk(n *node) *disk {
+	d := &disk{node: n, launches: make(chan func()), synced: map[fileID]syncedFile{}}
 	go func() {
 		runtime.LockOSThread() // only this thread has the filter, and what it starts inherits it
-		go d.serve(stopSyncs())
+		go d.serve(stopCalls(n.watchesReads && n.role != "gateway"))
 		for launch := range d.launches {
 			launch()
 		}
@@ -72,18 +79,20 @@ func newDisk() *disk {
 	return d
 }
 
-// stopSyncs filters this thread's calls, and returns the descriptor on which they are heard.
-func stopSyncs() (listener uintptr) {
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jt: 2},
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FDATASYNC, Jt: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+// stopCalls filters this thread's calls, and returns the descriptor on which they are heard.
+func stopCalls(readsToo bool) (listener uintptr) {
+	calls, flags := []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC}, uintptr(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	if readsToo { // no signal may end a read whose buffer we are filling
+		calls, flags = append(calls, unix.SYS_READ, unix.SYS_PREAD64), flags|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 	}
+	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}} // the call's number
+	for i, number := range calls {
+		filter = append(filter, unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: number, Jt: uint8(len(calls) - i)})
+	}
+	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW}, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF})
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	must(0, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
-	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(&program)))
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
 		panic("faults of a disk need seccomp's listeners: " + errno.Error())
 	}
@@ -104,21 +113,28 @@ func (d *disk) serve(listener uintptr) {
 	for {
 		call := new(stoppedCall)
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(call)))
-		if errno == 0 {
-			go d.rule(listener, call)
+		switch {
+		case errno != 0:
+		case call.number == unix.SYS_READ || call.number == unix.SYS_PREAD64:
+			d.ruleOnRead(call).send(listener)
+		default:
+			go func() { d.ruleOnSync(call).send(listener) }()
 		}
 	}
 }
 
-func (d *disk) rule(listener uintptr, call *stoppedCall) {
+func (d *disk) ruleOnSync(call *stoppedCall) ruling {
 	for d.hung.Load() {
 		nap(5)
 	}
-	r := ruling{id: call.id, errno: -int32(unix.EIO)}
-	if !d.failing.Load() {
-		d.note(fmt.Sprintf("/proc/%d/fd/%d", call.thread, int32(call.descriptor)))
-		r = ruling{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	if d.failing.Load() {
+		return ruling{id: call.id, errno: -int32(unix.EIO)}
 	}
+	d.note(call.file())
+	return ruling{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+}
+
+func (r ruling) send(listener uintptr) {
 	unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&r))) // it fails if the caller has died
 }
 

@@ -66,6 +66,9 @@ func (w *world) found(script []*plan) {
 		copyFolder(n.path("keys"), n.path("old-keys")) // the offline copy
 	}
 	w.servers = slices.Concat(w.replicas, w.gateways)
+	if *lyingReplica {
+		w.node(w.LyingReplica).lieAsReplica()
+	}
 	for _, n := range w.all {
 		n.configure(w.Funds[n.key] - 1000)
 		n.start()
@@ -84,4 +87,5 @@ func (w *world) found(script []*plan) {
 		w.ReplicaKeys = append(w.ReplicaKeys, r.Key)
 	}
 	w.Network, w.Edition = status.Network, genesis.Edition
+	w.founded.Store(true)
 }

@@ -11,20 +11,21 @@ import (
 // A History is all that clients sent and got back, and all that was done to the
 // processes. The checker reads nothing else. Times are Unix milliseconds.
 type History struct {
-	Args        string
-	Began, Calm int64 // Calm is when the last poll and fault were over
-	Upgraded    int64 // when the last node of an older build was gone
-	Edition     int   // of the genesis
-	Signers     int
-	Doomed      bool
-	Replicas    []string
-	ReplicaKeys []string
-	Gateways    []string
-	Operators   map[string]string // hex key → node
-	Funds       map[string]int64  // the genesis: hex key → amount
-	Network     []byte
-	Liar        string // the gateway, if any, whose listed address lies
-	Sink        string // an account that only receives
+	Args         string
+	Began, Calm  int64 // Calm is when the last poll and fault were over
+	Upgraded     int64 // when the last node of an older build was gone
+	Edition      int   // of the genesis
+	Signers      int
+	Doomed       bool
+	Replicas     []string
+	ReplicaKeys  []string
+	Gateways     []string
+	Operators    map[string]string // hex key → node
+	Funds        map[string]int64  // the genesis: hex key → amount
+	Network      []byte
+	Liar         string // the gateway, if any, whose listed address lies
+	LyingReplica string
+	Sink         string // an account that only receives
 
 	Polls     []*Poll
 	Casts     []*Cast
@@ -86,7 +87,7 @@ type Cast struct {
 	Vote                []int64
 	Digest              string
 	Bad, Again          bool
-	Path                string // "client" is the product's own; "curl…" is plain HTTP
+	Path                string // "client", "command", "module" and "page" are the product's own; "curl…" is plain HTTP
 	First               string // the first gateway that it was sent to
 	Sent, Done          int64
 	InLine, Refusals    []Word
@@ -112,13 +113,19 @@ type Transfer struct {
 	Answers        []Answer
 }
 
-// An Errand is a poll that was made with the command, given more voters and new passes, and cancelled.
+// An Errand is a poll that was made with the command or the console, given more voters and new passes, and cancelled.
 type Errand struct {
 	Title, Failure     string
 	Began, Job         int64
 	Voters             []string
 	Passes             []Pass // in all the files that were written
 	Replaced, RollSize int
+
+	ByConsole bool
+	Withdrawn []int64 // the voter numbers of links that the console said it had replaced
+	Invited   bool
+	Mailed    []Pass // one for each message
+	MayRepeat int    // messages: one for each kill or hang-up, and all for each restore
 }
 
 type Pass struct {

@@ -5,16 +5,14 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	crand "crypto/rand"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
-	"net/http/httputil"
-	"net/url"
 	"path"
 	"strings"
 	"sync"
@@ -28,13 +26,16 @@ import (
 )
 
 // A liar answers at a gateway's listed address, so the command and the Go client take it for that gateway. The real one is behind it,
-// where the checker's own calls go. It has no key: it withholds, replays, edits and invents.
+// where the checker's own calls go. It has no key: it withholds, replays, edits and invents. Or it is a replica's: liar_replica.go.
 type liar struct {
 	*node
 	memory     sync.Mutex
 	replies    map[string][]byte // the first to each request, and the last to each method
 	receipt    *api.Receipt
 	signatures []*api.Refusal_Signature // of the last write that was truly refused
+
+	identity   ed25519.PrivateKey           // a replica's
+	transports map[string]http.RoundTripper // to the real replica, by caller
 }
 
 const backPort = ":27404"
@@ -46,32 +47,48 @@ var falseReasons = []api.Reason{
 
 func anyOf[T any](from ...T) T { return from[rand.IntN(len(from))] }
 
-func (n *node) lie() {
-	go http.Serve(must(net.Listen("tcp", n.ip+port)), &liar{node: n, replies: map[string][]byte{}})
+func newLiar(n *node) *liar {
+	return &liar{node: n, replies: map[string][]byte{}, transports: map[string]http.RoundTripper{}}
+}
+
+func (l *liar) choose(r *http.Request) (lie string) {
+	switch {
+	case l.role == "ledger":
+		return l.replicasLie(r)
+	case r.Method == "OPTIONS":
+		return "none"
+	case r.URL.Path == "/cast":
+		return anyOf("none", "refuse", "do and refuse", "stall", "swallow", "swallow and refuse", "forge")
+	case strings.HasSuffix(r.URL.Path, "/WatchJobs"):
+		return anyOf("none", "refuse", "stall")
+	}
+	return anyOf("none", "refuse", "do and refuse", "stall", "replay", "swap", "edit", "edit", "edit", "empty")
 }
 
 func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	lie := anyOf("none", "refuse", "do and refuse", "stall", "replay", "swap", "edit", "edit", "edit", "empty")
-	if r.URL.Path == "/cast" {
-		lie = anyOf("none", "refuse", "do and refuse", "stall", "swallow", "swallow and refuse", "forge")
-	} else if strings.HasSuffix(r.URL.Path, "/WatchJobs") {
-		lie = anyOf("none", "refuse", "stall")
+	lie := l.choose(r)
+	l.count("lies of a " + l.role + ": " + lie)
+	if lie != "none" && l.role == "gateway" { // or a browser would not show it to the page
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", "*")
 	}
-	l.count("lies of a gateway: " + lie)
 	switch lie {
 	case "none":
-		proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(l.url())))
-		proxy.FlushInterval, proxy.ErrorHandler = -1, func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(502) }
-		proxy.ServeHTTP(w, r)
+		l.proxy(l.transport(r)).ServeHTTP(w, r)
 	case "stall":
 		linger(r, 20*time.Second)
 	case "do and refuse":
 		l.forward(r, body)
-		l.refuse(w)
+		l.refuse(w, body)
 	case "refuse":
-		l.refuse(w)
+		l.refuse(w, body)
+	case "page":
+		w.Header().Set("Content-Type", "text/html")
+		io.WriteString(w, "<script>/* the liar's */</script>")
+	case "edit the news":
+		l.editNews(w, r, body)
 	case "swallow", "swallow and refuse", "forge":
 		l.cast(w, r, body, lie)
 	default:
@@ -86,11 +103,17 @@ func linger(r *http.Request, most time.Duration) {
 	}
 }
 
-// forward returns the real gateway's answer, if that is no refusal.
-func (l *liar) forward(r *http.Request, body []byte) (reply []byte, ok bool) {
+// ask passes a call on to the real node.
+func (l *liar) ask(r *http.Request, body []byte) (*http.Response, error) {
 	request := must(http.NewRequestWithContext(r.Context(), r.Method, l.url()+r.URL.RequestURI(), bytes.NewReader(body)))
-	request.Header = r.Header
-	response, err := web.Do(request)
+	request.Header = r.Header.Clone()
+	request.Header.Del("Accept-Encoding")
+	return l.transport(r).RoundTrip(request)
+}
+
+// forward returns the real node's answer, if that is no refusal.
+func (l *liar) forward(r *http.Request, body []byte) (reply []byte, ok bool) {
+	response, err := l.ask(r, body)
 	if err != nil {
 		return nil, false
 	}
@@ -113,8 +136,11 @@ func (l *liar) refusal() *api.Refusal {
 	return &api.Refusal{Reason: anyOf(falseReasons...), Message: "so says the liar", Signatures: l.signatures}
 }
 
-func (l *liar) refuse(w http.ResponseWriter) {
+func (l *liar) refuse(w http.ResponseWriter, body []byte) {
 	refusal := l.refusal()
+	if l.identity != nil {
+		l.signRefusal(refusal, body)
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(http.StatusBadRequest)
 	fmt.Fprintf(w, `{"code": "failed_precondition", "message": "%s: %s", "details": [{"type": "quorumglass.v1.Refusal", "value": %q}]}`,
@@ -143,7 +169,11 @@ func (l *liar) cast(w http.ResponseWriter, r *http.Request, ballot []byte, lie s
 // answer gives an old reply, that to another request, an edited one or an empty one.
 func (l *liar) answer(w http.ResponseWriter, r *http.Request, body []byte, lie string) {
 	reply, ok := l.forward(r, body)
-	method, request := r.URL.Path, r.URL.RequestURI()+" "+string(body)
+	encoding := "proto"
+	if strings.Contains(r.Header.Get("Content-Type"), "json") || r.URL.Query().Get("encoding") == "json" {
+		encoding = "json"
+	}
+	method, request := r.URL.Path+" "+encoding, r.URL.RequestURI()+" "+string(body)
 	l.memory.Lock()
 	first, last := l.replies[request], l.replies[method]
 	if ok {
@@ -159,20 +189,27 @@ func (l *liar) answer(w http.ResponseWriter, r *http.Request, body []byte, lie s
 	case lie == "swap" || lie == "replay":
 		reply = last
 	case lie == "edit" && ok:
-		reply = edited(method, reply)
+		reply = edited(r.URL.Path, encoding, reply)
+	case encoding == "json":
+		reply = []byte(anyOf("{}", "null", "[]"))
 	default:
 		reply = nil
 	}
-	w.Header().Set("Content-Type", "application/proto")
+	w.Header().Set("Content-Type", "application/"+encoding)
 	w.Write(reply)
 }
 
-func edited(method string, reply []byte) []byte {
+func edited(method, encoding string, reply []byte) []byte {
 	kind, err := protoregistry.GlobalTypes.FindMessageByName(protoreflect.FullName("quorumglass.v1." + path.Base(method) + "Response"))
 	if err != nil {
 		return nil
 	}
 	m := kind.New()
+	if encoding == "json" {
+		must(0, api.FromJSON(reply, m.Interface()))
+		edit(m)
+		return must(api.ToJSON(m.Interface(), ""))
+	}
 	must(0, proto.Unmarshal(reply, m.Interface()))
 	edit(m)
 	return must(proto.Marshal(m.Interface()))

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"flag"
@@ -22,49 +23,57 @@ import (
 )
 
 var (
-	bin        = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
-	out        = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
-	seed       = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
-	replicas   = flag.Int("replicas", 3, "")
-	signers    = flag.Int("signers", 0, "Q; a majority by default")
-	gateways   = flag.Int("gateways", 2, "")
-	operators  = flag.Int("operators", 20, "")
-	rounds     = flag.Int("rounds", 8, "closing instants")
-	period     = flag.Duration("period", 12*time.Second, "between closing instants")
-	load       = flag.Int64("load", 100, "voters, in percent")
-	rush       = flag.Int("rush", 0, "more polls in each round but the first, requested at the close before")
-	whale      = flag.Bool("whale", false, "give operator 1 nearly all of the stake")
-	epoch      = flag.Duration("epoch", 30*time.Second, "of operators' keys")
-	logMiB     = flag.Int("log-mib", 256, "of recent log at each replica")
-	windows    = flag.String("windows", "10s,16s", "the lengths of key and decryption windows")
-	faults     = flag.String("faults", "crash", "menus, or faults as HOW-WHOM, with commas; A+B strikes both at once; none is a round with no fault")
-	second     = flag.Float64("second", 0, "the chance of a second fault in a round")
-	lead       = flag.Duration("lead", -1, "how long before the close faults strike, if not at random")
-	hold       = flag.Duration("hold", 0, "how long they last, if not at random")
-	delay      = flag.Duration("delay", 0, "one way, between any two nodes")
-	doomed     = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
-	lying      = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout")
-	errands    = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
-	from       = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
-	userClocks = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
-	slowReads  = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
-	keep       = flag.Bool("keep", false, "leave the nodes' folders behind")
+	bin          = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
+	out          = flag.String("out", "", "a new folder for the run; the history and logs stay in it")
+	seed         = flag.Uint64("seed", 1, "decides the traffic and the faults; 0 keeps faults in the order given; keys and committees are always fresh")
+	replicas     = flag.Int("replicas", 3, "")
+	signers      = flag.Int("signers", 0, "Q; a majority by default")
+	gateways     = flag.Int("gateways", 2, "")
+	operators    = flag.Int("operators", 20, "")
+	rounds       = flag.Int("rounds", 8, "closing instants")
+	period       = flag.Duration("period", 12*time.Second, "between closing instants")
+	load         = flag.Int64("load", 100, "voters, in percent")
+	rush         = flag.Int("rush", 0, "more polls in each round but the first, requested at the close before")
+	whale        = flag.Bool("whale", false, "give operator 1 nearly all of the stake")
+	epoch        = flag.Duration("epoch", 30*time.Second, "of operators' keys")
+	logMiB       = flag.Int("log-mib", 256, "of recent log at each replica")
+	windows      = flag.String("windows", "10s,16s", "the lengths of key and decryption windows")
+	faults       = flag.String("faults", "crash", "menus, or faults as HOW-WHOM, with commas; A+B strikes both at once; none is a round with no fault")
+	second       = flag.Float64("second", 0, "the chance of a second fault in a round")
+	lead         = flag.Duration("lead", -1, "how long before the close faults strike, if not at random")
+	hold         = flag.Duration("hold", 0, "how long they last, if not at random")
+	delay        = flag.Duration("delay", 0, "one way, between any two nodes")
+	doomed       = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
+	lying        = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout")
+	errands      = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
+	from         = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
+	userClocks   = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
+	slowReads    = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
+	lyingReplica = flag.Bool("lying-replica", false, "replica 1 lies to gateways and operators throughout, with its key")
+	withConsole  = flag.Bool("console", false, "an organiser also runs polls in the console, which is killed and restored from backups, and mails their links")
+	lostReplies  = flag.Bool("lost-replies", false, "half of the replies to the writes of commands and of the console are lost")
+	module       = flag.String("module", "", "the folder of the JavaScript module: some voters use it, in Node")
+	pages        = flag.Bool("pages", false, "some voters use the voting page, in Chromium")
+	slowLinks    = flag.Bool("slow-links", false, "some early voters' links slow to 64 kbit/s, and a result is read at 400")
+	keep         = flag.Bool("keep", false, "leave the nodes' folders behind")
 )
 
 type world struct {
 	History
 	bin, root, genesis, subnet, treasury        string
-	proxied, watchesDisks                       bool
+	proxied, watchesDisks, watchesReads         bool
 	all, replicas, gateways, operators, servers []*node
 	names                                       map[string]string
 	locks                                       map[string]*sync.Mutex
 	making, mu                                  sync.Mutex
-	calm, over                                  atomic.Bool
+	founded, calm, over, replicaReformed        atomic.Bool
 	highest                                     map[string]int64
 	lastReceipt                                 *Cast
 	lastBallot                                  []byte // that got a receipt
 	passes                                      []string
 	payers                                      []ed25519.PrivateKey
+	downloads                                   link // from all the gateways
+	browser                                     context.Context
 	later                                       []func()
 }
 
@@ -112,6 +121,15 @@ func run() (file string) {
 	must(0, os.Mkdir(w.root, 0o700))
 	script := plans(rng)
 	w.found(script)
+	users := rand.New(rand.NewPCG(*seed, 2))
+	var desk *console
+	if *withConsole {
+		desk = w.newUser(users).newConsole()
+		defer desk.kill()
+	}
+	if *pages {
+		defer w.startBrowser()()
+	}
 
 	w.Began = now()
 	var group, bank sync.WaitGroup
@@ -119,16 +137,22 @@ func run() (file string) {
 		go w.observe(n)
 	}
 	go w.watch(w.replicas)
-	go w.watch(w.gateways)
+	if !*lyingReplica {
+		go w.watch(w.gateways)
+	}
 	go w.probe()
-	users := rand.New(rand.NewPCG(*seed, 2))
 	bank.Go(w.newUser(users).pay)
 	if *from != "" {
 		w.Upgraded = forever
 		group.Go(func() { w.upgrade(rand.New(rand.NewPCG(*seed, 3))) })
 	}
 	if *errands {
-		bank.Go(w.newUser(users).organise)
+		u := w.newUser(users)
+		u.mailPort = u.serveMail()
+		bank.Go(func() { w.organise("errand", u.errand) })
+	}
+	if desk != nil {
+		bank.Go(func() { w.organise("campaign", desk.errand) })
 	}
 	for i := range w.payers {
 		payer := rand.New(rand.NewPCG(rng.Uint64(), 0))
@@ -194,7 +218,12 @@ func newWorld(menu []string) *world {
 		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
 		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
-	w.proxied, w.watchesDisks = *delay > 0 || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky"), uses(menu, "hang", "eio", "power")
+	w.proxied = *delay > 0 || *lyingReplica || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky")
+	w.watchesReads = uses(menu, "badread", "unread", "misread")
+	w.watchesDisks = w.watchesReads || uses(menu, "hang", "eio", "power")
+	if *lyingReplica {
+		w.LyingReplica = "ledger-1"
+	}
 	if *lying {
 		w.Liar = "gateway-1"
 	}

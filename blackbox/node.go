@@ -46,10 +46,10 @@ func (w *world) newNode(role string, i int) *node {
 	must(0, os.WriteFile(n.path("clock"), make([]byte, 9), 0o600))
 	w.all, w.names[n.listedURL()] = append(w.all, n), n.name
 	if w.watchesDisks {
-		n.disk = newDisk()
+		n.disk = newDisk(n)
 	}
-	if n.name == w.Liar {
-		n.lie()
+	if n.hasFront() {
+		n.serveFront()
 	}
 	if role != "ledger" {
 		must(0, os.Mkdir(n.path("keys"), 0o700))
@@ -64,7 +64,7 @@ func (n *node) path(name string) string { return filepath.Join(n.dir, name) }
 func (n *node) listedURL() string { return "http://" + n.ip + port }
 
 func (n *node) listen() string {
-	if n.name == n.Liar {
+	if n.hasFront() {
 		return n.ip + backPort
 	}
 	return n.ip + port

@@ -108,6 +108,15 @@ var lies = []struct {
 	{"two passes given to one voter", "2 good passes", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Errands = append(h.Errands, &Errand{Voters: []string{"a"}, Passes: []Pass{{1, "a"}, {2, "a"}}})
 	}},
+	{"a voter who was mailed nothing", "the mail of", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Voters: []string{"a"}, Passes: []Pass{{1, "a"}}, Invited: true})
+	}},
+	{"a message sent twice for no reason", "sent again", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Mailed: []Pass{{1, "a"}, {1, "a"}}, Invited: true})
+	}},
+	{"a replaced link that is still good", "is not revoked", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Withdrawn: []int64{1}})
+	}},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
 }

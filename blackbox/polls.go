@@ -119,12 +119,16 @@ func (w *world) play(p *plan) {
 	}
 	slices.SortFunc(leads, func(a, b int64) int { return cmp.Compare(b, a) })
 
-	b := w.openBooth(p.Poll)
+	b := w.openBooth(p.Poll, nil)
 	if b == nil {
 		return
 	}
-	for serial, lead := range leads {
-		b.vote(p, serial, lead, &group)
+	for _, onDevices := range []bool{true, false} { // those take longer to get ready
+		for serial, lead := range leads {
+			if p.hasDevice(serial, lead) == onDevices {
+				b.vote(p, serial, lead, &group)
+			}
+		}
 	}
 }
 
@@ -168,7 +172,9 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 	if p.Groups > 0 {
 		voter.Group = pick(rng, 0, 0, 0, 0, 0, 1, 1, 1, 1, 2)
 	}
-	sleepUntil(at - 3000 - int64(serial%50)*100)
+	if !p.hasDevice(serial, lead) {
+		sleepUntil(at - 3000 - int64(serial%50)*100)
+	}
 	pass, make := b.pass(p.key, voter)
 	choose := func() (Cast, [][]int) {
 		c, one, x, y, number := voter, rng.IntN(4), rng.IntN(3), rng.IntN(3), rng.IntN(10)
@@ -181,6 +187,11 @@ func (b *booth) vote(p *plan, serial int, lead int64, group *sync.WaitGroup) {
 	}
 	c, answers := choose()
 	x, g := rng.Float64(), rng.IntN(len(w.gateways))
+	if p.hasDevice(serial, lead) {
+		d := &device{booth: b, poll: p.Poll, pass: pass, answers: answers, at: at, cast: c}
+		group.Go(func() { d.vote(isSlow(serial, lead), make) })
+		return
+	}
 	if x > 0.98 && lead > 2000 {
 		after := rng.Int64N(300)
 		group.Go(func() { sleepUntil(at); b.voteByCommand(c, pass, answers, after) })

@@ -6,10 +6,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -115,6 +113,9 @@ func (w *world) observe(n *node) {
 			return reason
 		},
 	}
+	if n.isMisled() { // a balance and a refusal are still the word of Q replicas
+		asks = append(asks[:1], asks[2])
+	}
 	for i := 0; !w.over.Load(); i++ {
 		from := now()
 		if reason := asks[i%len(asks)](func(key string, value int64) { w.saw(Read{key, n.name, from, now(), value, false}) }); passing(reason) {
@@ -141,16 +142,13 @@ func (w *world) watch(nodes []*node) {
 		ctx, cancel := context.WithCancel(context.Background())
 		silence := time.AfterFunc(1500*time.Millisecond, cancel)
 		request := must(proto.Marshal(&api.WatchJobsRequest{AfterRevision: revision, KeepaliveMs: 300}))
-		r, err := post(ctx, nodes[i%len(nodes)].url()+"/quorumglass.v1.LedgerService/WatchJobs", "application/connect+proto", append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(request))), request...))
+		r, err := post(ctx, nodes[i%len(nodes)].url()+"/quorumglass.v1.LedgerService/WatchJobs", "application/connect+proto", framed(request))
 		for until := now() + 7000; err == nil && r.StatusCode == 200 && now() < until; {
-			head := make([]byte, 5)
-			if _, err := io.ReadFull(r.Body, head); err != nil || head[0] != 0 {
+			body, ok := nextMessage(r.Body)
+			if !ok {
 				break
 			}
-			body, news := make([]byte, binary.BigEndian.Uint32(head[1:])), new(api.WatchJobsResponse)
-			if _, err := io.ReadFull(r.Body, body); err != nil {
-				break
-			}
+			news := new(api.WatchJobsResponse)
 			must(0, proto.Unmarshal(body, news))
 			silence.Reset(1500 * time.Millisecond)
 			for _, u := range news.Updates {

@@ -37,9 +37,13 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	w.awaitLeavers()
 	w.readFinals(polls, "after the faults")
 	w.auditAll(polls)
+	if *slowLinks {
+		w.readSlowly(polls)
+	}
 	w.erased()
 	w.secretsInLogs()
 
+	w.replicaReformed.Store(true)
 	each(w.servers, 16, func(n *node) { n.kill(syscall.SIGKILL) })
 	each(w.servers, 16, (*node).start)
 	w.readFinals(polls, "after a power cut")
@@ -149,7 +153,7 @@ func (w *world) readFinals(polls []*Poll, when string) {
 	if n := ready(w.all, 30_000); n != nil {
 		w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
 	}
-	each(w.servers, 8, func(n *node) {
+	each(slices.DeleteFunc(slices.Clone(w.servers), (*node).isMisled), 8, func(n *node) {
 		until := now() + 15_000
 		for _, p := range polls {
 			reason := w.readFinal(p, n, when)

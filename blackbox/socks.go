@@ -36,7 +36,11 @@ func (n *node) serveSocks(listener net.Listener) {
 				}
 			}
 			await()
-			out, err := net.Dial("tcp", net.JoinHostPort(ip, fmt.Sprint(int(b[8])<<8|int(b[9]))))
+			address := net.JoinHostPort(ip, fmt.Sprint(int(b[8])<<8|int(b[9])))
+			if to.name == n.LyingReplica && n.role != "ledger" {
+				address = ip + backPort
+			}
+			out, err := net.Dial("tcp", address)
 			if err != nil {
 				in.Write([]byte{5, 5, 0, 1, 0, 0, 0, 0, 0, 0})
 				return

@@ -23,12 +23,16 @@ type booth struct {
 	poll   *inner.Poll
 }
 
-func (w *world) openBooth(p *Poll) *booth {
+// openBooth uses the client's own connections, unless it is given others.
+func (w *world) openBooth(p *Poll, over *http.Client) *booth {
 	ctx, cancel := context.WithDeadline(context.Background(), time.UnixMilli(p.Close))
 	defer cancel()
 	b := &booth{world: w, client: inner.Of(w.connect())}
 	if *slowReads > 0 {
-		b.client = must(inner.New(inner.Config{Genesis: b.client.Genesis(), Gateways: w.urls(), HTTPClient: &http.Client{Transport: slowReader{}}}))
+		over = &http.Client{Transport: slowReader{}}
+	}
+	if over != nil {
+		b.client = must(inner.New(inner.Config{Genesis: b.client.Genesis(), Gateways: w.urls(), HTTPClient: over}))
 	}
 	var err error
 	b.poll, err = b.client.Open(ctx, uint64(p.ID))
@@ -62,6 +66,11 @@ func (b *booth) pass(registrar ed25519.PrivateKey, c Cast) (string, func(...[]in
 		defer b.making.Unlock()
 		return must(b.poll.Make(pass, given)).Data
 	}
+}
+
+func termsOf(pass string) (job, serial int64) {
+	terms := must(inner.ParsePass(pass))
+	return int64(terms.Job), int64(terms.Serial)
 }
 
 func digestOf(ballot []byte) string { return fmt.Sprintf("%x", inner.BallotDigest(ballot)) }

@@ -32,9 +32,14 @@ func idOf(write *api.SubmitRequest) []byte {
 	return id[:]
 }
 
-// signers counts the replicas that signed the refusal of a write, as docs/formats.md says.
+// refusalText is what a replica signs to refuse a write: docs/formats.md.
+func (w *world) refusalText(write *api.SubmitRequest, reason api.Reason) []byte {
+	return binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.Network, idOf(write)), uint32(reason))
+}
+
+// signers counts the replicas that signed the refusal of a write.
 func (w *world) signers(write *api.SubmitRequest, refusal *api.Refusal) int {
-	text := binary.BigEndian.AppendUint32(slices.Concat([]byte("quorumglass/v2/refusal\n"), w.Network, idOf(write)), uint32(refusal.GetReason()))
+	text := w.refusalText(write, refusal.GetReason())
 	signed := map[uint32]bool{}
 	for _, s := range refusal.GetSignatures() {
 		if s.Replica >= 1 && int(s.Replica) <= len(w.ReplicaKeys) && ed25519.Verify(must(hex.DecodeString(w.ReplicaKeys[s.Replica-1])), text, s.Signature) {
@@ -57,6 +62,9 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 			n := w.servers[at%len(w.servers)]
 			reason, refusal := callFor(n, "Submit", 1000+(now()-a.Sent)/4, write, &r)
 			a.Via, a.Says, a.Signers = n.name, cmp.Or(reason, "ok"), w.signers(write, refusal)
+			if a.Says == "ok" && n.isMisled() { // an outcome has no proof
+				a.Says, r.Outcome = "Unavailable", nil
+			}
 			if passing(a.Says) {
 				nap(50)
 			}

@@ -1,0 +1,137 @@
+//go:build linux
+
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"encoding/hex"
+	"io"
+	"log"
+	"math/big"
+	"net"
+	"net/http"
+	"os"
+	"path"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// A replica lies through a liar that has its key. Gateways and operators are sent there by their proxies (socks.go). Its peers
+// and the checker's own calls reach the real one, so it is honest in the log, and dishonest to those who use it.
+
+func (n *node) lieAsReplica() {
+	l := newLiar(n)
+	l.identity = n.secret()
+	config := &tls.Config{Certificates: certificateOf(l.identity), ClientAuth: tls.RequestClientCert}
+	server := &http.Server{Handler: l, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
+	go server.ServeTLS(must(net.Listen("tcp", n.ip+backPort)), "", "")
+}
+
+// isMisled is true of a gateway while a replica lies to it. What it passes on with no proof is then only that replica's word: SECURITY.md.
+func (n *node) isMisled() bool {
+	return n.role == "gateway" && n.LyingReplica != "" && !n.replicaReformed.Load()
+}
+
+func (n *node) secret() ed25519.PrivateKey {
+	_, text, _ := strings.Cut(string(must(os.ReadFile(n.path("keys/identity.key")))), "SECRET")
+	return ed25519.NewKeyFromSeed(must(hex.DecodeString(longHex.FindString(text))))
+}
+
+func certificateOf(key ed25519.PrivateKey) []tls.Certificate {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Now().Add(24 * time.Hour)}
+	return []tls.Certificate{{Certificate: [][]byte{must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))}, PrivateKey: key}}
+}
+
+// transport reaches the real node. A replica is called in the name of the liar's caller, so that it gives what it would have given them.
+func (l *liar) transport(r *http.Request) http.RoundTripper {
+	if r.TLS == nil {
+		return web.Transport
+	}
+	var caller string
+	for _, certificate := range r.TLS.PeerCertificates {
+		caller = hex.EncodeToString(certificate.PublicKey.(ed25519.PublicKey))
+	}
+	l.memory.Lock()
+	defer l.memory.Unlock()
+	name := caller + r.TLS.ServerName
+	if l.transports[name] == nil {
+		config := &tls.Config{InsecureSkipVerify: true, ServerName: r.TLS.ServerName}
+		for _, n := range l.all {
+			if caller != "" && n.key == caller {
+				config.Certificates = certificateOf(n.secret())
+			}
+		}
+		l.transports[name] = &http.Transport{TLSClientConfig: config, ForceAttemptHTTP2: true}
+	}
+	return l.transports[name]
+}
+
+func (l *liar) replicasLie(r *http.Request) string {
+	switch {
+	case !l.founded.Load() || l.replicaReformed.Load():
+		return "none"
+	case path.Base(r.URL.Path) == "WatchJobs":
+		return anyOf("none", "refuse", "stall", "edit the news", "edit the news")
+	}
+	return anyOf("none", "refuse", "do and refuse", "stall", "replay", "swap", "edit", "edit", "edit", "empty", "page")
+}
+
+// signRefusal signs a false refusal of a write, and gives that one signature in the names of all the replicas.
+func (l *liar) signRefusal(refusal *api.Refusal, body []byte) {
+	var write api.SubmitRequest
+	if proto.Unmarshal(body, &write) != nil || write.Write == nil {
+		return
+	}
+	signature := ed25519.Sign(l.identity, l.refusalText(&write, refusal.Reason))
+	refusal.Signatures = nil
+	for i := range anyOf(1, len(l.replicas)) {
+		refusal.Signatures = append(refusal.Signatures, &api.Refusal_Signature{Replica: uint32(i + 1), Signature: signature})
+	}
+}
+
+// editNews passes a watch on, and edits or hides some of its messages.
+func (l *liar) editNews(w http.ResponseWriter, r *http.Request, body []byte) {
+	response, err := l.ask(r, body)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close()
+	w.Header().Set("Content-Type", response.Header.Get("Content-Type"))
+	for !l.replicaReformed.Load() {
+		message, ok := nextMessage(response.Body)
+		if !ok {
+			return
+		}
+		switch anyOf("pass", "edit", "hide") {
+		case "hide":
+			continue
+		case "edit":
+			message = edited(r.URL.Path, "proto", message)
+		}
+		w.Write(framed(message))
+		w.(http.Flusher).Flush()
+	}
+}
+
+func framed(message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+}
+
+// nextMessage is false at a stream's end.
+func nextMessage(stream io.Reader) (message []byte, ok bool) {
+	head := make([]byte, 5)
+	if _, err := io.ReadFull(stream, head); err != nil || head[0] != 0 {
+		return nil, false
+	}
+	message = make([]byte, binary.BigEndian.Uint32(head[1:]))
+	_, err := io.ReadFull(stream, message)
+	return message, err == nil
+}

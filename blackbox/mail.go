@@ -1,0 +1,67 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/json"
+	"io"
+	"log"
+	"math/rand/v2"
+	"mime/quotedprintable"
+	"net"
+	"regexp"
+	"strings"
+
+	"github.com/emersion/go-smtp"
+)
+
+// serveMail takes every message, and returns its port on 127.0.0.1. Now and then it hangs up before it has said that it took one.
+func (u *user) serveMail() (port int) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	server := smtp.NewServer(smtp.BackendFunc(func(c *smtp.Conn) (smtp.Session, error) { return &delivery{user: u, conn: c.Conn()}, nil }))
+	server.ErrorLog = log.New(io.Discard, "", 0)
+	go server.Serve(listener)
+	return listener.Addr().(*net.TCPAddr).Port
+}
+
+type delivery struct {
+	*user
+	conn net.Conn
+	to   string
+}
+
+func (d *delivery) Mail(string, *smtp.MailOptions) error      { return nil }
+func (d *delivery) Rcpt(to string, _ *smtp.RcptOptions) error { d.to = to; return nil }
+func (d *delivery) Reset()                                    {}
+func (d *delivery) Logout() error                             { return nil }
+
+var votingLink = regexp.MustCompile(`/vote#(qg[\w-]+)`)
+
+func (d *delivery) Data(r io.Reader) error {
+	raw, err := io.ReadAll(r)
+	if err != nil {
+		return err
+	}
+	_, body, _ := strings.Cut(string(raw), "quoted-printable")
+	text, _ := io.ReadAll(quotedprintable.NewReader(strings.NewReader(body)))
+	link := votingLink.FindSubmatch(text)
+	if link == nil { // a test
+		return nil
+	}
+	job, serial := termsOf(string(link[1]))
+	d.record(func() { d.mailed[job] = append(d.mailed[job], Pass{serial, d.to}) })
+	d.count("invitations")
+	if rand.IntN(25) == 0 {
+		d.mishaps.Add(1)
+		d.conn.Close()
+	}
+	return nil
+}
+
+// collectMail notes what an errand's voters were sent.
+func (u *user) collectMail(e *Errand) {
+	u.record(func() { e.Invited, e.Mailed = true, u.mailed[e.Job] })
+	e.MayRepeat += int(u.mishaps.Swap(0))
+}
+
+func asJSON(value any) []byte { return must(json.Marshal(value)) }
