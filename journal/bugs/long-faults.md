@@ -1,11 +1,15 @@
-# Three simulated runs with long faults fail the checker
+# A member that had been lied to kept its seat for minutes
 
-**Open.** No fix has been tried.
+**Showed.** [A review](review-rules.md) ran the simulation with every fault four times as long, and three seeds failed. In 20346 a member still had its seat, and so the poll's secret, 78 s after the
+poll had ended. Three more of 18,000 new seeds showed the same.
 
-**Showed.** [A review](review-rules.md) ran the simulation with every fault four times as long.
+**Cause.** While the honest replicas are down, every fetch ends at a liar, which refuses it. The pause between fetches doubled to a minute, and stayed so when the ledger was back.
 
-**Cause.** In seed 10482 a lone replica outlives every gateway and member. It cannot tell that from being cut off, so the poll fails as `LedgerUnavailable` and blames nobody.
-In seed 20233 a poll fails 0.17 s after its limit, following an election.
-In seed 20346 a member that a replica has lied to keeps its seat for over a minute after the poll's end, since its pauses grow that long.
+**Fix.** When a member's watch returns, its seats' pauses begin afresh. The tries still go round the replicas one by one.
 
-**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugLongFaults`, which is expected to fail.
+**Cost.** A replica that keeps ending a member's watch can have each seat fetch five times a second, where its fetches fail too.
+
+**The other two seeds.** 10482 is [a lone replica that outlives everybody](lone-replica-outlives-everybody.md). 20233 was said to fail late after an election, and does not: a wiped replica was
+still at its gate when the leader died, so the ledger had no quorum until 12.39 s, and the poll failed 0.44 s later. The checker had taken the gate to be open: see [the review of its excuses](review-excuses.md).
+
+**Test.** `go test ./internal/lab/sim -run TestBugLongFaults`, and `go test ./internal/node/operator/seat -run TestASeatAsksAfresh`.

@@ -2,6 +2,7 @@ package seat_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +155,29 @@ func TestBugASeatWithNoProofOfTheKeySleepsThroughItsWindow(t *testing.T) {
 	}
 	if slept > 0 {
 		t.Errorf("for %d of %d times at which the refusals begin, the seat asks no replica in the whole decryption window", slept, tried)
+	}
+}
+
+// A liar answered every fetch of an outage in which the poll ended. The seat then kept its secret for minutes.
+func TestASeatAsksAfreshWhenItsWatchReturns(t *testing.T) {
+	s, job := newSeat(1, &seat.Secrets{Key: true}, 0, 1), record(api.Stage_STAGE_VOTING)
+	now := time.UnixMilli(job.Spec().ClosesMs + job.Spec().DecryptWindowMs)
+	refuse := func(event seat.Event, fetches int) {
+		for fetches > 0 {
+			actions := s.Step(event, now)
+			if at := slices.IndexFunc(actions, func(a seat.Action) bool { return a.Kind == seat.Fetch }); at >= 0 {
+				s.Step(seat.Done{ID: actions[at].ID, Err: errors.New("no")}, now)
+				fetches--
+			} else {
+				now = s.Wake()
+			}
+			event = seat.Tick{}
+		}
+	}
+	refuse(seat.News{Proved: job, Missed: true}, 12)
+	back := now
+	refuse(seat.News{Missed: true}, 3)
+	if took := now.Sub(back); took > time.Second {
+		t.Errorf("once its watch was back, the seat took %v to ask three replicas", took)
 	}
 }
