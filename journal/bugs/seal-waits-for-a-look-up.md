@@ -8,6 +8,6 @@ asked only once a second. A question that came just too early cost the whole sec
 **Fix.** If only copies hold a closed poll, and it has just seen a batch counted, a lane asks again after 100 ms, four times at most. Those questions do not count towards giving up on the other gateway.
 
 **Cost.** Up to four more look-ups for each batch that such a lane hears of; none while the gateway holds batches back. Not measured with real processes.
-The tally's limit is still passed in 7 of 400 runs of that outage, by up to 0.11 s. In those the last receipt itself comes 1.4 to 1.7 s after the return.
+A few runs of that outage still passed the tally's limit, for [another reason](clashes-after-an-outage.md).
 
 **Test.** `go test ./internal/lab/sim -run TestLimitsAfterATotalOutage`, which now also bounds the seal from the last receipt, in 45 seeds. That took up to 1.05 s, and now 0.26 s.
