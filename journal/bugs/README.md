@@ -13,6 +13,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
 - [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
 - [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
+- [After an outage a batch could clash three times before it was counted](clashes-after-an-outage.md)
 - [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
 - [The console's report and archive never got a gateway's late count of its line](console-report-late-warning.md)
 - [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
@@ -83,7 +84,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
 - [A liar's reason stands when the true one is not proved](liars-reason-when-none-is-proved.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
+- [A lone replica that outlives every gateway and member blames nobody (open)](lone-replica-outlives-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
+- [A member that had been lied to kept its seat for minutes](long-faults.md)
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
 - [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
@@ -196,7 +199,6 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
-- [Three simulated runs with long faults fail the checker](long-faults.md)
 
 ## Reviews of the fixes
 
@@ -205,6 +207,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)
+- [The checker's and the simulation's excuses](review-excuses.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Review of the operator's fixes](review-operator.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)

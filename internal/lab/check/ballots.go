@@ -6,7 +6,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
-	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 // The refusals that a good ballot may get.
@@ -42,7 +41,7 @@ func (j *judge) receipts(p *Poll) {
 		}
 		for _, try := range cast.Tries {
 			_, ours := j.troubled[try.Gateway]
-			if what := j.unfairWord(p, cast, try); ours && what != "" {
+			if what := p.unfairWord(cast, try); ours && what != "" {
 				unfair.add(what, cast.Serial)
 			}
 		}
@@ -80,18 +79,13 @@ const clockSpread = 0.25
 
 // unfairWord describes what is wrong with the refusal that one of the network's own
 // gateways gave, which the voter may have got past by asking another.
-func (j *judge) unfairWord(p *Poll, cast history.Cast, try history.Try) string {
+func (p *Poll) unfairWord(cast history.Cast, try history.Try) string {
 	switch {
 	case try.Refusal != tooLate && try.Refusal != notCounted:
 		return ""
 	case p.Acknowledged[cast.Serial].Ballot == cast.Ballot:
 		return fmt.Sprintf("ballots that were acknowledged and also refused as %s by %s", try.Refusal, try.Gateway)
 	case try.Refusal == tooLate && try.InLine != nil:
-		// A line dies with its process, and the next sees only a ballot that is sent
-		// after the close. The voter must still end with the right refusal.
-		if j.struck(try.Gateway, workload.Action.EndsProcess).touches(Span{try.Sent, cast.Answered}) {
-			return ""
-		}
 		return fmt.Sprintf("ballots that were in line at %s, and that it refused as %s", try.Gateway, tooLate)
 	}
 	return ""

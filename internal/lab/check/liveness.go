@@ -18,6 +18,7 @@ type liveness struct {
 
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
+	electing    spans // after each replica's loss, since it may have led
 	someGateway spans
 }
 
@@ -43,6 +44,9 @@ func newLiveness(h *history.History) *liveness {
 	var ledgerFaults []spans
 	for _, replica := range byKind[history.Ledger] {
 		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
+		for _, down := range l.live[replica].complement() {
+			l.electing = union(l.electing, spans{{down.From, down.From + electionTime}})
+		}
 	}
 	l.ledgerWhole = union(ledgerFaults...).complement()
 	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())
@@ -95,7 +99,8 @@ func (l *liveness) anyOf(n int, nodes []string) spans {
 
 // quorumOf returns when so many replicas were live and allowed to vote. A
 // restarted replica is allowed again once it could reach all the others, or a
-// majority that is allowed: that is the ledger's documented recovery rule.
+// majority that is allowed: that is the ledger's documented recovery rule. It is
+// taken to need no time for that, unless the next fault says that it came too soon.
 func (l *liveness) quorumOf(replicas []string, signers int) spans {
 	moments := []float64{-forever}
 	restarts := map[float64][]string{}
@@ -105,6 +110,7 @@ func (l *liveness) quorumOf(replicas []string, signers int) spans {
 			if fault.Do.EndsProcess() {
 				restarts[fault.From] = append(restarts[fault.From], replica)
 			}
+			restarts[fault.From] = append(restarts[fault.From], fault.AtGate...)
 		}
 	}
 	moments = slices.Compact(slices.Sorted(slices.Values(append(moments, forever))))
@@ -139,13 +145,13 @@ func responsive(set spans, window Span) bool {
 
 // members counts those that owed an answer to a task, and those that could possibly
 // have given one. One is owed after long enough from when the task could begin, or
-// after the whole of its window, unless the ledger admits that it left next to none.
+// after the whole of its window, unless the ledger admits that it left them too little.
 func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
 		inReach := intersection(l.live[member], l.quorum)
 		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
 		throughout := inReach.within(t.window) >= t.window.length()-tolerance
-		if longEnough || (throughout && !t.forgiven) {
+		if longEnough || (throughout && !t.squeezedOut) {
 			owed++
 		}
 		if l.live[member].within(t.window) > 0 {

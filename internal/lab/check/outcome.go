@@ -27,17 +27,28 @@ type task struct {
 	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
-	// forgiven is set if the draw came less than leastKeyWindow before the close, and the ledger took the blame.
-	forgiven bool
+	// squeezedOut is set if the ledger has rightly taken the blame for a window that was too short for the task.
+	squeezedOut bool
 }
 
-// leastKeyWindow is in seconds. At 80 ms round trips a key takes about that long, with no fault.
-const leastKeyWindow = 1.0
+// These are in seconds. At 80 ms round trips a key takes about leastKeyWindow, with
+// no fault, and a leader that falls silent is replaced in about electionTime.
+const leastKeyWindow, electionTime = 1.0, 1.2
 
-func (p *Poll) keyGen() task {
+func (j *judge) keyGen(p *Poll) task {
 	drawn := *p.Record.Drawn
-	forgiven := p.Closes-drawn < leastKeyWindow && p.Record.Failure == ledgerUnavailable
-	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings, forgiven}
+	window := Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}
+	return task{"key", window, drawn, keyGenTimeout, p.Record.Dealings, j.squeezedOut(p)}
+}
+
+// squeezedOut reports whether an outage held a poll's draw up until too near its close for
+// any key to be made, and the ledger said so. A draw that was owed sooner excuses nothing.
+func (j *judge) squeezedOut(p *Poll) bool {
+	r := p.Record
+	waited := Span{r.Requested, *r.Drawn}
+	heldUp := !j.ledgerWhole.covers(waited) && j.quorum.within(waited) < owedAfter
+	left := j.electing.complement().within(Span{*r.Drawn, p.Closes})
+	return r.Failure == ledgerUnavailable && heldUp && left < leastKeyWindow
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -54,16 +65,16 @@ func (j *judge) outcome(p *Poll) {
 	r := p.Record
 	before := len(j.Violations)
 	if r.Drawn != nil && r.Keyed != nil {
-		j.finished(p, p.keyGen())
+		j.finished(p, j.keyGen(p))
 	}
 	switch {
 	case r.Drawn == nil:
 		j.failedToDraw(p)
 	case r.Keyed == nil:
-		j.failedIn(p, p.keyGen())
+		j.failedIn(p, j.keyGen(p))
 	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
-		if r.Failure == committeeUnreachable && r.Sealed != nil && !j.faultedBeforeSeal(p) {
-			j.violateIn(p, Timeliness, "blames its committee, with no fault")
+		if r.Failure == committeeUnreachable && r.Sealed != nil {
+			j.namesTheUnreachable(p)
 		}
 		if !lackedBallots(r) {
 			j.violateIn(p, Timeliness, "is below its minimum, and ended as %s %s", r.Stage, r.Failure)
@@ -122,6 +133,21 @@ func (j *judge) namesTheAbsent(p *Poll, t task) {
 	})
 	if !slices.Equal(slices.Sorted(slices.Values(silent)), slices.Sorted(slices.Values(p.Record.Absent))) {
 		j.violateIn(p, Timeliness, "names %v as absent, and those that did not answer are %v", p.Record.Absent, silent)
+	}
+}
+
+// namesTheUnreachable demands that a poll which blames its committee names enough members
+// to have stopped it, and only such as were under a fault while it took ballots.
+func (j *judge) namesTheUnreachable(p *Poll) {
+	r := p.Record
+	if distinct(r.Absent) <= p.Group.Committee-p.Group.Threshold {
+		j.violateIn(p, Timeliness, "blames its committee, and names only %v", r.Absent)
+	}
+	sound := slices.DeleteFunc(slices.Clone(r.Absent), func(member string) bool {
+		return slices.Contains(r.Committee, member) && j.struck(member, anyFault).touches(Span{*r.Keyed, *r.Sealed})
+	})
+	if len(sound) > 0 {
+		j.violateIn(p, Timeliness, "names %v as out of reach, with no fault on them", sound)
 	}
 }
 

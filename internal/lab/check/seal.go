@@ -22,6 +22,9 @@ func (p *Poll) sealsBy() float64 { return p.Closes + min(p.Group.Windows.Decrypt
 
 // sealDue returns when the poll should have been sealed.
 func (j *judge) sealDue(p *Poll) float64 {
+	if slices.ContainsFunc(j.history.Faults, func(fault history.Fault) bool { return fault.Holds }) {
+		return p.sealsBy() // nobody can tell such a gateway from one that has a line
+	}
 	settled := p.Closes
 	for _, cast := range p.Acknowledged {
 		settled = max(settled, cast.Answered)

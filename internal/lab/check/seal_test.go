@@ -160,6 +160,10 @@ func TestWhenTheSealIsDue(t *testing.T) {
 			w.strike(workload.Pause, operators(1, 5), 39.999, 42)
 			w.tooFewAt(x)
 		}},
+		{"at the close + G with a gateway that holds for ever", 47, 46.9, func(w *world, x float64) {
+			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
+			w.tooFewAt(x)
+		}},
 		{"at the close + G at the latest", 47, 46.9, func(w *world, x float64) {
 			fiveDead(w)
 			w.tooFewAt(x)
@@ -211,6 +215,22 @@ func TestAPollIsCutShortOnlyForAReason(t *testing.T) {
 	})
 }
 
+func TestWhomAnUnreachableCommitteeNames(t *testing.T) {
+	blame := func(w *world, struck, named int) {
+		w.strike(workload.Kill, operators(1, struck), 30, 50)
+		w.tooFewAt(41)
+		w.record.Failure, w.record.Absent = committeeUnreachable, operators(1, named)
+	}
+	testEdges(t, "as out of reach", []edge{
+		{"only members that were struck", 6, 5, func(w *world, x float64) { blame(w, 5, int(x)) }},
+		{"a fault elsewhere is no reason", 4, 5, func(w *world, x float64) {
+			w.strike(workload.Pause, gateways[:1], 30, 31)
+			blame(w, int(x), 5)
+		}},
+	})
+	testEdges(t, "names only", []edge{{"enough to have stopped it", 4, 5, func(w *world, x float64) { blame(w, 5, int(x)) }}})
+}
+
 func TestTheSealAndItsRefusals(t *testing.T) {
 	for _, test := range []planted{
 		{name: "sealed early", rule: Timeliness, words: "was sealed at 39.900", world: func(w *world) { w.record.Sealed = new(39.9) }},
@@ -230,6 +250,10 @@ func TestTheSealAndItsRefusals(t *testing.T) {
 		{name: "nor is an earlier restart", rule: Receipts, words: "in line at gateway-1, and that it refused", world: func(w *world) {
 			w.lose(39.9, gateways[0]).Tries[0].Refusal = tooLate
 			w.strike(workload.Kill, gateways[:1], 38, 39.8)
+		}},
+		{name: "nor a restart since, for it has a ticket", rule: Receipts, words: "in line at gateway-1, and that it refused", world: func(w *world) {
+			w.lose(39.9, gateways[0]).Tries[0].Refusal = tooLate
+			w.strike(workload.Kill, gateways[:1], 40, 41)
 		}},
 		{name: "counted, and refused by one gateway", rule: Receipts, words: "also refused as NotCounted by gateway-1", world: func(w *world) {
 			w.casts[0].Tries[0].Refusal = notCounted

@@ -177,6 +177,11 @@ type Fault struct {
 	To   *float64 `json:"to,omitempty"`
 	// Betrays is set for a dishonest gateway that releases polls with voters still in line.
 	Betrays bool `json:"betrays,omitempty"`
+	// Holds is set for a dishonest gateway that never releases a poll.
+	Holds bool `json:"holds,omitempty"`
+	// AtGate has the replicas that had not yet had the time to pass their recovery gate when
+	// this fault came. Only the simulation can tell.
+	AtGate []string `json:"at_gate,omitempty"`
 	// Missed says why the fault could not be delivered.
 	Missed string `json:"missed,omitempty"`
 }

@@ -29,7 +29,9 @@ func (w *world) planFault(f Fault) {
 	w.at(f.At, func() {
 		logged := history.Fault{Do: asLogged[f.Do], From: w.seconds(), To: new(w.seconds() + f.For)}
 		var mends []func()
-		for _, m := range w.victims(f) {
+		victims := w.victims(f)
+		topples := logged.Do != workload.Slow && slices.ContainsFunc(victims, w.leads)
+		for _, m := range victims {
 			w.tracef(m.name, "FAULT: %s for %.3f s", f.Do, f.For)
 			m.struck, m.everStruck = true, true
 			mend := w.harm(m, f.Do, backups)
@@ -40,11 +42,14 @@ func (w *world) planFault(f Fault) {
 				mend()
 			})
 		}
-		w.history.Faults = append(w.history.Faults, logged)
 		ofLedger := logged.Nodes != nil && (f.Whom == Leader || f.Whom == Replicas) && logged.Do != workload.Slow
 		if ofLedger {
-			w.noteGates()
+			logged.AtGate = w.atGate()
 		}
+		if topples {
+			w.gatesDue = max(w.gatesDue, w.now+electionTime+gateTime)
+		}
+		w.history.Faults = append(w.history.Faults, logged)
 		w.after(history.Duration(f.For), func() {
 			for _, mend := range mends {
 				mend()
@@ -52,23 +57,29 @@ func (w *world) planFault(f Fault) {
 			w.retransmit()
 			w.unhealed--
 			if ofLedger {
-				w.replicaBack = w.now
+				w.gatesDue = max(w.gatesDue, w.now+gateTime)
 			}
 		})
 	})
 }
 
-// gateTime is how long replicas that can reach each other may take over the recovery gate.
-const gateTime = time.Second
+// gateTime is how long replicas that can reach each other may take over the recovery gate. While
+// some are down that needs a leader, so the loss of one puts it off by electionTime.
+const gateTime, electionTime = time.Second, time.Second
 
-// noteGates follows a fault on the ledger. The checker takes the gate to open the moment
-// that it could. A replica that has not had the time for that is logged as restarting now.
-func (w *world) noteGates() {
+// atGate names the replicas that are still at the gate, unless they have had the time to pass it.
+// The checker takes all others to have passed it the moment that they could.
+func (w *world) atGate() (names []string) {
 	for _, r := range w.replicas {
-		if !r.dead && !r.open() && w.now-w.replicaBack < gateTime {
-			w.history.Faults = append(w.history.Faults, history.Fault{Do: workload.Kill, Nodes: []string{r.name}, From: w.seconds(), To: new(w.seconds())})
+		if !r.dead && !r.open() && w.now < w.gatesDue {
+			names = append(names, r.name)
 		}
 	}
+	return names
+}
+
+func (w *world) leads(m *machine) bool {
+	return m.kind == history.Ledger && w.replicas[m.index].leads()
 }
 
 // victims passes over machines that are under a fault already.
@@ -78,7 +89,7 @@ func (w *world) victims(f Fault) []*machine {
 		var fits bool
 		switch f.Whom {
 		case Leader:
-			fits = m.kind == history.Ledger && w.replicas[m.index].leads()
+			fits = w.leads(m)
 		case Replicas:
 			fits = m.kind == history.Ledger
 		case FirstGateway:

@@ -25,11 +25,25 @@ func (w *world) judge() []*check.Poll {
 			w.checkMark(p, job)
 		}
 	}
+	w.checkCharges()
 	judgement := check.History(&w.history)
 	for _, violation := range judgement.Violations {
 		w.violate("%s", violation)
 	}
 	return judgement.Polls
+}
+
+// checkCharges demands that polls cost what was quoted. There are too few here for the price to double.
+func (w *world) checkCharges() {
+	var quoted uint64
+	for _, p := range w.polls {
+		if p.job != 0 {
+			quoted += p.quoted
+		}
+	}
+	if charged := w.history.Balances[1].Charged["requester"]; charged != quoted {
+		w.violate("charges: the requester was quoted %d, and charged %d", quoted, charged)
+	}
 }
 
 // checkBatches demands that each batch skips just the serials that are spent, and counts at least as many.

@@ -94,7 +94,9 @@ func (g *gateway) start(action line.Action) {
 	case line.Submit:
 		g.submit(a)
 	case line.LookUp:
+		g.tracef("looks up %v of job %d", a.Serials, a.Poll)
 		ask(g.pool, int(a.Poll)+a.Try, getFates(a.Poll, a.Serials), func(fates *evidence.Fates, err error) {
+			g.tracef("has looked up job %d: %v", a.Poll, err)
 			g.step(func(now time.Time) { g.lines.LookedUp(now, a.Poll, fates, err) })
 		})
 	case line.Confirm:
@@ -170,7 +172,7 @@ func (g *gateway) submit(a line.Submit) {
 	if first == 0 {
 		first = g.pool.home
 	}
-	g.tracef("submits %d ballots of job %d with %d attached, try %d", len(votes), batch.Job, len(batch.Clashing), a.Try)
+	g.tracef("submits %v of job %d with %d attached, try %d", serialsOf(votes), batch.Job, len(batch.Clashing), a.Try)
 	ask(g.pool, first, submitBatch(batch), func(fates *evidence.Fates, err error) {
 		if err != nil {
 			g.tracef("has a batch of job %d refused: %v", batch.Job, err)
@@ -186,4 +188,11 @@ func (g *gateway) countLine(a line.Sealed, try int) {
 			g.countLine(a, try+1)
 		}
 	})
+}
+
+func serialsOf(votes []*vote) (serials []uint32) {
+	for _, v := range votes {
+		serials = append(serials, v.Serial)
+	}
+	return serials
 }

@@ -33,7 +33,8 @@ func (w *world) planLie() {
 		// To the checker, a gateway that does not do its duty is under a fault.
 		g := w.gateways[1%len(w.gateways)]
 		w.tracef(g.name, "LIAR: it %s", w.Lie)
-		w.history.Faults = append(w.history.Faults, history.Fault{Do: workload.Slow, Nodes: []string{g.name}, Betrays: w.Lie == ReleasesFalsely})
+		fault := history.Fault{Do: workload.Slow, Nodes: []string{g.name}, Betrays: w.Lie == ReleasesFalsely, Holds: w.Lie == HoldsForEver}
+		w.history.Faults = append(w.history.Faults, fault)
 	}
 	for _, p := range w.polls {
 		if w.Lie == SealsEarly {

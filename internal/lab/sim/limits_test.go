@@ -110,20 +110,39 @@ func TestLimitsAfterALeadersDeath(t *testing.T) {
 	holdTo(t, sizes[1:], 40, with(Fault{At: 6, For: 10, Do: PowerCut, Whom: Leader, Count: 1}), limit{"a tally past a silent leader", 1.2, 23, tallyWait})
 }
 
+const outageBegins, outageEnds = 4, 8
+
 // As in the runbook's test, three of seven disks are lost, and one replica is late.
+var totalOutage = with(
+	Fault{At: outageBegins, For: outageEnds - outageBegins, Do: PowerCut, Whom: Replicas, Count: 1},
+	Fault{At: outageBegins, For: outageEnds - outageBegins - 1, Do: Wipe, Whom: Replicas, Count: 3},
+	Fault{At: outageBegins, For: outageEnds - outageBegins - 1, Do: PowerCut, Whom: Replicas, Count: 3},
+)
+
+var tallyAfterOutage = limit{"the tally, from the last replica's return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - outageEnds }}
+
+// In a few of these, two gateways race to have the same ballots counted, and batches clash again and again.
+func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("it takes ten seconds")
+	}
+	t.Parallel()
+	const roundTrip = 0.08
+	for seed := range uint64(400) {
+		s := Quiet(seed, 5, 7, 1000*roundTrip, 40)
+		totalOutage(s)
+		l := tallyAfterOutage
+		if took := l.of(passes(t, s).Polls[0]); took >= l.seconds+l.trips*roundTrip {
+			t.Errorf("seed %d: %s took %.3f s", seed, l.what, took)
+		}
+	}
+}
+
 func TestLimitsAfterATotalOutage(t *testing.T) {
-	const from, back = 4, 8
-	outage := with(
-		Fault{At: from, For: back - from, Do: PowerCut, Whom: Replicas, Count: 1},
-		Fault{At: from, For: back - from - 1, Do: Wipe, Whom: Replicas, Count: 3},
-		Fault{At: from, For: back - from - 1, Do: PowerCut, Whom: Replicas, Count: 3},
-	)
-	holdTo(t, sizes[4:], 40, outage,
-		limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(back)},
-		limit{"the tally, from that return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - back }},
-	)
+	const back = outageEnds
+	holdTo(t, sizes[4:], 40, totalOutage, limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(back)}, tallyAfterOutage)
 	// In a few of these a gateway is left with only copies of ballots that another has had counted.
-	holdTo(t, slices.Repeat(sizes[4:], 15), 40, outage,
+	holdTo(t, slices.Repeat(sizes[4:], 15), 40, totalOutage,
 		limit{"the seal, from the last receipt", 0.15, 6, func(p *check.Poll) float64 { return *p.Record.Sealed - back - receiptWait(back)(p) }},
 	)
 }

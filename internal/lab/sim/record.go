@@ -19,7 +19,7 @@ type record struct {
 	names                 history.Names
 	violations            []string
 	unhealed, unavailable int
-	replicaBack           time.Duration // when one last healed
+	gatesDue              time.Duration // when every replica that can should be through its gate
 	liar                  *machine      // a replica
 
 	// log has each leaf as the first replica applied it, of which some replica has Q signatures for the first cosigned.

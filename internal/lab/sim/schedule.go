@@ -116,6 +116,16 @@ func Draw(seed uint64) *Schedule {
 	return s
 }
 
+// lengthened makes every fault last four times as long. Outages can then hold a
+// request up until its close, so the network needs a least window, as a real one has.
+func (s *Schedule) lengthened() *Schedule {
+	s.LeastWindow = 2 * time.Second
+	for i := range s.Faults {
+		s.Faults[i].For *= 4
+	}
+	return s
+}
+
 func (s *Schedule) drawLie(random *rand.Rand) {
 	network := s.Workload.Network
 	lies := []Lie{HoldsAnothersPoll}
@@ -126,10 +136,6 @@ func (s *Schedule) drawLie(random *rand.Rand) {
 		lies = append(lies, RefusesFalsely, RefusesFalsely, SealsEarly)
 	}
 	s.Lie = pick(random, lies...)
-	if s.Lie == HoldsForEver {
-		// The checker knows no dishonest gateway, and expects a seal within 4 s. So G is no more.
-		s.Workload.Polls[0].Windows.Decrypt = 8
-	}
 }
 
 func drawFault(random *rand.Rand, network workload.Network, disks *int) Fault {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
@@ -134,30 +133,37 @@ func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
 // no least window takes it, though nobody could draw its committee or make its key in time.
 func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
 	for _, seed := range []uint64{6270, 6966, 13385, 26898} {
-		s := Draw(seed)
-		s.LeastWindow = 2 * time.Second
-		for i := range s.Faults {
-			s.Faults[i].For *= 4
-		}
+		s := Draw(seed).lengthened()
 		if got := Run(s, nil).Violations; !slices.Equal(got, []string{"run: too little traffic: no poll began"}) {
 			t.Errorf("%v%s", s, strings.Join(got, "\n"))
 		}
 	}
 }
 
-// Each of these breaks a promise once its faults last four times as long. See journal/bugs/long-faults.md.
+// Each of these once broke a promise. See journal/bugs/long-faults.md.
 func TestBugLongFaultsBreakAPromise(t *testing.T) {
+	for _, seed := range []uint64{20233, 20346, 2000528, 2010018, 2013654, 2014228} {
+		passes(t, Draw(seed).lengthened())
+	}
+}
+
+func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	for _, seed := range []uint64{10482, 20233, 20346} {
-		s := Draw(seed)
-		s.LeastWindow = 2 * time.Second
-		for i := range s.Faults {
-			s.Faults[i].For *= 4
-		}
-		for _, violation := range Run(s, nil).Violations {
-			t.Errorf("seed %d: %s", seed, violation)
+	s := Draw(10482).lengthened()
+	s.Workload.Polls[0].Windows.Decrypt = 8
+	passes(t, s)
+}
+
+// This is why that has no fix: the promises want two outcomes of runs that are one to the replica.
+func TestALoneReplicaCannotTellItsCutFromEverybodysDeath(t *testing.T) {
+	cut, deaths := Quiet(1, 1, 1, 10, 1), Quiet(1, 1, 1, 10, 1)
+	cut.Faults = []Fault{{At: 5.9, For: 30, Do: Cut, Whom: Leader, Count: 1}}
+	deaths.Faults = []Fault{{At: 5.9, For: 30, Do: PowerCut, Whom: Gateways, Count: 3}, {At: 5.9, For: 30, Do: PowerCut, Whom: Members, Count: 5}}
+	for _, s := range []*Schedule{cut, deaths} {
+		if r := Run(s, nil).Polls[0].Record; r.Failure != "LedgerUnavailable" || len(r.Absent) > 0 {
+			t.Errorf("%vthe poll failed as %s, naming %v", s, r.Failure, r.Absent)
 		}
 	}
 }

@@ -21,6 +21,7 @@ type poll struct {
 	params *bfv.Params
 	job    uint64 // zero until the request is logged
 	leaves []uint64
+	quoted uint64 // its charge, as its request was sent
 
 	refused, opened, seen, ended bool
 	// unanswered counts the request and the ballots that await an answer.
@@ -44,6 +45,8 @@ func (w *world) newPoll(planned *plan.Poll) *poll {
 
 func (w *world) request(pl *pool, p *poll) {
 	request := history.Request{Poll: p.Index, Sent: w.seconds(), Account: "requester", Fee: fee}
+	quote, _ := w.replicas[0].ledger.rules.Quote(p.spec, w.time())
+	p.quoted = quote.Charge
 	write := w.newWrite(requester, &api.Write{Action: &api.Write_Request{Request: p.spec}})
 	ask(pl, pl.home, submit(write), func(outcome *api.Outcome, err error) {
 		request.Answered, request.Job = w.seconds(), outcome.GetJob()
