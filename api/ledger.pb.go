@@ -196,7 +196,9 @@ type KeepHoldsRequest struct {
 	LatestEdition uint32 `protobuf:"varint,2,opt,name=latest_edition,json=latestEdition,proto3" json:"latest_edition,omitempty"`
 	// The closed polls, up to 4,096, for which it has ballots in line or on their way
 	// that show a ticket. Each message has the whole list.
-	Ticketed      []uint64 `protobuf:"varint,3,rep,packed,name=ticketed,proto3" json:"ticketed,omitempty"`
+	Ticketed []uint64 `protobuf:"varint,3,rep,packed,name=ticketed,proto3" json:"ticketed,omitempty"`
+	// At most 1,024 serials in all. Each change is told once.
+	Lines         []*KeepHoldsRequest_Line `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +250,13 @@ func (x *KeepHoldsRequest) GetLatestEdition() uint32 {
 func (x *KeepHoldsRequest) GetTicketed() []uint64 {
 	if x != nil {
 		return x.Ticketed
+	}
+	return nil
+}
+
+func (x *KeepHoldsRequest) GetLines() []*KeepHoldsRequest_Line {
+	if x != nil {
+		return x.Lines
 	}
 	return nil
 }
@@ -2621,6 +2630,70 @@ func (x *KeepHoldsRequest_Released) GetReport() bool {
 	return false
 }
 
+// What has changed in the line of a poll that is near its close. If a gateway
+// fails, the seal waits longer for a voter who has joined and is not counted.
+type KeepHoldsRequest_Line struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// The serials of ballots that it is about to say are in line.
+	Joined []uint32 `protobuf:"varint,2,rep,packed,name=joined,proto3" json:"joined,omitempty"`
+	// The serials of ballots that it has refused, or that are late and show no ticket.
+	Refused       []uint32 `protobuf:"varint,3,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepHoldsRequest_Line) Reset() {
+	*x = KeepHoldsRequest_Line{}
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepHoldsRequest_Line) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepHoldsRequest_Line) ProtoMessage() {}
+
+func (x *KeepHoldsRequest_Line) ProtoReflect() protoreflect.Message {
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepHoldsRequest_Line.ProtoReflect.Descriptor instead.
+func (*KeepHoldsRequest_Line) Descriptor() ([]byte, []int) {
+	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *KeepHoldsRequest_Line) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *KeepHoldsRequest_Line) GetJoined() []uint32 {
+	if x != nil {
+		return x.Joined
+	}
+	return nil
+}
+
+func (x *KeepHoldsRequest_Line) GetRefused() []uint32 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 type WatchJobsResponse_Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2633,7 +2706,7 @@ type WatchJobsResponse_Update struct {
 
 func (x *WatchJobsResponse_Update) Reset() {
 	*x = WatchJobsResponse_Update{}
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2718,7 @@ func (x *WatchJobsResponse_Update) String() string {
 func (*WatchJobsResponse_Update) ProtoMessage() {}
 
 func (x *WatchJobsResponse_Update) ProtoReflect() protoreflect.Message {
-	mi := &file_quorumglass_v1_ledger_proto_msgTypes[42]
+	mi := &file_quorumglass_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,15 +2771,20 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\x85\x02\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\x8e\x03\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
 	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
 	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x12\x1a\n" +
-	"\bticketed\x18\x03 \x03(\x04R\bticketed\x1ag\n" +
+	"\bticketed\x18\x03 \x03(\x04R\bticketed\x12;\n" +
+	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x1ag\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\bR\x06report\"-\n" +
+	"\x06report\x18\x03 \x01(\bR\x06report\x1aJ\n" +
+	"\x04Line\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
+	"\x06joined\x18\x02 \x03(\rR\x06joined\x12\x18\n" +
+	"\arefused\x18\x03 \x03(\rR\arefused\"-\n" +
 	"\x11KeepHoldsResponse\x12\x18\n" +
 	"\aawaited\x18\x01 \x03(\x04R\aawaited\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +
@@ -2911,7 +2989,7 @@ func file_quorumglass_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorumglass_v1_ledger_proto_rawDescData
 }
 
-var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_quorumglass_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*SubmitRequest)(nil),             // 0: quorumglass.v1.SubmitRequest
 	(*SubmitResponse)(nil),            // 1: quorumglass.v1.SubmitResponse
@@ -2955,96 +3033,98 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*GetLeavesRequest)(nil),          // 39: quorumglass.v1.GetLeavesRequest
 	(*GetLeavesResponse)(nil),         // 40: quorumglass.v1.GetLeavesResponse
 	(*KeepHoldsRequest_Released)(nil), // 41: quorumglass.v1.KeepHoldsRequest.Released
-	(*WatchJobsResponse_Update)(nil),  // 42: quorumglass.v1.WatchJobsResponse.Update
-	(*SignedWrite)(nil),               // 43: quorumglass.v1.SignedWrite
-	(*Outcome)(nil),                   // 44: quorumglass.v1.Outcome
-	(*Certificate)(nil),               // 45: quorumglass.v1.Certificate
-	(*LogProof)(nil),                  // 46: quorumglass.v1.LogProof
-	(*LogHead)(nil),                   // 47: quorumglass.v1.LogHead
-	(*JobSpec)(nil),                   // 48: quorumglass.v1.JobSpec
-	(*Operator)(nil),                  // 49: quorumglass.v1.Operator
-	(Stage)(0),                        // 50: quorumglass.v1.Stage
-	(*Job)(nil),                       // 51: quorumglass.v1.Job
-	(*Keeper)(nil),                    // 52: quorumglass.v1.Keeper
-	(*Batch)(nil),                     // 53: quorumglass.v1.Batch
-	(*Receipt)(nil),                   // 54: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 55: quorumglass.v1.Release
+	(*KeepHoldsRequest_Line)(nil),     // 42: quorumglass.v1.KeepHoldsRequest.Line
+	(*WatchJobsResponse_Update)(nil),  // 43: quorumglass.v1.WatchJobsResponse.Update
+	(*SignedWrite)(nil),               // 44: quorumglass.v1.SignedWrite
+	(*Outcome)(nil),                   // 45: quorumglass.v1.Outcome
+	(*Certificate)(nil),               // 46: quorumglass.v1.Certificate
+	(*LogProof)(nil),                  // 47: quorumglass.v1.LogProof
+	(*LogHead)(nil),                   // 48: quorumglass.v1.LogHead
+	(*JobSpec)(nil),                   // 49: quorumglass.v1.JobSpec
+	(*Operator)(nil),                  // 50: quorumglass.v1.Operator
+	(Stage)(0),                        // 51: quorumglass.v1.Stage
+	(*Job)(nil),                       // 52: quorumglass.v1.Job
+	(*Keeper)(nil),                    // 53: quorumglass.v1.Keeper
+	(*Batch)(nil),                     // 54: quorumglass.v1.Batch
+	(*Receipt)(nil),                   // 55: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 56: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
-	43, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
-	44, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
-	45, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
+	44, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
+	45, // 1: quorumglass.v1.SubmitResponse.outcome:type_name -> quorumglass.v1.Outcome
+	46, // 2: quorumglass.v1.SubmitBatchRequest.certificate:type_name -> quorumglass.v1.Certificate
 	41, // 3: quorumglass.v1.KeepHoldsRequest.released:type_name -> quorumglass.v1.KeepHoldsRequest.Released
-	46, // 4: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
-	46, // 5: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
-	47, // 6: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
-	46, // 7: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	48, // 8: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	49, // 9: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	46, // 10: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 11: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	50, // 12: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	51, // 13: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	46, // 14: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	46, // 15: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	52, // 16: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	51, // 17: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	42, // 18: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	47, // 19: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	50, // 20: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	53, // 21: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	46, // 22: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	54, // 23: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	36, // 24: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	46, // 25: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 26: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	51, // 27: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	46, // 28: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 29: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 30: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 31: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 32: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 33: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	12, // 34: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	14, // 35: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	16, // 36: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	18, // 37: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	20, // 38: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 39: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 40: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	26, // 41: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	28, // 42: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	30, // 43: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 44: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	32, // 45: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	34, // 46: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	37, // 47: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	39, // 48: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 49: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 50: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 51: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 52: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 53: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	13, // 54: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 55: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 56: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 57: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 58: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 59: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	25, // 60: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	27, // 61: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	29, // 62: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	31, // 63: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 64: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	33, // 65: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	35, // 66: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	38, // 67: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	40, // 68: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	49, // [49:69] is the sub-list for method output_type
-	29, // [29:49] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	42, // 4: quorumglass.v1.KeepHoldsRequest.lines:type_name -> quorumglass.v1.KeepHoldsRequest.Line
+	47, // 5: quorumglass.v1.GetFatesResponse.proof:type_name -> quorumglass.v1.LogProof
+	47, // 6: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
+	48, // 7: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
+	47, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
+	49, // 9: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	50, // 10: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	47, // 11: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	50, // 12: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	51, // 13: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	52, // 14: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	47, // 15: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	47, // 16: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	53, // 17: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	52, // 18: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	43, // 19: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	48, // 20: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	51, // 21: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	54, // 22: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	47, // 23: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	55, // 24: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	36, // 25: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	47, // 26: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	56, // 27: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	52, // 28: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	47, // 29: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 30: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 31: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 32: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 33: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 34: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	12, // 35: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	14, // 36: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	16, // 37: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	18, // 38: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	20, // 39: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 40: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 41: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	26, // 42: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	28, // 43: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	30, // 44: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 45: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	32, // 46: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	34, // 47: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	37, // 48: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	39, // 49: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 50: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 51: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 52: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 53: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 54: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	13, // 55: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	15, // 56: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	17, // 57: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	19, // 58: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	21, // 59: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 60: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	25, // 61: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	27, // 62: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	29, // 63: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	31, // 64: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 65: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	33, // 66: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	35, // 67: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	38, // 68: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	40, // 69: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	50, // [50:70] is the sub-list for method output_type
+	30, // [30:50] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3060,7 +3140,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorumglass_v1_ledger_proto_rawDesc), len(file_quorumglass_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

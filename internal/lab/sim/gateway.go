@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -14,7 +15,7 @@ import (
 
 // This file and lane.go follow package gateway, and have its times.
 const heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
-const catchingUp = time.Second
+const catchingUp, longestRound = time.Second, 100 * time.Millisecond
 
 type gateway struct {
 	*process
@@ -106,15 +107,31 @@ func (g *gateway) keepHolds() {
 	}
 	g.lastBeat = g.w.time()
 	for replica := range g.unsent {
-		g.callHolds(replica)
+		g.callHolds(replica, nil, func() {})
 	}
 }
 
-func (g *gateway) callHolds(to int) {
-	released, ticketed := g.unsent[to], slices.Clone(g.ticketed)
+// round tells the replicas of a change in a line. Unlike the gateway's own, it gathers no others.
+func (g *gateway) round(told func(), lines ...*api.KeepHoldsRequest_Line) {
+	told = sync.OnceFunc(told)
+	g.after(longestRound, told)
+	awaited := len(g.unsent)
+	for replica := range g.unsent {
+		g.callHolds(replica, lines, func() {
+			awaited--
+			if awaited == 0 {
+				told()
+			}
+		})
+	}
+}
+
+func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered func()) {
+	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines}
 	g.unsent[to] = nil
-	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, released, ticketed, reply) }
+	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, request, reply) }
 	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
+		answered()
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
 				g.queue(to, p)

@@ -22,20 +22,28 @@ type place struct {
 // A sending is what comes with a ballot. No ticket here is forged.
 type sending struct{ isCopy, hasTicket bool }
 
+// A word is a gateway's first answer. If it holds the poll for the ballot, that word is fresh for some time.
+type word struct {
+	inLine bool
+	fresh  time.Duration
+}
+
 func placeOf(b *line.Ballot) *place { return b.Tag.(*place) }
 
-func (g *gateway) cast(v *vote, sent sending, placed func(inLine bool), reply func(*api.LogProof, error)) {
+func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Garbage {
 		reply(nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is no ballot"))
 		return
 	}
 	p, arrived := g.seek(v.poll.job), g.w.time()
-	tell := placed
-	placed = func(inLine bool) {
-		now := g.w.time()
+	placed := func(inLine, holds bool) {
+		now, said := g.w.time(), word{inLine: inLine}
+		if holds {
+			said.fresh = now.Sub(arrived) + seal.FreshFor(p.record.Spec(), now)
+		}
 		stoodStill := now.Sub(g.lastBeat) >= seal.LapseAfter || now.Sub(g.resumed) < catchingUp
 		if !inLine || !stoodStill || now.UnixMilli() < p.record.Spec().ClosesMs {
-			tell(inLine)
+			tell(said)
 		}
 	}
 	admit := func(timely bool) {
@@ -57,7 +65,7 @@ func (g *gateway) cast(v *vote, sent sending, placed func(inLine bool), reply fu
 	})
 }
 
-func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, placed func(inLine bool), reply func(*api.LogProof, error)) {
+func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, placed func(inLine, holds bool), reply func(*api.LogProof, error)) {
 	if v.kind == plan.Forged || v.kind == plan.Ineligible {
 		g.lines.Reject(now, v.poll.job, timely)
 		reply(nil, api.Refuse(api.Reason_REASON_INELIGIBLE, "the pass or the signature does not hold"))
@@ -74,8 +82,18 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 		g.cameInTime[history.Short(v.Digest[:])] = true
 	}
 	placeOf(b).replies = append(placeOf(b).replies, reply)
-	if b.InLine() || (!timely && b.Late()) {
-		placed(b.InLine())
+	switch {
+	case timely && b.InLine() && seal.NamesVoters(v.poll.spec, now):
+		g.round(func() { placed(true, true) }, &api.KeepHoldsRequest_Line{Job: v.poll.job, Joined: []uint32{v.Serial}})
+	case b.InLine() || (!timely && b.Late()):
+		placed(b.InLine(), b.InLine() && !b.ByTicket())
+	}
+	if !timely && b.Late() && seal.NamesVoters(v.poll.spec, now) {
+		g.after(seal.TicketlessAfter, func() {
+			if b.Late() {
+				g.nameRefused(v)
+			}
+		})
 	}
 	if timely {
 		g.cheatOn(v, reply)
@@ -108,12 +126,16 @@ func (g *gateway) start(action line.Action) {
 			reply(g.answer(a))
 		}
 		g.w.checkAnswer(g, a)
+		if a.Err != nil {
+			g.nameRefused(placeOf(a.Ballot).vote)
+		}
 	case line.Release:
 		g.release(g.poll(a.Poll), a.TurnedAway)
 	case line.Ticketed:
 		g.ticketed = slices.DeleteFunc(g.ticketed, func(id uint64) bool { return id == a.Poll })
 		if a.Any {
 			g.ticketed = append(g.ticketed, a.Poll)
+			g.round(func() {})
 		}
 	case line.Report:
 		g.report(g.poll(a.Poll), a.Members)
@@ -121,6 +143,12 @@ func (g *gateway) start(action line.Action) {
 		if g.cutOff(g.poll(a.Poll), a.Seal) {
 			g.countLine(a, 0)
 		}
+	}
+}
+
+func (g *gateway) nameRefused(v *vote) {
+	if !g.lines.HasEnded(v.poll.job) && seal.NamesVoters(v.poll.spec, g.w.time()) {
+		g.round(func() {}, &api.KeepHoldsRequest_Line{Job: v.poll.job, Refused: []uint32{v.Serial}})
 	}
 }
 

@@ -54,7 +54,9 @@ func (w *world) holdAsStranger(p *process) {
 			}
 		}
 		for to := range w.replicas {
-			keep := func(reply func([]uint64, error)) { w.replicas[to].keepHolds(public(key), released, nil, reply) }
+			keep := func(reply func([]uint64, error)) {
+				w.replicas[to].keepHolds(public(key), &api.KeepHoldsRequest{Released: released}, reply)
+			}
 			call(p, w.machines[to], keep, func([]uint64, error) {})
 		}
 	})

@@ -19,6 +19,10 @@ type Schedule struct {
 	Lie      Lie
 	// Revoked is the share of voters whose passes the registrar tries to revoke.
 	Revoked float64
+	// VotersLeave has each voter go once told that the ballot is in line, and return only after the seal.
+	VotersLeave bool
+	// Detour is how much longer a ballot with a ticket takes to set out, as on a slow link's new connection.
+	Detour time.Duration
 	// Line is the places at each gateway, and Disk the longest that a sync takes.
 	Line int
 	Disk time.Duration

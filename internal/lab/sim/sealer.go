@@ -41,6 +41,9 @@ func (r *replica) listen() {
 	}
 	self, lapses := uint32(r.index+1), r.listener.Tick(r.now(), view)
 	r.listener.Told(r.now(), self, lapses)
+	for _, job := range r.listener.Missing() {
+		r.listener.Counted(job.Id, r.ledger.serials[job.Id])
+	}
 	if r.listener.Summon() {
 		r.endStreams()
 	}
@@ -62,9 +65,10 @@ func (r *replica) seal() {
 	}
 }
 
-func (r *replica) keepHolds(gateway []byte, released []*api.KeepHoldsRequest_Released, ticketed []uint64, reply func([]uint64, error)) {
-	r.listener.Ticketed(r.now(), holds.Key(gateway), ticketed)
-	for _, said := range released {
+func (r *replica) keepHolds(gateway []byte, request *api.KeepHoldsRequest, reply func([]uint64, error)) {
+	r.listener.Ticketed(r.now(), holds.Key(gateway), request.Ticketed)
+	r.listener.Named(holds.Key(gateway), request.Lines)
+	for _, said := range request.Released {
 		job := r.ledger.rules.Job(said.Job)
 		switch {
 		case job.GetStage() != api.Stage_STAGE_VOTING:

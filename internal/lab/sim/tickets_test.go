@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -20,12 +21,67 @@ func TestOneGatewaysFailureLosesNobodyInLine(t *testing.T) {
 				if seed%2 == 0 { // so that the line is long, and the seal must wait for the next gateway too
 					s.Faults = append(s.Faults, Fault{At: 5.5, For: 4, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators})
 				}
-				for _, cast := range passes(t, s).History.Casts {
-					if cast.WasInLine() && cast.Receipt == "" {
-						t.Fatalf("%vvoter %d was in line, and got %s%s", s, cast.Serial, cast.Refusal, cast.Error)
-					}
-				}
+				wantAllInLineCounted(t, s)
 			}
+		}
+	}
+}
+
+// wantAllInLineCounted fails if some gateway said "in line" of a ballot that has no receipt.
+func wantAllInLineCounted(t *testing.T, s *Schedule) {
+	t.Helper()
+	for _, cast := range passes(t, s).History.Casts {
+		if cast.WasInLine() && cast.Receipt == "" {
+			t.Fatalf("%vvoter %d was in line, and got %s%s", s, cast.Serial, cast.Refusal, cast.Error)
+		}
+	}
+}
+
+// The committee is out, so that voters have to wait, and are told that they are in line.
+func TestOneGatewaysFailureLosesNobodyWhoLeftOnceInLine(t *testing.T) {
+	seed := uint64(0)
+	for _, harm := range []Harm{Kill, PowerCut, Pause, Cut} {
+		for _, at := range []float64{4, 5.5, 5.99, 6.1, 7} {
+			for gateway := 1; gateway <= 2; gateway++ {
+				seed++
+				s := Quiet(seed, 2, 3, float64(seed%3*40), 20)
+				s.VotersLeave, s.Workload.Network.Gateways = true, 2
+				s.Faults = []Fault{
+					{At: 2, For: 6, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators},
+					{At: at, For: 30, Do: harm, Whom: Gateways, Count: 1, Number: gateway},
+				}
+				wantAllInLineCounted(t, s)
+			}
+		}
+	}
+}
+
+// Each voter needs 8 s to reach a second gateway.
+func TestOneGatewaysFailureLosesNoSlowVoter(t *testing.T) {
+	seed := uint64(0)
+	for _, harm := range []Harm{Kill, PowerCut, Pause, Cut} {
+		for _, at := range []float64{5, 5.6, 5.9, 5.99, 6.02} {
+			for _, lasts := range []float64{0.05, 30} {
+				seed++
+				size := sizes[int(seed)%len(sizes)]
+				s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
+				s.Detour, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = 8*time.Second, workload.Surge, 600
+				s.Faults = []Fault{{At: at, For: lasts, Do: harm, Whom: FirstGateway, Count: 1}}
+				wantAllInLineCounted(t, s)
+			}
+		}
+	}
+}
+
+// Some of its ballots are invalid, and are never counted.
+func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing.T) {
+	for seed := range uint64(20) {
+		s := Quiet(seed, 2, 3, float64(seed%3*40), 40)
+		group := &s.Workload.Polls[0]
+		group.Arrival, group.Windows.Decrypt, group.Misbehaving.Invalid = workload.Surge, 600, 0.3
+		s.Faults = []Fault{{At: 4 + float64(seed)/10, For: 30, Do: PowerCut, Whom: FirstGateway, Count: 1}}
+		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+4 {
+			t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
 		}
 	}
 }

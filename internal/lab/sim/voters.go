@@ -96,6 +96,8 @@ type casting struct {
 	attempts []int // the number of the latest at each gateway
 	alarm    alarm
 	over     bool
+	// safe is set once the voter has been told that the ballot is in line, and away while they have left.
+	safe, away bool
 }
 
 func (w *world) cast(v *vote, cast history.Cast) {
@@ -113,7 +115,7 @@ func (c *casting) tracef(format string, args ...any) {
 }
 
 func (c *casting) step() {
-	if c.over {
+	if c.over || c.away {
 		return
 	}
 	switch step := c.policy.Step(c.w.time()); {
@@ -146,10 +148,11 @@ func (c *casting) send(send voter.Send) {
 	c.tracef("goes to %s", to.name)
 	c.cast.Try(to.name, w.seconds())
 	sent := sending{send.Copy, c.cast.WasInLine()}
-	placed := func(inLine bool) {
+	sentAt := w.now
+	placed := func(said word) {
 		switch {
 		case !current():
-		case !inLine:
+		case !said.inLine:
 			c.tracef("is late at %s", to.name)
 			c.policy.Late(to.index, w.time())
 			c.step()
@@ -158,18 +161,42 @@ func (c *casting) send(send voter.Send) {
 			try := c.cast.Try(to.name, 0)
 			try.InLine = cmp.Or(try.InLine, new(w.seconds()))
 			c.policy.InLine(to.index, w.time())
+			if w.now-sentAt < said.fresh {
+				c.heldBy(to.index)
+			}
 			c.step()
 		}
 	}
-	call(w.public, to, func(reply func(*api.LogProof, error)) {
-		g := w.gateways[to.index]
-		g.cast(c.vote, sent, func(inLine bool) { g.send(w.public, func() { placed(inLine) }) }, reply)
-	}, func(proof *api.LogProof, err error) {
-		if current() {
-			c.hear(to, proof, err, w.time())
-			c.step()
-		}
-	})
+	upload := func() {
+		call(w.public, to, func(reply func(*api.LogProof, error)) {
+			g := w.gateways[to.index]
+			g.cast(c.vote, sent, func(said word) { g.send(w.public, func() { placed(said) }) }, reply)
+		}, func(proof *api.LogProof, err error) {
+			if current() {
+				c.hear(to, proof, err, w.time())
+				c.step()
+			}
+		})
+	}
+	if sent.hasTicket && w.Detour > 0 {
+		w.public.after(w.Detour, upload)
+	} else {
+		upload()
+	}
+}
+
+// heldBy notes a gateway's fresh word that it holds the poll for the ballot.
+func (c *casting) heldBy(gateway int) {
+	c.policy.Holds(gateway)
+	if c.safe || !c.policy.Safe() {
+		return
+	}
+	c.safe, c.away = true, c.w.VotersLeave
+	c.tracef("is safe")
+	if c.away {
+		returns := time.UnixMilli(records.SealsBy(c.vote.poll.spec)).Sub(c.w.time())
+		c.w.public.after(returns, func() { c.away = false; c.step() })
+	}
 }
 
 func (c *casting) hear(from *machine, proof *api.LogProof, err error, now time.Time) {

@@ -19,7 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
-// leisurely is a decryption window with which the seal waits ten seconds for tickets, as a crowded machine needs.
+// leisurely is a decryption window with which the seal waits 15 s for a voter in line, as a crowded machine needs.
 const leisurely = 400 * time.Second
 
 // One gateway of two loses its power in the last second, just as it has put the last of thirty voters in line.
@@ -112,7 +112,7 @@ func TestAGatewayThatHasReleasedHonoursATicket(t *testing.T) {
 			go send(sending, places, answer)
 
 			// The seal must wait for as long as the ballot is in line, and not only for its arrival.
-			time.Sleep(12 * time.Second)
+			time.Sleep(16 * time.Second)
 			signalAll(f.network.Operators, syscall.SIGCONT)
 			f.must(<-answer)
 			if err := <-stolen; api.ReasonOf(err) != api.Reason_REASON_TOO_LATE {
@@ -121,6 +121,25 @@ func TestAGatewayThatHasReleasedHonoursATicket(t *testing.T) {
 			f.audited(2, 1)
 		})
 	}
+}
+
+// The voter needs twice as long to reach the second gateway as a seal waits for somebody unnamed.
+func TestTheSealWaitsForAVoterWhomADeadGatewayHadNamed(t *testing.T) {
+	f := openFor(t, briefly, leisurely)
+	for serial := range uint32(2) {
+		_, err := f.cast(1, f.ballot(10+serial, 0))
+		f.must(err)
+	}
+	signalAll(f.network.Operators, syscall.SIGSTOP)
+	data := f.ballot(0, 1)
+	sending := rpc.Sending{Ballot: data, Tickets: []string{f.ticketFrom(0, data)}}
+	f.network.Gateways[0].Kill()
+	signalAll(f.network.Operators, syscall.SIGCONT)
+	f.awaitClose()
+	time.Sleep(6 * time.Second)
+	_, err := sending.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(rpc.Word) {})
+	f.must(err)
+	f.audited(2, 1)
 }
 
 func TestTheSealWaitsForASlowUploadWithATicket(t *testing.T) {

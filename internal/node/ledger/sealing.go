@@ -98,10 +98,12 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message releases at most %d polls", seal.MaxReleases)
 	case len(request.Ticketed) > seal.MaxTicketed:
 		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message tells of tickets in at most %d polls", seal.MaxTicketed)
+	case namedIn(request.Lines) > seal.MaxNamed:
+		return nil, api.Refuse(api.Reason_REASON_TOO_LARGE, "a message names at most %d voters", seal.MaxNamed)
 	}
 	n.hearGateway(gateway, request.LatestEdition)
 	s := n.sealer
-	s.ticketed(gateway, request.Ticketed)
+	s.hearOfLines(gateway, request)
 	if err := s.release(gateway, request.Released); err != nil {
 		if api.ReasonOf(err) == api.Reason_REASON_BAD_SIGNATURE { // any stranger can earn the other refusals
 			n.log.Warn("refused a gateway's releases", "gateway", hex.EncodeToString(gateway), "error", err)
@@ -113,10 +115,32 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 	return &api.KeepHoldsResponse{Awaited: s.listener.Heard(n.replica.Now(), holds.Key(gateway))}, nil
 }
 
-func (s *sealer) ticketed(gateway []byte, polls []uint64) {
+// namedIn counts a line that names nobody as one.
+func namedIn(lines []*api.KeepHoldsRequest_Line) (voters int) {
+	for _, line := range lines {
+		voters += max(1, len(line.GetJoined())+len(line.GetRefused()))
+	}
+	return voters
+}
+
+func (s *sealer) hearOfLines(gateway []byte, request *api.KeepHoldsRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.listener.Ticketed(s.replica.Now(), holds.Key(gateway), polls)
+	s.listener.Ticketed(s.replica.Now(), holds.Key(gateway), request.Ticketed)
+	s.listener.Named(holds.Key(gateway), request.Lines)
+}
+
+// findMissing tells the listener who has voted in the polls that wait for somebody.
+func (s *sealer) findMissing() {
+	s.mu.Lock()
+	missing := s.listener.Missing()
+	s.mu.Unlock()
+	for _, record := range missing {
+		serials, _ := s.state.Serials(record) // or at the next tick
+		s.mu.Lock()
+		s.listener.Counted(record.Id, serials)
+		s.mu.Unlock()
+	}
 }
 
 // release checks a gateway's releases, so that a false one cannot spoil the seal of other polls.
@@ -194,6 +218,7 @@ func (s *sealer) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tick()
+			s.findMissing()
 			s.reportUnheard(ctx, &proposals)
 		case told := <-s.told:
 			s.hear(told)

@@ -29,6 +29,8 @@ const (
 	MaxReleases = 256
 	// MaxTicketed is the most polls that it names there as having ballots with tickets.
 	MaxTicketed = 4096
+	// MaxNamed is the most voters that it names there.
+	MaxNamed = 1024
 
 	releaseLabel = "quorumglass/v2/release\n"
 	reportLabel  = "quorumglass/v2/report\n"

@@ -16,9 +16,14 @@ const (
 	ticketLabel = "quorumglass/v2/ticket\n"
 	ticketSize  = 8 + 2 + 32 + ed25519.SignatureSize
 
-	// leastTicketWait covers the 1.4 s for which a voter waits at one gateway, the way to
-	// the next, and that one's word to the replicas. It leaves the seal within 3 s of the close.
-	leastTicketWait = 2800 * time.Millisecond
+	// ticketWait covers the 1.4 s for which a voter waits at one gateway, three round trips of 600 ms
+	// to the next, and that one's word to the replicas. It leaves the seal within 4 s of the close.
+	ticketWait = 3400 * time.Millisecond
+	// voterWait covers round trips of 4 s, or a page that is loaded again.
+	voterWait = 15 * time.Second
+	// TicketlessAfter is how long a voter whose ballot was late at a gateway takes to
+	// come back with a ticket, if they have one. After that the seal need not wait for them.
+	TicketlessAfter = 2 * time.Second
 	// AfterLapse is how much longer a seal waits for a gateway that was at work until its silence began.
 	AfterLapse = time.Second
 )
@@ -72,8 +77,17 @@ func ParseTicket(text string) (t Ticket, ok bool) {
 
 // TicketWait returns how long after its close a poll waits for the voters of a gateway that
 // has failed to show their tickets at another. Grace is its G.
-func TicketWait(grace time.Duration) time.Duration {
-	return min(max(leastTicketWait, grace/20), grace*3/4)
+func TicketWait(grace time.Duration) time.Duration { return min(ticketWait, grace*3/4) }
+
+// VoterWait replaces [TicketWait] while a voter is missing whom a gateway has named as in line.
+func VoterWait(grace time.Duration) time.Duration { return min(voterWait, grace/5) }
+
+// NamesVoters reports whether a gateway should now tell the replicas who joins and leaves a
+// poll's line. Earlier voters have time enough to reach another, and later ones are not waited for.
+func NamesVoters(spec *api.JobSpec, now time.Time) bool {
+	closes := time.UnixMilli(spec.GetClosesMs())
+	grace := time.UnixMilli(records.SealsBy(spec)).Sub(closes)
+	return VoterWait(grace) > TicketWait(grace) && now.Sub(closes).Abs() < VoterWait(grace)
 }
 
 // FreshFor returns for how long a gateway's "in line" can be believed, even if it stops as it

@@ -47,7 +47,7 @@ func TestAnUploadIsWaitedForButNotForEver(t *testing.T) {
 func TestARestartedGatewayWaitsForItsVoters(t *testing.T) {
 	for started, releases := range map[time.Duration]time.Duration{
 		50 * time.Second: 60 * time.Second,
-		60 * time.Second: 61800 * time.Millisecond,
+		60 * time.Second: 62400 * time.Millisecond,
 		65 * time.Second: 66 * time.Second,
 	} {
 		b := &bench{T: t, Lines: New(roomy), now: epoch.Add(started)}

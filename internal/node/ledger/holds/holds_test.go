@@ -27,10 +27,12 @@ type trio struct {
 	hears map[Key][]int
 	// ticketed is what the first gateway says of tickets.
 	ticketed []uint64
+	// counted is the ledger's bitmap of who has voted.
+	counted []byte
 }
 
 func newTrio() *trio {
-	spec := &api.JobSpec{ClosesMs: epoch.Add(10 * time.Second).UnixMilli(), DecryptWindowMs: 60_000}
+	spec := &api.JobSpec{ClosesMs: epoch.Add(10 * time.Second).UnixMilli(), DecryptWindowMs: 60_000, MaxVoters: 100}
 	t := &trio{now: epoch, hears: map[Key][]int{a: {0, 1, 2}, b: {0, 1, 2}}}
 	t.job = &api.Job{Id: 1, Requested: &api.Requested{Spec: spec, Gateways: []*api.Gateway{{Key: a[:]}, {Key: b[:]}}}}
 	for i := range 3 {
@@ -50,6 +52,9 @@ func (t *trio) run(until time.Duration) string {
 			lapses := l.Tick(t.now, t.views[i])
 			for _, other := range t.listeners {
 				other.Told(t.now, uint32(i+1), lapses)
+			}
+			for _, job := range l.Missing() {
+				l.Counted(job.Id, t.counted)
 			}
 			if slices.Contains(t.hears[a], i) {
 				l.Ticketed(t.now, a, t.ticketed)
@@ -137,7 +142,7 @@ func TestALongSilentGatewayDelaysOnlyByTheWaitForTickets(t *testing.T) {
 	r := newTrio()
 	r.record()
 	delete(r.hears, b)
-	expect(t, r.run(time.Minute), "12.8s 1 [held lapsed]")
+	expect(t, r.run(time.Minute), "13.4s 1 [held lapsed]")
 }
 
 func TestSilenceCountsOnlyWhileAReplicaListens(t *testing.T) {
@@ -184,14 +189,14 @@ func TestManyDeadGatewaysDelayNoOtherPoll(t *testing.T) {
 		}
 		voting = append(voting, &api.Job{Id: uint64(id + 1), Requested: &api.Requested{Spec: r.job.Spec(), Gateways: gateways}})
 	}
-	r.run(12700 * time.Millisecond)
+	r.run(13300 * time.Millisecond)
 	signed := 0
 	for i, l := range r.listeners {
 		r.views[i].Voting = voting
 		sign := l.config.Lapse
 		l.config.Lapse = func(gateway []byte, from, until time.Time) *api.Lapse { signed++; return sign(gateway, from, until) }
 	}
-	expect(t, r.run(14*time.Second), "12.8s 1 [held lapsed lapsed]")
+	expect(t, r.run(14*time.Second), "13.4s 1 [held lapsed lapsed]")
 	if signed > len(r.listeners)*MaxLapses {
 		t.Errorf("%d lapses were signed at one tick", signed)
 	}
@@ -237,11 +242,8 @@ func TestAGatewayThatFailsLongAfterTheCloseLeavesItsVotersTime(t *testing.T) {
 	expect(t, r.run(time.Minute), "22.5s 1 [held lapsed]")
 }
 
-// docs/promises.md has the seal due 4 s after the close. A voter on a slow link needs longer to show a ticket.
+// docs/promises.md has the seal due 4 s after the close.
 func TestBugASealThatWaitsForTicketsIsOverdue(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	r := newTrio()
 	r.job.Spec().DecryptWindowMs = (10 * time.Minute).Milliseconds()
 	r.record()
@@ -253,9 +255,6 @@ func TestBugASealThatWaitsForTicketsIsOverdue(t *testing.T) {
 
 // A gateway says "in line" at the close, and dies. Its voter waits 1.4 s, and needs three round trips of 600 ms to reach the other.
 func TestBugTheSealDoesNotWaitForASlowVotersTicket(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	const closes, onTheWay = 10 * time.Second, 1400*time.Millisecond + 3*600*time.Millisecond
 	r := newTrio()
 	r.record()
@@ -263,5 +262,67 @@ func TestBugTheSealDoesNotWaitForASlowVotersTicket(t *testing.T) {
 	delete(r.hears, b)
 	if sealed := r.run(closes + onTheWay); sealed != "nothing" {
 		t.Errorf("a voter who was in line shows their ticket at %v, and the seal came at %s", closes+onTheWay, sealed)
+	}
+}
+
+// name has a gateway tell every replica of a change in its line.
+func (t *trio) name(gateway Key, joined, refused []uint32) {
+	for _, l := range t.listeners {
+		l.Named(gateway, []*api.KeepHoldsRequest_Line{{Job: t.job.Id, Joined: joined, Refused: refused}})
+	}
+}
+
+// withAVoterMissing returns a poll with the default window, whose second gateway has said "in line" to voter 9 at the close, and died.
+func withAVoterMissing() *trio {
+	r := newTrio()
+	r.job.Spec().DecryptWindowMs = (10 * time.Minute).Milliseconds()
+	r.record()
+	r.run(10 * time.Second)
+	r.name(b, []uint32{9}, nil)
+	delete(r.hears, b)
+	return r
+}
+
+func TestTheSealWaitsLongerOnlyForAVoterWhoIsMissing(t *testing.T) {
+	for name, test := range map[string]struct {
+		at   time.Duration
+		then func(*trio)
+		want string
+	}{
+		"they were counted already": {10 * time.Second, func(r *trio) { r.counted = []byte{0, 2} }, "13.4s"},
+		"they are counted late":     {20 * time.Second, func(r *trio) { r.counted = []byte{0, 2} }, "20.1s"},
+		"another is counted":        {20 * time.Second, func(r *trio) { r.counted = []byte{2, 1} }, "25s"},
+		"they are refused":          {20 * time.Second, func(r *trio) { r.name(a, nil, []uint32{9}) }, "20.1s"},
+		"a stranger says so":        {20 * time.Second, func(r *trio) { r.name(Key{'c'}, nil, []uint32{9}) }, "25s"},
+		"no such voter is named":    {10 * time.Second, func(r *trio) { r.name(a, []uint32{100, 1 << 31}, []uint32{9, 1 << 31}) }, "13.4s"},
+	} {
+		r := withAVoterMissing()
+		expect(t, name+" "+r.run(test.at), name+" nothing")
+		test.then(r)
+		expect(t, name+" "+r.run(time.Minute), name+" "+test.want+" 1 [held lapsed]")
+	}
+}
+
+func TestARestartedGatewaysVoterIsWaitedFor(t *testing.T) {
+	r := withAVoterMissing()
+	for _, l := range r.listeners {
+		l.Released(r.job, b, &api.Release{ServingSinceMs: r.job.Spec().ClosesMs})
+	}
+	expect(t, r.run(time.Minute), "25s 1 [held released]")
+}
+
+func TestNamedVotersDelayNoPollWhoseGatewaysAreWell(t *testing.T) {
+	r := withAVoterMissing()
+	r.release(b, 0, 1, 2)
+	expect(t, r.run(time.Minute), "10.1s 1 [held released]")
+}
+
+// docs/promises.md has the seal due 4 s after the close. Nothing tells a voter who has left from one who is slow.
+func TestBugTheSealIsOverdueForAVoterWhoHasLeft(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	if r := withAVoterMissing(); r.run(14*time.Second) == "nothing" {
+		t.Errorf("a dead gateway's voter has left, and the seal comes at %s", r.run(time.Minute))
 	}
 }

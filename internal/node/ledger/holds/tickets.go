@@ -13,8 +13,12 @@ import (
 // the poll already. So a poll that one has failed is not sealed until they have had time to
 // get there, nor while that other says that it has them in line. No other poll waits.
 
-// overtaking is how far one of a gateway's messages may be behind a later one.
-const overtaking = 2 * TickEvery
+const (
+	// overtaking is how far one of a gateway's messages may be behind a later one.
+	overtaking = 2 * TickEvery
+	// returnWait is how long after its close a poll that has lost all its gateways waits for one to return.
+	returnWait = 2800 * time.Millisecond
+)
 
 // Ticketed takes a gateway's list of the polls for which it has ballots that show a ticket.
 // The driver gives it before the releases of the same message.
@@ -47,16 +51,20 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 	if sealsBy.Sub(now) <= min(grace/8, seal.LapseAfter) {
 		return false // or time would run out, and the seal would not say who had failed
 	}
-	failed := false
-	for i, hold := range holds {
-		// One that has restarted waits by itself, before it releases.
-		failed = failed || hold.Lapses != nil || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
-		gateway := Key(p.record.Requested.Gateways[i].Key)
-		if hold.Lapses != nil && (now.Sub(closes) < seal.TicketWait(grace) || l.justLapsed(now, gateway, hold.Lapses)) {
-			return true
-		}
+	survivor := slices.ContainsFunc(holds, func(hold *api.Hold) bool { return hold.Lapses == nil })
+	wait := seal.TicketWait(grace)
+	if !survivor {
+		wait = min(wait, returnWait)
 	}
-	return failed && l.anyTicketed(now, p)
+	failed, early := false, false
+	for i, hold := range holds {
+		lapsed, gateway := hold.Lapses != nil, Key(p.record.Requested.Gateways[i].Key)
+		// One that has restarted waits by itself, before it releases.
+		failed = failed || lapsed || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
+		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
+	}
+	p.missed = failed && survivor && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
+	return early || p.missed || (failed && l.anyTicketed(now, p))
 }
 
 // justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.
