@@ -26,6 +26,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
 - [Duplicate undid corrected addresses and added voters](duplicate-undid-corrections.md)
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
+- [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
@@ -38,6 +39,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One gateway of two was believed about a balance](false-balance.md)
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
+- [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
 - [One flipped bit lowered the floor, without a word](flipped-bit-lowers-floor.md)
@@ -62,7 +64,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
 - [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
-- [A paused gateway says "in line" after the seal](in-line-after-the-seal.md)
+- [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
 - [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
 - [Junk tickets took a voter's two places, and a gateway's processors](junk-tickets.md)
@@ -82,7 +84,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
-- [A liar's reason stands when the true one is not proved](liars-reason-when-none-is-proved.md)
+- [A liar's reason stood when the true one was not proved](liars-reason-when-none-is-proved.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that outlives every gateway and member blames nobody (open)](lone-replica-outlives-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
@@ -165,7 +167,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [On a slow link a result never arrived](result-on-a-slow-link.md)
 - [An operator that kept raising its stake stopped others from handing over](rising-stake-stops-hand-overs.md)
 - [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
-- [With a gateway down, the seal of a poll with a long window is overdue](seal-overdue-for-tickets.md)
+- [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
 - [One gateway made the second verifier's quick audit call an honest poll faulty](second-verifier-blames-the-ledger.md)
@@ -173,7 +175,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
-- [A voter who is slow, or has left, is lost with their gateway](slow-voter-lost-with-a-gateway.md)
+- [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)

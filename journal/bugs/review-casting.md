@@ -5,7 +5,7 @@
 **Found and mended.** [A ticket shown after the seal](ticket-shown-after-the-seal.md) and [a liar's reason](liars-reason-given-to-a-voter.md), both from the outside check; [an early restart with no warning](early-restart-and-no-warning.md);
 [junk tickets](junk-tickets.md); [needless uploads](late-ballot-uploaded-everywhere.md); [one gateway as two witnesses](module-counted-one-gateway-twice.md).
 
-**Open.** [The seal is overdue](seal-overdue-for-tickets.md) with a gateway down and a long window. A voter who leaves before the receipt, or who needs longer to reach a second gateway than the seal waits, can be lost; the result warns.
+**Open then,** and since taken up. [The seal is overdue](seal-overdue-for-tickets.md) with a gateway down and a long window. A voter who leaves before the receipt, or who needs longer to reach a second gateway than the seal waits, can be lost; the result warns.
 
 **Held.**
 - The page asks the voter to stay until the receipt, in all six languages.

@@ -1,11 +1,18 @@
-# A voter who is slow, or has left, is lost with their gateway
+# A voter who was slow, or had left, was lost with their gateway
 
-**Open.**
+**Showed.** In [the review of tickets](review-casting.md). A gateway says "in line" near the close, and dies. A voter who had left, or who reached a second gateway after the seal, was not counted. The result warned.
 
-**Showed.** In [the review of tickets](review-casting.md). A gateway says "in line" near the close, and dies. A voter who has left, or who reaches a second gateway after the seal, is not counted. The result warns.
+**Cause.** The voter was told "in line" while only one gateway had the ballot. And the survivors did not know whether the dead one had anybody in line, so the seal waited blindly, for as little as 2.8 s.
 
-**Cause.** Only the dead gateway and the voter have the ballot, and the seal waits as little as 2.8 s for its ticket. The test shows the slow voter. `TestBugAResultDoesNotSayThatAGatewayDiedWithItsLine` stages the one who left, and demands only the warning.
+**Fix.** A client says "in line" only once two gateways had the ballot before the close. Each holds the poll for it, so that promise rests on no timer and needs no voter. The second upload was made already.
+For a voter who has only a ticket, a gateway names them to the replicas before it gives it, in a poll's last seconds. If it fails, the seal waits up to 15 s for a named voter who is not counted, and 3.4 s otherwise.
 
-**Fix tried.** [Tickets](gateway-lost-its-line.md), which save a voter who stays and is quick enough. A longer wait makes [the seal overdue](seal-overdue-for-tickets.md), and does nothing for one who has left.
+**Cost.** "In line" is shown a second later, so most voters see only their receipt. With one gateway of two down, or in the last second, it is not shown at all.
+With a decryption window of over 34 s, in the last 3.4 to 15 s before a close: up to 20 calls a second from a gateway to each replica, and a ticket comes up to 0.2 s later. That was not measured in a rush.
 
-**Test.** `STRICT=1 go test ./internal/node/ledger/holds -run TestBugTheSealDoesNotWaitForASlowVotersTicket`, which is expected to fail.
+**What is left.** A gateway that is cut off from the replicas can name nobody. Its voter has 3.4 s, where the default window gave 15, and is lost if round trips take over 600 ms. They were not told "in line".
+Such a gateway could send its voters on at once, which would allow 1.1 s. `TestBugASlowVoterWhomNoGatewayCouldNameIsLost` is expected to fail.
+
+**Test.** `go test ./internal/node/ledger/holds ./internal/node/gateway ./internal/lab/sim -run 'SlowVoter|WhoLeaves|WhoLeft|Named|Missing'`, and "a voter is told that the ballot is in line only when" in `web/moduletest/gateways.test.js`.
+`TestBugTheSealDoesNotWaitForASlowVotersTicket` is unchanged, and passes by the 3.4 s alone; the others need the naming, or the second gateway.
+`poll.txtar` now expects "Sent" from a healthy network, and `resend.txtar` expects "In line" with two tickets. The module's test of a place that is lost and regained now gives a ticket.

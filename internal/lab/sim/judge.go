@@ -125,6 +125,9 @@ func (w *world) checkSeal(p *poll, job *api.Job) {
 	if faultless && (signs.Restarted != nil || signs.Lapsed != nil) {
 		w.violate("sealing: with no fault, poll %d warns of gateways that failed: %+v", p.Index, signs)
 	}
+	if faultless && w.Lie == "" && signs.TurnedAway == 0 && signs.Possible() {
+		w.violate("sealing: with no fault, no liar and room in line, poll %d has a warning: %+v", p.Index, signs)
+	}
 	if faultless && job.Closed != nil && job.Stage != api.Stage_STAGE_COMPLETE {
 		w.violate("sealing: with no fault, poll %d ended as %s", p.Index, job.Final.GetFailure().Name())
 	}
@@ -134,6 +137,9 @@ func (w *world) checkSeal(p *poll, job *api.Job) {
 // seal's own mark if it came in time to two that kept their lines.
 func (w *world) checkMark(p *poll, job *api.Job) {
 	warns := seal.Examine(job, nil).Possible()
+	if warns {
+		w.warned++
+	}
 	for _, cast := range w.history.Casts {
 		if cast.Poll != p.Index || cast.Kind != plan.Valid || cast.Refusal != "NotCounted" || job.Sealed.CutShort {
 			continue

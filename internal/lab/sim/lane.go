@@ -42,7 +42,8 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 			said.fresh = now.Sub(arrived) + seal.FreshFor(p.record.Spec(), now)
 		}
 		stoodStill := now.Sub(g.lastBeat) >= seal.LapseAfter || now.Sub(g.resumed) < catchingUp
-		if !inLine || !stoodStill || now.UnixMilli() < p.record.Spec().ClosesMs {
+		maybeSealed := p.record.Stage > api.Stage_STAGE_VOTING || (stoodStill && now.UnixMilli() >= p.record.Spec().ClosesMs)
+		if !inLine || !maybeSealed {
 			tell(said)
 		}
 	}
@@ -126,7 +127,7 @@ func (g *gateway) start(action line.Action) {
 			reply(g.answer(a))
 		}
 		g.w.checkAnswer(g, a)
-		if a.Err != nil {
+		if a.Err != nil && !api.ReasonOf(a.Err).Retryable() {
 			g.nameRefused(placeOf(a.Ballot).vote)
 		}
 	case line.Release:

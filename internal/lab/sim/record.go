@@ -19,6 +19,7 @@ type record struct {
 	names                 history.Names
 	violations            []string
 	unhealed, unavailable int
+	warned                int
 	gatesDue              time.Duration // when every replica that can should be through its gate
 	liar                  *machine      // a replica
 

@@ -34,6 +34,8 @@ type Result struct {
 	Events int
 	// Unavailable counts the calls and watches that a replica turned away for want of a quorum.
 	Unavailable int
+	// Warned counts the polls whose seals say that voters may have been shut out.
+	Warned int
 }
 
 // Run plays a schedule. If trace is not nil, it is told all that happens.
@@ -48,7 +50,7 @@ func Run(s *Schedule, trace io.Writer) (result Result) {
 			w.violate("a panic at %.3f s: %v\n%s", w.seconds(), cause, debug.Stack())
 		}
 		result.Violations, result.History, result.Events = w.violations, &w.history, w.agenda.events
-		result.Unavailable = w.unavailable
+		result.Unavailable, result.Warned = w.unavailable, w.warned
 	}()
 	w.switchOn()
 	w.play()

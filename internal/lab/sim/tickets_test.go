@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -82,6 +83,43 @@ func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing
 		s.Faults = []Fault{{At: 4 + float64(seed)/10, For: 30, Do: PowerCut, Whom: FirstGateway, Count: 1}}
 		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+4 {
 			t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
+		}
+	}
+}
+
+// releasingFalsely has the voters' first gateway release the poll early, while the committee is out across the close.
+func releasingFalsely(seed uint64) *Schedule {
+	s := Quiet(seed, 2, 3, 10, 20)
+	s.Lie, s.VotersLeave = ReleasesFalsely, true
+	s.Faults = []Fault{{At: 2, For: 6, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators}}
+	return s
+}
+
+// Two gateways have a ballot by the close if it set out 1.2 s before.
+func TestAFalseReleaseLosesNobodyWhoWasToldInLine(t *testing.T) {
+	for seed := range uint64(10) {
+		s := releasingFalsely(seed)
+		for _, cast := range passes(t, s).History.Casts {
+			if cast.Sent < 6-1.2 && cast.Receipt == "" {
+				t.Errorf("%vvoter %d got %s%s", s, cast.Serial, cast.Refusal, cast.Error)
+			}
+		}
+	}
+}
+
+// The committee is well, so the poll is sealed at its close, before the last voters have reached a second gateway.
+func TestBugAFalseReleaseLeavesTheResultUnmarked(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(10) {
+		s := releasingFalsely(seed)
+		s.Faults, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Ballots = nil, workload.Surge, workload.Ballots{Largest: 100, Smallest: 100}
+		result := passes(t, s)
+		for _, cast := range result.History.Casts {
+			if cast.WasInLine() && cast.Receipt == "" && result.Warned == 0 {
+				t.Fatalf("%vvoter %d had a ticket and got %s, and the result has no warning", s, cast.Serial, cast.Refusal)
+			}
 		}
 	}
 }

@@ -20,6 +20,8 @@ type teller struct {
 	number  uint32
 	ahead   time.Duration
 	inReach atomic.Bool
+	// stallsUntil is when it first answers.
+	stallsUntil time.Time
 }
 
 func trueTime() time.Time { return time.Now().Add(-time.Hour) }
@@ -28,6 +30,7 @@ func (r *teller) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStat
 	if !r.inReach.Load() {
 		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "out of reach")
 	}
+	time.Sleep(time.Until(r.stallsUntil))
 	id := r.genesis.ID()
 	return &api.GetStatusResponse{Network: id[:], Replica: r.number, Leader: 1, Open: true, TimeMs: trueTime().Add(r.ahead).UnixMilli()}, nil
 }
@@ -69,6 +72,20 @@ func TestBugAGatewayClosesPollsByItsOwnClock(t *testing.T) {
 				time.UnixMilli(spec.ClosesMs).Sub(now).Round(time.Minute), timely, p.release != nil)
 		}
 	})
+}
+
+// An answer that was a second on its way shows the time only to within that, and this machine's clock is fast.
+func TestASlowFirstAnswerDoesNotSetTheClock(t *testing.T) {
+	t.Parallel()
+	replica := &teller{number: 1, stallsUntil: time.Now().Add(time.Second)}
+	replica.inReach.Store(true)
+	_, handler := apiconnect.NewLedgerServiceHandler(replica, rpc.HandlerOptions())
+	g := standIns(t, 1, handler)
+	replica.genesis = g.genesis
+	g.learnTime()
+	if ahead := g.ledger.Now().Sub(trueTime()); ahead > time.Since(replica.stallsUntil)+10*time.Millisecond {
+		t.Errorf("polls are opened with the time %v ahead", ahead)
+	}
 }
 
 // A ballot reaches a gateway that has just started, before any replica has told it the time.

@@ -56,3 +56,13 @@ func TestBugAGatewayThatIsPausedAsItAnswersSaysInLineAfterTheSeal(t *testing.T) 
 		})
 	}
 }
+
+// The ballot came in time, to a gateway that had just started and could not fetch the poll until it had been sealed.
+func TestNobodyIsInLineForAPollThatWasFetchedSealed(t *testing.T) {
+	g := &gateway{identity: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	g.ledger = ledgerclient.ViaGateways(genesis.New("test", "toy"), []string{"http://replica"}, http.DefaultClient)
+	spec := &api.JobSpec{ClosesMs: time.Now().Add(-5 * time.Second).UnixMilli(), DecryptWindowMs: 600_000}
+	p := &poll{id: 1, record: &api.Job{Id: 1, Stage: api.Stage_STAGE_DECRYPTING, Requested: &api.Requested{Spec: spec}}}
+	v := &visit{gateway: g, began: time.Now(), reply: httptest.NewRecorder()}
+	v.sayInLine(p, [32]byte{1}, false, func(rpc.Place) { t.Error(`it says "in line"`) })
+}

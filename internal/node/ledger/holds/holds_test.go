@@ -326,3 +326,16 @@ func TestBugTheSealIsOverdueForAVoterWhoHasLeft(t *testing.T) {
 		t.Errorf("a dead gateway's voter has left, and the seal comes at %s", r.run(time.Minute))
 	}
 }
+
+// The gateway was cut off from the replicas, and not from its voter, whose round trips take a second.
+func TestBugASlowVoterWhomNoGatewayCouldNameIsLost(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := newTrio()
+	r.record()
+	delete(r.hears, b)
+	if sealed := r.run(10*time.Second + 1400*time.Millisecond + 3*time.Second); sealed != "nothing" {
+		t.Errorf("a voter with a ticket is on the way, and the seal came at %s", sealed)
+	}
+}
