@@ -110,6 +110,9 @@ func resetApplyCommand() *cobra.Command {
 			view.writeText(s.notes)
 			return withHint(err, "look for a copy that has one; failing that, agree with the other keepers to give --accept-unsigned-state")
 		}
+		if _, soon := errors.AsType[*ledger.TooSoonError](err); soon {
+			return withHint(err, "apply the same plan again once that time has passed")
+		}
 		if errors.Is(err, ledger.ErrMayLose) {
 			view.writeText(s.notes)
 			return withHint(err, "look for a better copy or more floors; failing that, give --accept-loss")

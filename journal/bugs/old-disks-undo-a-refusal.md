@@ -10,6 +10,6 @@ as it does when it has lost a payment.
 
 **Cost.** A signed refusal waits 25 ms for a write of the floor that is coming anyway, and then makes one. Strangers can so cause up to 40 syncs a second.
 The floor has the entry's number and not its contents: a replica that lies at the gate, together with 2Q - n - 1 that have lost their data, is not covered. That was not tried.
-A reset [still forgets them](reset-forgets-refusals.md).
+A reset [forgot them too](reset-forgets-refusals.md).
 
 **Test.** `go test ./internal/node/ledger -run TestOldDisksDoNotUndoASignedRefusal`.

@@ -1,13 +1,14 @@
-# A reset that is said to lose nothing forgets signed refusals
-
-**Open.**
+# A reset that was said to lose nothing forgot signed refusals
 
 **Showed.** A lone replica signed a refusal, was put back from an older copy with the same leaves, and was reset with no `--accept-loss`. The payer was then funded, and the refused transfer was made.
 
-**Cause.** A plan is judged by the floors' heads, and a refusal adds no leaf. It takes a reset that is over before the write expires, which is at most ten minutes after the refusal.
+**Cause.** A plan was judged by the floors' heads, and a refusal adds no leaf. The gate had a like hole: it compared only the log's length, and a deposed leader's log can be long enough without the refusal.
 
-**Fix.** Not made. A report could carry its floor's entry and when that was noted, and `apply` could hold back a copy that ends before it until ten minutes have passed. That changes the reports' format. The runbook asks for the wait.
+**Fix.** Before a replica signs a refusal, its floor notes the term and entry that it rests on, and when the write expires. Its report carries those. If the copy ends before them, `reset apply` changes nothing until that
+expiry, and no flag overrides it. Q keepers' clocks have then passed it, and so has ledger time. If Q replicas are absent or restored, nobody knows what they refused, and the wait is ten minutes from their reports.
+The floor keeps its note through a reset that loses nothing. The gate compares the term too.
 
-**Cost.** None.
+**Cost.** Such a reset cannot end within ten minutes of the last refusal. A refusal waits up to 25 ms for the floor more often. The floor's last two blocks have a third form.
+Not covered: a replica that lies *during* that reset, as the copy's source or as a leader that stamps entries ten minutes early. Nothing that is signed covers remembered refusals.
 
-**Test.** `STRICT=1 go test ./internal/node/ledger -run TestBugAResetThatLosesNothingUndoesASignedRefusal` fails, as expected.
+**Test.** `go test ./internal/node/ledger -run 'TestBugAResetThatLosesNothingUndoesASignedRefusal|TestAResetWaitsUntil|TestAResetThatKeepsARefusal'`, and `TestALongLogOfAnEarlierTermDoesNotOpenTheGate` in `replica/core`.

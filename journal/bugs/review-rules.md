@@ -6,7 +6,7 @@ The simulation ran those of 30,000 seeds that have a fault while the key is made
 
 **Found and mended.** [Old disks undid a signed refusal](old-disks-undo-a-refusal.md). [Restarted gateways](restarted-gateway-reports-everybody.md) and [a poll's own](own-gateways-make-misses.md) could make misses.
 [Two paths of refused writes](refused-writes-unpaid.md) were not charged. [A swamped ledger](swamped-ledger-blames-members.md) blamed members. [A seal waited a second](seal-waits-for-a-look-up.md) for a look-up,
-which is why the limit after a total outage failed with another network id. **Open:** [a reset forgets refusals](reset-forgets-refusals.md).
+which is why the limit after a total outage failed with another network id. Mended later: [a reset forgot refusals](reset-forgets-refusals.md).
 
 **Seeds 6270, 6966, 13385 and 26898** were no fault of the product. The simulated network's least window is 1 ms, so it took requests 10 to 300 ms before their close. With one of 2 s all four are refused, which a test now holds.
 Three other seeds of those long faults fail the checker, and were left. In 10482 a lone replica outlives every gateway and member, and blames nobody. In 20233 a failure comes 0.17 s late after an election.

@@ -39,9 +39,9 @@ func (r *replica) cosign() {
 	}
 	out := r.cosigner.Output()
 	if out.Floor != nil {
-		entry := r.status.Committed
+		entry, term := r.status.Committed, r.status.SettledTerm
 		r.sync(func() {
-			r.disk.floor, r.disk.floorEntry = *out.Floor, entry
+			r.disk.floor, r.disk.floorEntry, r.disk.floorTerm = *out.Floor, entry, term
 			r.cosigner.Synced()
 			r.cosign()
 		})

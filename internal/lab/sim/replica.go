@@ -29,8 +29,8 @@ type disk struct {
 	image
 	synced image
 	floor  cosign.Head
-	// floorEntry was committed when the floor was written.
-	floorEntry uint64
+	// floorEntry was committed when the floor was written, and so was an entry of floorTerm.
+	floorEntry, floorTerm uint64
 }
 
 func (d *disk) restore(im image) {
@@ -99,7 +99,7 @@ func bootReplica(p *process) {
 	r.node = core.New(core.Config{
 		Self: p.index, Members: len(w.replicas), Signers: w.genesis.Signers,
 		Disk: p.disk, Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		LogBytes: 64 * plenty, CacheBytes: plenty, MessageBytes: plenty, SignedThrough: p.disk.floorEntry,
+		LogBytes: 64 * plenty, CacheBytes: plenty, MessageBytes: plenty, SignedThrough: p.disk.floorEntry, SignedTerm: p.disk.floorTerm,
 	}, p.disk.State, r.ledger.rules.NextDeadline(), r.instant())
 	r.status.Leader = -1
 	r.alarm = alarm{in: p, ring: func() { r.step(nil) }}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -175,11 +174,11 @@ func TestAnEnlargementIsToldWhetherItRaisedTheRoll(t *testing.T) {
 }
 
 // loseARefusal has a payment refused for good, and leaves the replicas stopped on disks from before that.
-func (c *cluster) loseARefusal() (payer ed25519.PrivateKey, payment *api.SubmitRequest) {
+func (c *cluster) loseARefusal(lifetime time.Duration) (payer ed25519.PrivateKey, payment *api.SubmitRequest) {
 	payer = newKey()
 	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
-	payment = c.expiring(payer, records.MaxLifetime/2, transfer(newKey(), 50))
 	c.loseDataOf(func() {
+		payment = c.expiring(payer, lifetime, transfer(newKey(), 50))
 		_, err := c.settled(payment)
 		wantRefusal(c.t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
 	})
@@ -193,7 +192,7 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 		t.Run(fmt.Sprint(size, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, size, nil)
-			payer, payment := c.loseARefusal()
+			payer, payment := c.loseARefusal(records.MaxLifetime / 2)
 			c.startAll()
 
 			ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
@@ -216,11 +215,9 @@ func TestOldDisksDoNotUndoASignedRefusal(t *testing.T) {
 }
 
 func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
+	t.Parallel()
 	c := newCluster(t, 1, nil)
-	payer, payment := c.loseARefusal()
+	payer, payment := c.loseARefusal(records.MaxLifetime / 2)
 	stopped := must(OpenStopped(c.genesis, c.path(0, "keys"), c.path(0, "data"), slog.New(slog.DiscardHandler)))
 	plan := must(stopped.Plan([]reset.Report{must(stopped.Report(false))}))
 	if _, err := stopped.Apply(plan, Consent{}); errors.Is(err, ErrMayLose) {
@@ -230,5 +227,59 @@ func TestBugAResetThatLosesNothingUndoesASignedRefusal(t *testing.T) {
 	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
 	if _, err := c.submit(payment); err == nil {
 		t.Error("the reset was said to lose nothing, and a payment that had been refused for good was then made")
+	}
+}
+
+// planReset has the stopped replicas write their floors, and the first a plan.
+func (c *cluster) planReset(restored bool) (stopped []*Stopped, plan reset.Plan) {
+	var reports []reset.Report
+	for i := range c.replicas {
+		stopped = append(stopped, must(OpenStopped(c.genesis, c.path(i, "keys"), c.path(i, "data"), slog.New(slog.DiscardHandler))))
+		reports = append(reports, must(stopped[i].Report(restored)))
+	}
+	return stopped, must(stopped[0].Plan(reports))
+}
+
+func TestAResetWaitsUntilTheWritesThatItForgetsHaveExpired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	payer, payment := c.loseARefusal(10 * time.Second)
+	stopped, plan := c.planReset(false)
+	for _, s := range stopped {
+		_, err := s.Apply(plan, Consent{Loss: true})
+		if soon, ok := errors.AsType[*TooSoonError](err); ok {
+			time.Sleep(time.Until(soon.Until))
+			_, err = s.Apply(plan, Consent{})
+		}
+		must(0, err)
+	}
+	c.startAll()
+	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
+	_, err := c.settled(payment)
+	wantRefusal(t, "the payment that was refused before the reset", err, api.Reason_REASON_EXPIRED)
+}
+
+func TestAResetThatKeepsARefusalDoesNotWait(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	payer, payment := newKey(), new(api.SubmitRequest)
+	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+	// The disk that comes back at the end is older than both the refusal and the reset.
+	c.loseDataOf(func() {
+		payment = c.signed(payer, transfer(newKey(), 50), nil)
+		_, err := c.settled(payment)
+		wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
+		c.stopAll()
+		stopped, plan := c.planReset(false)
+		must(stopped[0].Apply(plan, Consent{}))
+		c.startAll()
+		c.settle()
+	})
+	for _, restored := range []bool{false, true} {
+		stopped, plan := c.planReset(restored)
+		_, err := stopped[0].Apply(plan, Consent{Loss: true})
+		if _, soon := errors.AsType[*TooSoonError](err); !soon {
+			t.Errorf("a second reset, which forgets the refusal, ended with: %v", err)
+		}
 	}
 }

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
@@ -19,10 +19,12 @@ const floorPatience = 25 * time.Millisecond
 // the head goes the last committed entry, and the gate opens on no log that ends before that.
 type floorKeeper struct {
 	replica *replica.Replica
-	// noted is the entry that this process has last made durable.
-	noted atomic.Uint64
-	// failed gets the error of a write that only noted an entry.
+	// failed gets the error of a write that only noted refusals.
 	failed chan error
+
+	mu sync.Mutex
+	// wanted covers the refusals that wait for a write, and noted those that have had one.
+	wanted, noted floor.Refusals
 
 	// turn is a lock on the rest, which a caller can give up waiting for.
 	turn chan struct{}
@@ -40,13 +42,13 @@ func (k *floorKeeper) raise(head cosign.Head) error {
 	k.turn <- struct{}{}
 	defer func() { <-k.turn }()
 	k.head = head
-	return k.write(0)
+	return k.write()
 }
 
-// cover returns once an entry that has been applied is noted. A refusal rests on entries
-// that add no leaf, so the head alone would not show that old disks have lost them.
-func (k *floorKeeper) cover(ctx context.Context, entry uint64) error {
-	if k.noted.Load() >= entry {
+// cover returns once a refusal is noted. It rests on entries that add no leaf, so the head
+// alone would not show that old disks, or a reset, have lost them.
+func (k *floorKeeper) cover(ctx context.Context, refusal floor.Refusals) error {
+	if k.want(refusal) {
 		return nil
 	}
 	if err := sleep.For(ctx, floorPatience); err != nil {
@@ -58,26 +60,40 @@ func (k *floorKeeper) cover(ctx context.Context, entry uint64) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if k.noted.Load() >= entry || k.err != nil {
+	if k.want(refusal) || k.err != nil {
 		return k.err
 	}
-	err := k.write(entry)
+	err := k.write()
 	if err != nil {
 		k.failed <- err
 	}
 	return err
 }
 
+// want has the next write note a refusal, and reports whether an earlier one has.
+func (k *floorKeeper) want(refusal floor.Refusals) (noted bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.wanted = k.wanted.Join(refusal)
+	return k.noted.Covers(refusal)
+}
+
 // write never follows one that has failed, since nothing is then known of the file.
-func (k *floorKeeper) write(atLeast uint64) error {
+func (k *floorKeeper) write() error {
 	if k.err != nil {
 		return k.err
 	}
+	k.mu.Lock()
+	refusals := k.wanted
+	k.mu.Unlock()
+	k.file.NoteRefusals(refusals)
 	// What is committed is no earlier than the tick that gave the head.
-	entry := max(atLeast, k.noted.Load(), k.replica.Status().Committed)
+	entry := k.replica.Status().Committed
 	k.err = k.replica.SyncFloor(func() error { return k.file.WriteWithEntry(k.head, entry) })
 	if k.err == nil {
-		k.noted.Store(entry)
+		k.mu.Lock()
+		k.noted = refusals
+		k.mu.Unlock()
 	}
 	return k.err
 }

@@ -32,6 +32,16 @@ var (
 	ErrUnsignedState = errors.New("this plan's copy has no signed snapshot")
 )
 
+// A TooSoonError refuses a reset from a copy that would take a write whose refusal was signed.
+// It is an [ErrMayLose], but one that only waiting cures.
+type TooSoonError struct{ reset.Wait }
+
+func (e *TooSoonError) Error() string {
+	return fmt.Sprintf("replica %d may have refused a write that this copy would take, and that is good until %s", e.Replica, e.Until.Format(time.RFC3339))
+}
+
+func (e *TooSoonError) Unwrap() error { return ErrMayLose }
+
 // Consent is what a keeper accepts of a plan, beyond what it proves.
 type Consent struct{ Loss, UnsignedState bool }
 
@@ -74,6 +84,11 @@ func (s *Stopped) Report(restored bool) (reset.Report, error) {
 		return reset.Report{}, err
 	}
 	report := reset.Report{Replica: s.number, Floor: head, Restored: restored || head.Size == 0, Made: time.Now().UTC()}
+	if head.Size > 0 {
+		if report.Refusals, err = floor.Refused(s.keysDir); err != nil {
+			return reset.Report{}, err
+		}
+	}
 	if err := addNotes(s.keysDir, &report); err != nil {
 		return reset.Report{}, err
 	}
@@ -125,6 +140,9 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if plan.Restart.Unsigned != nil && !consent.UnsignedState {
 		return verdict, ErrUnsignedState
 	}
+	if err := checkExpired(plan.Waits(verdict, s.genesis.Signers, longestRefusal), consent); err != nil {
+		return verdict, err
+	}
 	now, err := s.readFloor()
 	if err != nil {
 		return verdict, err
@@ -139,12 +157,30 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if err := replica.Reset(s.settings, plan.Restart, plan.Source == s.number); err != nil {
 		return verdict, err
 	}
-	return verdict, s.moveFloor(verdict.Kept)
+	if !plan.Remembers(reported.Refusals) {
+		reported.Refusals = floor.Refusals{} // those writes have expired
+	}
+	return verdict, s.moveFloor(verdict.Kept, reported.Refusals)
+}
+
+// checkExpired goes by this keeper's clock. Q keepers do so, and a majority's clocks make ledger time.
+// A wait that is longer than any write lives comes of a wrong clock or a lie, and only that can be waived.
+func checkExpired(waits []reset.Wait, consent Consent) error {
+	for _, wait := range waits {
+		switch left := time.Until(wait.Until); {
+		case left <= 0:
+		case left <= 2*longestRefusal:
+			return &TooSoonError{wait}
+		case !consent.Loss:
+			return fmt.Errorf("%w: replica %d's floor is dated far ahead of this clock, so its refusals cannot be waited out", ErrMayLose, wait.Replica)
+		}
+	}
+	return nil
 }
 
 // moveFloor puts the floor at the largest on the copy, so that the source can serve no less.
 // That is the only way in which a replica ever leaves its floor.
-func (s *Stopped) moveFloor(to reset.Head) error {
+func (s *Stopped) moveFloor(to reset.Head, refusals floor.Refusals) error {
 	scratch, err := os.MkdirTemp(s.keysDir, "reset")
 	if err != nil {
 		return err
@@ -154,6 +190,7 @@ func (s *Stopped) moveFloor(to reset.Head) error {
 	if err != nil {
 		return err
 	}
+	file.NoteRefusals(refusals)
 	if err := errors.Join(file.Write(tlog.Tree{N: to.Size, Hash: to.Root}), file.Close()); err != nil {
 		return err
 	}

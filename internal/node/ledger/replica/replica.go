@@ -63,6 +63,8 @@ type Status struct {
 	Applied   uint64
 	Elections uint64   // leaders seen since this process started, the first included
 	Members   []Member // with their current addresses
+	// SettledTerm is that of a committed entry, no earlier than any that the application has been given.
+	SettledTerm uint64
 	// Recovering is set for the first moments after a start or a partition, while
 	// a leader is expected. It is not if other replicas were found to be open.
 	Recovering bool
@@ -185,6 +187,7 @@ func (r *Replica) Status() Status {
 		Recovering:    view.Recovering,
 		Term:          view.Term,
 		Committed:     view.Committed,
+		SettledTerm:   view.SettledTerm,
 		Applied:       view.Applied,
 		Elections:     view.Elections,
 		ClockError:    r.cfg.WallClock().Sub(r.Now()),

@@ -7,7 +7,10 @@
 // signed. So anything confirmed that is not on the copy was signed only by replicas whose
 // floors are off it, or unknown, or who lie. While those are fewer than Q, nothing is lost.
 //
-// That holds only if no replica has run since its report. One that is gone cannot say so,
+// A signed refusal adds no leaf. If the copy lacks the entries that one rests on, the network
+// stays down until the refused write has expired, so that it is never made all the same.
+//
+// All that holds only if no replica has run since its report. One that is gone cannot say so,
 // and therefore each report also tells what its own replica knows of the others'.
 package reset
 
@@ -22,6 +25,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
@@ -39,6 +43,8 @@ func HeadOf(tree tlog.Tree) Head { return Head{tree.N, tree.Hash} }
 type Report struct {
 	Replica int  `json:"replica"` // from 1
 	Floor   Head `json:"floor"`
+	// Refusals covers those that the replica has signed.
+	Refusals floor.Refusals `json:"refusals,omitzero"`
 	// Restored says that the keys folder is from a backup, so the replica may have signed more.
 	Restored bool      `json:"restored"`
 	Made     time.Time `json:"made"`
@@ -192,6 +198,39 @@ func (p Plan) ReportOf(number int) (Report, bool) {
 		return Report{}, false
 	}
 	return p.Reports[i], true
+}
+
+// Remembers reports whether the copy has all that some refusals rest on.
+func (p Plan) Remembers(r floor.Refusals) bool {
+	return p.Restart.LastTerm >= r.Term && p.Restart.LastIndex >= r.Entry
+}
+
+// A Wait is how long one replica's report holds a reset back.
+type Wait struct {
+	Replica int       `json:"replica"`
+	Until   time.Time `json:"until"`
+}
+
+// Waits says until when each replica may have refused a write that the copy would take, latest first.
+// One of the Q that signed a refusal is among the plan's, but if it was restored it does not know.
+// That matters only where too few others do, and then it may have refused one just before its report.
+func (p Plan) Waits(v Verdict, signers int, longestRefusal time.Duration) (waits []Wait) {
+	unsure := len(v.Absent)
+	for _, report := range p.Reports {
+		if report.Restored {
+			unsure++
+		}
+	}
+	for _, report := range p.Reports {
+		switch {
+		case report.Restored && unsure >= signers:
+			waits = append(waits, Wait{report.Replica, report.Made.Add(longestRefusal)})
+		case !p.Remembers(report.Refusals):
+			waits = append(waits, Wait{report.Replica, time.UnixMilli(report.Refusals.UntilMs).UTC()})
+		}
+	}
+	slices.SortFunc(waits, func(a, b Wait) int { return b.Until.Compare(a.Until) })
+	return waits
 }
 
 // Covers reports whether a floor is proved to be on the copy.

@@ -203,8 +203,8 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 		case n.openAnswers() < n.majority():
 		case n.condemned:
 			n.rebuildUnlessNeeded(false)
-		case status.GetLast().GetIndex() < n.cfg.SignedThrough:
-			n.awaitLongerLog(status.GetLast().GetIndex())
+		case n.lacksSigned(position(status.GetLast())):
+			n.awaitLongerLog(position(status.GetLast()))
 		default:
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
 			n.copyFrom(n.log.last.Index)
@@ -279,8 +279,8 @@ func (n *Node) concludePoll() {
 		n.restartGate(fmt.Sprintf("replicas %v are blank or barred, so confirmed entries may be lost; see the runbook on a reset", fromOne(blank)))
 		return
 	}
-	if g.target.Index < n.cfg.SignedThrough {
-		n.awaitLongerLog(g.target.Index)
+	if n.lacksSigned(g.target) {
+		n.awaitLongerLog(g.target)
 		return
 	}
 	if g.source != n.cfg.Self && n.openAnswers() < n.majority() {
@@ -289,10 +289,20 @@ func (n *Node) concludePoll() {
 	n.copyFrom(n.log.last.Index)
 }
 
+// lacksSigned reports whether a log that ends at last lacks an entry that this replica has signed
+// for. Its length alone does not show that: it may end with a deposed leader's entries.
+func (n *Node) lacksSigned(last Position) bool {
+	return last.Index < n.cfg.SignedThrough || last.Term < n.cfg.SignedTerm
+}
+
 // awaitLongerLog keeps a replica from voting for a log that lacks what it has signed. Whatever
 // was cosigned thus keeps Q replicas at the gate, and the rest are too few to go on without them.
-func (n *Node) awaitLongerLog(best uint64) {
-	n.restartGate(fmt.Sprintf("it has signed for entry %d and the best log ends at %d, so confirmed entries may be lost; see the runbook on a reset", n.cfg.SignedThrough, best))
+func (n *Node) awaitLongerLog(best Position) {
+	ends := fmt.Sprint("at ", best.Index)
+	if best.Index >= n.cfg.SignedThrough {
+		ends = "in an earlier term"
+	}
+	n.restartGate(fmt.Sprintf("it has signed for entry %d and the best log ends %s, so confirmed entries may be lost; see the runbook on a reset", n.cfg.SignedThrough, ends))
 }
 
 // blankMembers lists those who may have acknowledged entries that the best log lacks.

@@ -146,13 +146,15 @@ type Status struct {
 	Leader     int // -1 if none is known, or this replica is cut off
 	Term       uint64
 	Committed  uint64
-	Applied    uint64
-	AppliedAt  time.Time // ledger time at Applied
-	Elections  uint64
-	Damaged    bool
-	Refused    uint64        // how many of its peers' messages it has refused
-	RoundTrip  time.Duration // to the nearest peer, or zero if none is heard
-	CacheBytes uint64        // of the log's entries that are in memory
+	// SettledTerm is that of a committed entry, no earlier than any that is being applied.
+	SettledTerm uint64
+	Applied     uint64
+	AppliedAt   time.Time // ledger time at Applied
+	Elections   uint64
+	Damaged     bool
+	Refused     uint64        // how many of its peers' messages it has refused
+	RoundTrip   time.Duration // to the nearest peer, or zero if none is heard
+	CacheBytes  uint64        // of the log's entries that are in memory
 	// TooFewSigners is set if the members that say they cannot sign leave too few that could.
 	TooFewSigners bool
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -77,5 +78,26 @@ func TestARestoredDiskLooksLikeAGoodOne(t *testing.T) {
 	}
 	if seen[0] != seen[1] {
 		t.Errorf("the disks differ: %+v", seen)
+	}
+}
+
+// Every disk is put back, and the longest log ends with entries of a leader that was deposed.
+func TestALongLogOfAnEarlierTermDoesNotOpenTheGate(t *testing.T) {
+	err := newWorld(1, 3).play(func(w *world) {
+		w.bootAll()
+		w.run(2 * time.Second)
+		last := w.leader().disk.Last
+		for _, m := range w.machines {
+			m.crash()
+			m.floorEntries[m.floor] = Position{Term: last.Term + 1, Index: last.Index / 2}
+		}
+		w.bootAll()
+		w.run(10 * time.Second)
+		if slices.ContainsFunc(w.machines, (*machine).open) {
+			violated("a replica opened on a log that lacks what it has signed for")
+		}
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

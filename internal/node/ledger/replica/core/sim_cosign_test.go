@@ -125,7 +125,7 @@ func (m *machine) stepCosigner() {
 func (m *machine) syncFloor(head cosign.Head) {
 	w := m.w
 	m.node.SyncingFloor(uint64(head.N))
-	m.floorEntries[head] = m.node.Status().Committed
+	m.floorEntries[head] = Position{m.node.Status().SettledTerm, m.node.Status().Committed}
 	synced := func(n *Node) {
 		n.SyncingFloor(0)
 		m.cosigner.Synced()

@@ -21,7 +21,7 @@ type machine struct {
 	floor     cosign.Head // what its keys folder holds
 	oldFloors []cosign.Head
 	// floorEntries has the entry that was noted with each floor.
-	floorEntries map[cosign.Head]uint64
+	floorEntries map[cosign.Head]Position
 	barred       []int
 	// What hangs is not finished until it no longer does.
 	floorHangs, logHangs, applyHangs, blobsHang bool
@@ -82,7 +82,8 @@ func (m *machine) boot() {
 		CacheBytes:   4 * entryOverhead,
 		MessageBytes: 200,
 
-		SignedThrough: m.floorEntries[m.floor],
+		SignedThrough: m.floorEntries[m.floor].Index,
+		SignedTerm:    m.floorEntries[m.floor].Term,
 	}, m.disk.State, w.judge.deadlineAfter(m.disk.Applied), m.instant())
 	if w.notary != nil {
 		m.startCosigner()

@@ -91,7 +91,7 @@ func (a *agenda) Pop() any {
 func newWorld(seed uint64, members int) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), weather: calm, logBytes: 1 << 20, judge: newJudge()}
 	for id := range members {
-		m := &machine{w: w, id: id, floorEntries: map[cosign.Head]uint64{}}
+		m := &machine{w: w, id: id, floorEntries: map[cosign.Head]Position{}}
 		m.disk.restore(image{State: State{Vote: Vote{Term: 1}}})
 		w.machines = append(w.machines, m)
 	}
