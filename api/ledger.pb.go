@@ -705,7 +705,9 @@ func (x *GetStatusResponse) GetLatestEdition() uint32 {
 }
 
 type GetSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, 16 random bytes, which the answer's signatures then cover.
+	Challenge     []byte `protobuf:"bytes,1,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,10 +742,20 @@ func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
 	return file_quorumglass_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
+func (x *GetSettingsRequest) GetChallenge() []byte {
+	if x != nil {
+		return x.Challenge
+	}
+	return nil
+}
+
 type GetSettingsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The last amendment. It is unset while the settings are those of the genesis.
-	Proof         *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof *LogProof `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// Replicas' word that these settings were in force when the challenge came, as in
+	// docs/formats.md. A replica gives its own. A gateway gives Q, or none.
+	Signatures    []*Refusal_Signature `protobuf:"bytes,2,rep,name=signatures,proto3" json:"signatures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,6 +793,13 @@ func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
 func (x *GetSettingsResponse) GetProof() *LogProof {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetSignatures() []*Refusal_Signature {
+	if x != nil {
+		return x.Signatures
 	}
 	return nil
 }
@@ -2361,7 +2380,9 @@ type GetCheckpointRequest struct {
 	SinceSize uint64 `protobuf:"varint,1,opt,name=since_size,json=sinceSize,proto3" json:"since_size,omitempty"`
 	// If set, prove it a prefix of the log of this size instead, for which the
 	// caller has a checkpoint.
-	UntilSize     uint64 `protobuf:"varint,2,opt,name=until_size,json=untilSize,proto3" json:"until_size,omitempty"`
+	UntilSize uint64 `protobuf:"varint,2,opt,name=until_size,json=untilSize,proto3" json:"until_size,omitempty"`
+	// If set, also say whether this replica has been through a reset in so many milliseconds.
+	ResetWithinMs int64 `protobuf:"varint,3,opt,name=reset_within_ms,json=resetWithinMs,proto3" json:"reset_within_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2431,13 @@ func (x *GetCheckpointRequest) GetUntilSize() uint64 {
 	return 0
 }
 
+func (x *GetCheckpointRequest) GetResetWithinMs() int64 {
+	if x != nil {
+		return x.ResetWithinMs
+	}
+	return 0
+}
+
 type GetCheckpointResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Checkpoint string                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
@@ -2417,7 +2445,9 @@ type GetCheckpointResponse struct {
 	Consistency [][]byte `protobuf:"bytes,2,rep,name=consistency,proto3" json:"consistency,omitempty"`
 	// The root that this log had at since_size, if it has that many leaves. One
 	// that differs from a signed root, under a proof that holds, shows a fork.
-	SinceRoot     []byte `protobuf:"bytes,3,opt,name=since_root,json=sinceRoot,proto3" json:"since_root,omitempty"`
+	SinceRoot []byte `protobuf:"bytes,3,opt,name=since_root,json=sinceRoot,proto3" json:"since_root,omitempty"`
+	// The answer to reset_within_ms, which is only this replica's word.
+	WasReset      bool `protobuf:"varint,4,opt,name=was_reset,json=wasReset,proto3" json:"was_reset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2471,6 +2501,13 @@ func (x *GetCheckpointResponse) GetSinceRoot() []byte {
 		return x.SinceRoot
 	}
 	return nil
+}
+
+func (x *GetCheckpointResponse) GetWasReset() bool {
+	if x != nil {
+		return x.WasReset
+	}
+	return false
 }
 
 type GetLeavesRequest struct {
@@ -2759,7 +2796,7 @@ var File_quorumglass_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1bquorumglass/v1/ledger.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1bquorumglass/v1/writes.proto\"b\n" +
+	"\x1bquorumglass/v1/ledger.proto\x12\x0equorumglass.v1\x1a\x1cquorumglass/v1/records.proto\x1a\x1cquorumglass/v1/refusal.proto\x1a\x1bquorumglass/v1/writes.proto\"b\n" +
 	"\rSubmitRequest\x121\n" +
 	"\x05write\x18\x01 \x01(\v2\x1b.quorumglass.v1.SignedWriteR\x05write\x12\x1e\n" +
 	"\n" +
@@ -2818,10 +2855,14 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04rush\x18\x0f \x01(\bR\x04rush\x12\x1a\n" +
 	"\bsettings\x182 \x01(\x04R\bsettings\x12\x18\n" +
 	"\aedition\x183 \x01(\rR\aedition\x12%\n" +
-	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\"\x14\n" +
-	"\x12GetSettingsRequest\"E\n" +
+	"\x0elatest_edition\x184 \x01(\rR\rlatestEdition\"2\n" +
+	"\x12GetSettingsRequest\x12\x1c\n" +
+	"\tchallenge\x18\x01 \x01(\fR\tchallenge\"\x88\x01\n" +
 	"\x13GetSettingsResponse\x12.\n" +
-	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\">\n" +
+	"\x05proof\x18\x01 \x01(\v2\x18.quorumglass.v1.LogProofR\x05proof\x12A\n" +
+	"\n" +
+	"signatures\x18\x02 \x03(\v2!.quorumglass.v1.Refusal.SignatureR\n" +
+	"signatures\">\n" +
 	"\x0fGetQuoteRequest\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorumglass.v1.JobSpecR\x04spec\"G\n" +
 	"\x10GetQuoteResponse\x12\x1b\n" +
@@ -2935,19 +2976,21 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"DealtSlice\x12\x14\n" +
 	"\x05slice\x18\x01 \x01(\fR\x05slice\x12\x16\n" +
-	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"T\n" +
+	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"|\n" +
 	"\x14GetCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"since_size\x18\x01 \x01(\x04R\tsinceSize\x12\x1d\n" +
 	"\n" +
-	"until_size\x18\x02 \x01(\x04R\tuntilSize\"x\n" +
+	"until_size\x18\x02 \x01(\x04R\tuntilSize\x12&\n" +
+	"\x0freset_within_ms\x18\x03 \x01(\x03R\rresetWithinMs\"\x95\x01\n" +
 	"\x15GetCheckpointResponse\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\tR\n" +
 	"checkpoint\x12 \n" +
 	"\vconsistency\x18\x02 \x03(\fR\vconsistency\x12\x1d\n" +
 	"\n" +
-	"since_root\x18\x03 \x01(\fR\tsinceRoot\"<\n" +
+	"since_root\x18\x03 \x01(\fR\tsinceRoot\x12\x1b\n" +
+	"\twas_reset\x18\x04 \x01(\bR\bwasReset\"<\n" +
 	"\x10GetLeavesRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"C\n" +
@@ -3040,14 +3083,15 @@ var file_quorumglass_v1_ledger_proto_goTypes = []any{
 	(*Certificate)(nil),               // 46: quorumglass.v1.Certificate
 	(*LogProof)(nil),                  // 47: quorumglass.v1.LogProof
 	(*LogHead)(nil),                   // 48: quorumglass.v1.LogHead
-	(*JobSpec)(nil),                   // 49: quorumglass.v1.JobSpec
-	(*Operator)(nil),                  // 50: quorumglass.v1.Operator
-	(Stage)(0),                        // 51: quorumglass.v1.Stage
-	(*Job)(nil),                       // 52: quorumglass.v1.Job
-	(*Keeper)(nil),                    // 53: quorumglass.v1.Keeper
-	(*Batch)(nil),                     // 54: quorumglass.v1.Batch
-	(*Receipt)(nil),                   // 55: quorumglass.v1.Receipt
-	(*Release)(nil),                   // 56: quorumglass.v1.Release
+	(*Refusal_Signature)(nil),         // 49: quorumglass.v1.Refusal.Signature
+	(*JobSpec)(nil),                   // 50: quorumglass.v1.JobSpec
+	(*Operator)(nil),                  // 51: quorumglass.v1.Operator
+	(Stage)(0),                        // 52: quorumglass.v1.Stage
+	(*Job)(nil),                       // 53: quorumglass.v1.Job
+	(*Keeper)(nil),                    // 54: quorumglass.v1.Keeper
+	(*Batch)(nil),                     // 55: quorumglass.v1.Batch
+	(*Receipt)(nil),                   // 56: quorumglass.v1.Receipt
+	(*Release)(nil),                   // 57: quorumglass.v1.Release
 }
 var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	44, // 0: quorumglass.v1.SubmitRequest.write:type_name -> quorumglass.v1.SignedWrite
@@ -3059,72 +3103,73 @@ var file_quorumglass_v1_ledger_proto_depIdxs = []int32{
 	47, // 6: quorumglass.v1.SubmitBatchResponse.proof:type_name -> quorumglass.v1.LogProof
 	48, // 7: quorumglass.v1.GetStatusResponse.head:type_name -> quorumglass.v1.LogHead
 	47, // 8: quorumglass.v1.GetSettingsResponse.proof:type_name -> quorumglass.v1.LogProof
-	49, // 9: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
-	50, // 10: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
-	47, // 11: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
-	50, // 12: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
-	51, // 13: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
-	52, // 14: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
-	47, // 15: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
-	47, // 16: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
-	53, // 17: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
-	52, // 18: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
-	43, // 19: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
-	48, // 20: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
-	51, // 21: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
-	54, // 22: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
-	47, // 23: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
-	55, // 24: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
-	36, // 25: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
-	47, // 26: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
-	56, // 27: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
-	52, // 28: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
-	47, // 29: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
-	0,  // 30: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
-	2,  // 31: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
-	3,  // 32: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
-	8,  // 33: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
-	10, // 34: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
-	12, // 35: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
-	14, // 36: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
-	16, // 37: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
-	18, // 38: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
-	20, // 39: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
-	22, // 40: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
-	24, // 41: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
-	26, // 42: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
-	28, // 43: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
-	30, // 44: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
-	5,  // 45: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
-	32, // 46: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
-	34, // 47: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
-	37, // 48: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
-	39, // 49: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
-	1,  // 50: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
-	7,  // 51: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
-	4,  // 52: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
-	9,  // 53: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
-	11, // 54: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
-	13, // 55: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
-	15, // 56: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
-	17, // 57: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
-	19, // 58: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
-	21, // 59: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
-	23, // 60: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
-	25, // 61: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
-	27, // 62: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
-	29, // 63: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
-	31, // 64: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
-	6,  // 65: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
-	33, // 66: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
-	35, // 67: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
-	38, // 68: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
-	40, // 69: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
-	50, // [50:70] is the sub-list for method output_type
-	30, // [30:50] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	49, // 9: quorumglass.v1.GetSettingsResponse.signatures:type_name -> quorumglass.v1.Refusal.Signature
+	50, // 10: quorumglass.v1.GetQuoteRequest.spec:type_name -> quorumglass.v1.JobSpec
+	51, // 11: quorumglass.v1.GetOperatorResponse.operator:type_name -> quorumglass.v1.Operator
+	47, // 12: quorumglass.v1.GetOperatorResponse.proof:type_name -> quorumglass.v1.LogProof
+	51, // 13: quorumglass.v1.ListOperatorsResponse.operators:type_name -> quorumglass.v1.Operator
+	52, // 14: quorumglass.v1.GetJobRequest.at_least:type_name -> quorumglass.v1.Stage
+	53, // 15: quorumglass.v1.GetJobResponse.job:type_name -> quorumglass.v1.Job
+	47, // 16: quorumglass.v1.GetJobResponse.proof:type_name -> quorumglass.v1.LogProof
+	47, // 17: quorumglass.v1.GetJobResponse.notes:type_name -> quorumglass.v1.LogProof
+	54, // 18: quorumglass.v1.GetJobResponse.keepers:type_name -> quorumglass.v1.Keeper
+	53, // 19: quorumglass.v1.ListJobsResponse.jobs:type_name -> quorumglass.v1.Job
+	43, // 20: quorumglass.v1.WatchJobsResponse.updates:type_name -> quorumglass.v1.WatchJobsResponse.Update
+	48, // 21: quorumglass.v1.WatchJobsResponse.head:type_name -> quorumglass.v1.LogHead
+	52, // 22: quorumglass.v1.AwaitNeedRequest.stage:type_name -> quorumglass.v1.Stage
+	55, // 23: quorumglass.v1.ListBatchesResponse.batches:type_name -> quorumglass.v1.Batch
+	47, // 24: quorumglass.v1.ListBatchesResponse.proof:type_name -> quorumglass.v1.LogProof
+	56, // 25: quorumglass.v1.GetReceiptResponse.receipt:type_name -> quorumglass.v1.Receipt
+	36, // 26: quorumglass.v1.GetSlicesResponse.dealt:type_name -> quorumglass.v1.DealtSlice
+	47, // 27: quorumglass.v1.GetLeavesResponse.proof:type_name -> quorumglass.v1.LogProof
+	57, // 28: quorumglass.v1.KeepHoldsRequest.Released.release:type_name -> quorumglass.v1.Release
+	53, // 29: quorumglass.v1.WatchJobsResponse.Update.job:type_name -> quorumglass.v1.Job
+	47, // 30: quorumglass.v1.WatchJobsResponse.Update.proof:type_name -> quorumglass.v1.LogProof
+	0,  // 31: quorumglass.v1.LedgerService.Submit:input_type -> quorumglass.v1.SubmitRequest
+	2,  // 32: quorumglass.v1.LedgerService.SubmitBatch:input_type -> quorumglass.v1.SubmitBatchRequest
+	3,  // 33: quorumglass.v1.LedgerService.KeepHolds:input_type -> quorumglass.v1.KeepHoldsRequest
+	8,  // 34: quorumglass.v1.LedgerService.GetStatus:input_type -> quorumglass.v1.GetStatusRequest
+	10, // 35: quorumglass.v1.LedgerService.GetSettings:input_type -> quorumglass.v1.GetSettingsRequest
+	12, // 36: quorumglass.v1.LedgerService.GetQuote:input_type -> quorumglass.v1.GetQuoteRequest
+	14, // 37: quorumglass.v1.LedgerService.GetAccount:input_type -> quorumglass.v1.GetAccountRequest
+	16, // 38: quorumglass.v1.LedgerService.GetOperator:input_type -> quorumglass.v1.GetOperatorRequest
+	18, // 39: quorumglass.v1.LedgerService.ListOperators:input_type -> quorumglass.v1.ListOperatorsRequest
+	20, // 40: quorumglass.v1.LedgerService.GetJob:input_type -> quorumglass.v1.GetJobRequest
+	22, // 41: quorumglass.v1.LedgerService.ListJobs:input_type -> quorumglass.v1.ListJobsRequest
+	24, // 42: quorumglass.v1.LedgerService.WatchJobs:input_type -> quorumglass.v1.WatchJobsRequest
+	26, // 43: quorumglass.v1.LedgerService.AwaitNeed:input_type -> quorumglass.v1.AwaitNeedRequest
+	28, // 44: quorumglass.v1.LedgerService.ListBatches:input_type -> quorumglass.v1.ListBatchesRequest
+	30, // 45: quorumglass.v1.LedgerService.GetReceipt:input_type -> quorumglass.v1.GetReceiptRequest
+	5,  // 46: quorumglass.v1.LedgerService.GetFates:input_type -> quorumglass.v1.GetFatesRequest
+	32, // 47: quorumglass.v1.LedgerService.GetBlobs:input_type -> quorumglass.v1.GetBlobsRequest
+	34, // 48: quorumglass.v1.LedgerService.GetSlices:input_type -> quorumglass.v1.GetSlicesRequest
+	37, // 49: quorumglass.v1.LedgerService.GetCheckpoint:input_type -> quorumglass.v1.GetCheckpointRequest
+	39, // 50: quorumglass.v1.LedgerService.GetLeaves:input_type -> quorumglass.v1.GetLeavesRequest
+	1,  // 51: quorumglass.v1.LedgerService.Submit:output_type -> quorumglass.v1.SubmitResponse
+	7,  // 52: quorumglass.v1.LedgerService.SubmitBatch:output_type -> quorumglass.v1.SubmitBatchResponse
+	4,  // 53: quorumglass.v1.LedgerService.KeepHolds:output_type -> quorumglass.v1.KeepHoldsResponse
+	9,  // 54: quorumglass.v1.LedgerService.GetStatus:output_type -> quorumglass.v1.GetStatusResponse
+	11, // 55: quorumglass.v1.LedgerService.GetSettings:output_type -> quorumglass.v1.GetSettingsResponse
+	13, // 56: quorumglass.v1.LedgerService.GetQuote:output_type -> quorumglass.v1.GetQuoteResponse
+	15, // 57: quorumglass.v1.LedgerService.GetAccount:output_type -> quorumglass.v1.GetAccountResponse
+	17, // 58: quorumglass.v1.LedgerService.GetOperator:output_type -> quorumglass.v1.GetOperatorResponse
+	19, // 59: quorumglass.v1.LedgerService.ListOperators:output_type -> quorumglass.v1.ListOperatorsResponse
+	21, // 60: quorumglass.v1.LedgerService.GetJob:output_type -> quorumglass.v1.GetJobResponse
+	23, // 61: quorumglass.v1.LedgerService.ListJobs:output_type -> quorumglass.v1.ListJobsResponse
+	25, // 62: quorumglass.v1.LedgerService.WatchJobs:output_type -> quorumglass.v1.WatchJobsResponse
+	27, // 63: quorumglass.v1.LedgerService.AwaitNeed:output_type -> quorumglass.v1.AwaitNeedResponse
+	29, // 64: quorumglass.v1.LedgerService.ListBatches:output_type -> quorumglass.v1.ListBatchesResponse
+	31, // 65: quorumglass.v1.LedgerService.GetReceipt:output_type -> quorumglass.v1.GetReceiptResponse
+	6,  // 66: quorumglass.v1.LedgerService.GetFates:output_type -> quorumglass.v1.GetFatesResponse
+	33, // 67: quorumglass.v1.LedgerService.GetBlobs:output_type -> quorumglass.v1.GetBlobsResponse
+	35, // 68: quorumglass.v1.LedgerService.GetSlices:output_type -> quorumglass.v1.GetSlicesResponse
+	38, // 69: quorumglass.v1.LedgerService.GetCheckpoint:output_type -> quorumglass.v1.GetCheckpointResponse
+	40, // 70: quorumglass.v1.LedgerService.GetLeaves:output_type -> quorumglass.v1.GetLeavesResponse
+	51, // [51:71] is the sub-list for method output_type
+	31, // [31:51] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_quorumglass_v1_ledger_proto_init() }
@@ -3133,6 +3178,7 @@ func file_quorumglass_v1_ledger_proto_init() {
 		return
 	}
 	file_quorumglass_v1_records_proto_init()
+	file_quorumglass_v1_refusal_proto_init()
 	file_quorumglass_v1_writes_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -107,6 +107,11 @@ func TestTheModulePaysOnNobodysWord(t *testing.T) {
 		const labelled = `console.log((await organiser.quote(plan, { onLoneWord: console.log })).fee);`
 		want(t, n.organise(t, honest.address, true, labelled), honest.address+"\n"+n.organise(t, n.gateway, false, quote))
 	})
+	t.Run("settings that are not proved to be in force, with no second gateway", func(t *testing.T) {
+		stale := newWire(t, n.gateway)
+		stale.set("GetSettings", func(func() []byte) []byte { return []byte(`{}`) })
+		want(t, n.organise(t, stale.address, true, quote), "Unavailable")
+	})
 	t.Run("a quote that one gateway refuses", func(t *testing.T) {
 		refusing := newWire(t, n.gateway)
 		const refuse = `const honest = fetch;

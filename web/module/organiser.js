@@ -1,6 +1,6 @@
 // Creates polls and issues passes. organiser.d.ts documents it. A voter's page needs none of this.
 
-import { equal, fromHex, toHex } from "./bytes.js";
+import { concat, equal, fromHex, toBase64, toHex, utf8 } from "./bytes.js";
 import { issuePass } from "./crypto/ballot.js";
 import { kinds } from "./crypto/question.js";
 import { getPublicKey } from "./crypto/signature.js";
@@ -8,7 +8,7 @@ import { encode } from "./log/encode.js";
 import { read } from "./net/read.js";
 import { settle, urlsOf } from "./net/settle.js";
 import { readBest } from "./net/witnesses.js";
-import { checkClock, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
+import { checkClock, isSignedByQuorum, openWrite, settleWrite, signWrite, writeLifetimeMs } from "./net/write.js";
 import { checked, Refusal } from "./refusal.js";
 
 const minuteMs = 60_000;
@@ -35,27 +35,38 @@ class Organiser {
   async quote(plan, options) {
     this.#specOf(plan, this.#network.evidence.genesis); // which throws if it is no plan at all
     await checkClock(this.#network, options);
-    // The later settings come first, and then the request that is less likely to be refused.
-    const compare = (a, b) => a.index - b.index || a.fee - b.fee || a.maxCharge - b.maxCharge;
-    const { fee, maxCharge } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options);
+    // Settings that are proved to be in force come first, then the later ones, and then the request that is less likely to be refused.
+    const compare = (a, b) => a.isInForce - b.isInForce || a.index - b.index || a.fee - b.fee || a.maxCharge - b.maxCharge;
+    const lone = ({ fee, isInForce }) => {
+      if (fee > 0 && !isInForce) throw new Refusal("Unavailable", "one gateway has quoted a fee, and does not prove that its prices are still in force");
+    };
+    const { fee, maxCharge } = await readBest(this.#network, (call) => this.#offerFrom(call, plan), compare, options, lone);
     return { fee, maxCharge };
   }
 
   /** The ledger takes whatever fee it is offered, so that is held to the proved settings. It takes only the true charge. */
   async #offerFrom(call, plan) {
-    const { settings, index } = await this.#settingsFrom(call);
+    const { settings, index, isInForce } = await this.#settingsFrom(call);
     const spec = this.#specOf(plan, settings);
     const most = leastFeeOf(settings, spec, Date.now() - writeLifetimeMs);
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
-    return { index, fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
+    return { index, isInForce, fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
   }
 
-  /** Returns proved settings, and their place in the log. */
+  /** Returns proved settings, their place in the log, and whether Q replicas have signed that they are still in force. */
   async #settingsFrom(call) {
-    const response = await call("GetSettings");
-    return checked(() => ({ settings: this.#network.evidence.settings(response), index: response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1 }));
+    const { evidence } = this.#network;
+    const challenge = crypto.getRandomValues(new Uint8Array(16));
+    const response = await call("GetSettings", { challenge: toBase64(challenge) });
+    return checked(() => {
+      const number = new DataView(new ArrayBuffer(8));
+      number.setBigUint64(0, BigInt(evidence.settingsNumber(response)));
+      const said = concat(utf8("quorumglass/v2/settings-in-force\n"), fromHex(evidence.id), new Uint8Array(number.buffer), challenge);
+      const index = response.proof ? Number(response.proof.leaves[0].index ?? 0) : -1;
+      return { settings: evidence.settings(response), index, isInForce: isSignedByQuorum(evidence.genesis, said, response.signatures ?? []) };
+    });
   }
 
   async createPoll(plan, options) {

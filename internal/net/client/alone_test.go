@@ -11,9 +11,9 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -28,7 +28,7 @@ func (w *world) unpriced() *api.JobSpec {
 // amend makes a change of settings, and returns its proof.
 func (w *world) amend(t *testing.T, number uint64, settings genesis.Settings) *api.GetSettingsResponse {
 	must(0, w.client.Amend(t.Context(), devnettest.Amendment(t, w.Network, number, settings)))
-	return must(w.rawLedger().GetSettings(t.Context(), new(api.GetSettingsRequest)))
+	return must(w.rawLedger().GetSettings(t.Context(), &api.GetSettingsRequest{Challenge: make([]byte, records.ChallengeSize)}))
 }
 
 func TestPollsAreMadeWhileOneOfTwoGatewaysFails(t *testing.T) {
@@ -133,13 +133,48 @@ func TestOldSettingsDoNotMakeAGatewayTheOnlyWitness(t *testing.T) {
 
 func TestBugALoneGatewayQuotesByOldPrices(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
 	liar := w.lowerPrices(t)
 	if quote, err := w.via(liar, deadGateway()).Quote(ctx, w.unpriced()); err == nil && quote.Fee > must(w.client.Quote(ctx, w.unpriced())).Fee {
 		t.Errorf("it quotes a fee of %d, as before the prices fell", quote.Fee)
+	}
+}
+
+// The old settings come with true signatures, but of another challenge.
+func TestAClientsOnlyGatewayCannotReplayThatOldPricesAreInForce(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
+	liar := w.via(w.lowerPrices(t))
+	if quote, err := liar.Quote(ctx, w.unpriced()); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("got %+v, %v", quote, err)
+	}
+}
+
+func TestGatewaysThatGatherNoSignaturesMustBeTwoToSetAFee(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true}), t.Context()
+	old := func() string {
+		return w.urlOfLiar(t, alters("GetSettings", func(r *api.GetSettingsResponse) { r.Signatures = nil }))
+	}
+	spec := must(w.via(old(), old()).Quote(ctx, w.unpriced())).Spec
+	must(w.via(old()).Quote(ctx, spec)) // whose fee is now the caller's own
+}
+
+func TestOldSettingsDoNotMakeTheOnlyGatewayInReachAWitness(t *testing.T) {
+	t.Parallel()
+	w, ctx := startWorld(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(3)}), t.Context()
+	id := must(w.client.Request(ctx, w.Treasury, w.spec(time.Hour)))
+	settings := w.Genesis.Settings
+	settings.Gateways = settings.Gateways[:1]
+	old := w.amend(t, 1, settings)
+	w.amend(t, 2, w.Genesis.Settings)
+	w.Gateways[1].Kill()
+	liar := w.urlOfLiar(t, invents("GetSettings", old))
+
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	if roll, err := w.via(liar, w.GatewayURLs()[1]).Roll(ctx, id); err == nil {
+		t.Errorf("a roll of %+v was taken on one gateway's word", roll)
 	}
 }
 

@@ -74,24 +74,42 @@ func (w *witnesses) note(number uint64, gateways []genesis.Gateway) {
 func (w *witnesses) suffice(some, all []*gateway) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	heard := map[string]bool{}
+	for _, g := range some {
+		heard[siteOf(g.url)] = true
+	}
+	awaited := w.current(all)
+	if time.Since(w.notedAt) > relistAfter {
+		awaited = all
+	}
+	return w.countDistinct(some, all) >= 2 || !slices.ContainsFunc(awaited, func(g *gateway) bool { return !heard[siteOf(g.url)] })
+}
+
+// areTwo is suffice for what one gateway is not believed on, even if it is the only one.
+func (w *witnesses) areTwo(some, all []*gateway) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.countDistinct(some, all) >= 2
+}
+
+func (w *witnesses) current(all []*gateway) []*gateway {
 	current := slices.DeleteFunc(slices.Clone(all), func(g *gateway) bool { return w.dropped[siteOf(g.url)] })
 	if len(current) == 0 {
-		current = all
+		return all
 	}
+	return current
+}
+
+func (w *witnesses) countDistinct(some, all []*gateway) int {
+	current, distinct := w.current(all), map[string]bool{}
 	anyListed := slices.ContainsFunc(current, func(g *gateway) bool { return w.keys[siteOf(g.url)] != "" })
-	heard, distinct := map[string]bool{}, map[string]bool{}
 	for _, g := range some {
 		site := siteOf(g.url)
-		heard[site] = true
 		if key := w.keys[site]; key != "" || (!anyListed && slices.Contains(current, g)) {
 			distinct[cmp.Or(key, site)] = true
 		}
 	}
-	awaited := current
-	if time.Since(w.notedAt) > relistAfter {
-		awaited = all
-	}
-	return len(distinct) >= 2 || !slices.ContainsFunc(awaited, func(g *gateway) bool { return !heard[siteOf(g.url)] })
+	return len(distinct)
 }
 
 // due reports, at most once in relistAfter, that the list should be fetched.
@@ -106,20 +124,13 @@ func (w *witnesses) due() bool {
 }
 
 // relist looks for gateways that the keepers have added or dropped, unless it has
-// lately. It hears all first, since any one may show old settings that drop the others.
+// lately. One gateway could show old settings that drop the others, so it takes only those that are sure.
 func (c *Client) relist(ctx context.Context) (looked bool) {
 	if c.network == nil || !c.witnesses.due() {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), witnessWait)
-	defer cancel()
-	var asking sync.WaitGroup
-	shown := make([]Settings, len(c.gateways))
-	for i, g := range c.gateways {
-		asking.Go(func() { shown[i], _ = c.settingsFrom(ctx, g) }) // an error leaves number 0, which changes nothing
+	if latest, sure := c.settingsInForce(context.WithoutCancel(ctx)); sure {
+		c.witnesses.note(latest.Number, latest.Gateways)
 	}
-	asking.Wait()
-	latest := slices.MaxFunc(shown, compareSettings)
-	c.witnesses.note(latest.Number, latest.Gateways)
 	return true
 }

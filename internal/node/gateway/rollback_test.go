@@ -3,14 +3,16 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
@@ -21,6 +23,11 @@ const seenSize = 8
 // isKeptBy asks replicas that show so many leaves of one log, or none if they are out of reach,
 // whether it has the seenSize that the gateway has seen.
 func isKeptBy(t *testing.T, signers int, sizes ...int) (bool, error) {
+	return isKeptAfter(t, math.MaxInt64, signers, sizes...)
+}
+
+// isKeptAfter is isKeptBy for replicas that were reset so long ago. The gateway saw its log a minute ago.
+func isKeptAfter(t *testing.T, reset time.Duration, signers int, sizes ...int) (bool, error) {
 	signing := genesis.New("test", "toy")
 	keys := checkpointtest.Enrol(signing, signers, len(sizes))
 	logOf := func(size int) *checkpointtest.Log {
@@ -42,8 +49,9 @@ func isKeptBy(t *testing.T, signers int, sizes ...int) (bool, error) {
 			response = log.Since(response.Checkpoint, seenSize)
 		}
 		replicas = append(replicas, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetCheckpointProcedure,
-			func(context.Context, *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
-				return response, nil
+			func(_ context.Context, request *api.GetCheckpointRequest) (*api.GetCheckpointResponse, error) {
+				wasReset := reset.Milliseconds() <= request.ResetWithinMs
+				return &api.GetCheckpointResponse{Checkpoint: response.Checkpoint, Consistency: response.Consistency, WasReset: wasReset}, nil
 			}))
 	}
 	g := standIns(t, signers, replicas...)
@@ -52,7 +60,7 @@ func isKeptBy(t *testing.T, signers int, sizes ...int) (bool, error) {
 		t.Fatal(err)
 	}
 	g.network = network
-	return g.isKept(logOf(seenSize).Head())
+	return g.isKept(ledgerclient.SeenLog{Tree: logOf(seenSize).Head(), At: time.Now().Add(-time.Minute)})
 }
 
 func TestAGatewayStopsOnlyIfQReplicasLackItsLog(t *testing.T) {
@@ -71,13 +79,27 @@ func TestAGatewayStopsOnlyIfQReplicasLackItsLog(t *testing.T) {
 	}
 }
 
-// A reset leaves no mark in the log, so these two say just what they would after one.
 // The leader need not let the third answer.
 func TestBugALiarAndAReplicaThatItKeepsBehindStopAGateway(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	if kept, err := isKeptBy(t, 2, 5, 5, 0); !kept && err == nil {
 		t.Error("nothing is lost, and the gateway exits")
+	}
+}
+
+func TestABareMajorityStopsAGatewayOnlyAfterAReset(t *testing.T) {
+	for _, test := range []struct {
+		reset time.Duration
+		sizes []int
+		stops bool
+	}{
+		{time.Second, []int{5, 5, 0}, true},
+		{time.Second, []int{5, 0, 0}, false},
+		{time.Second, []int{9, 9, 0}, false}, // it lost nothing
+		{time.Hour, []int{5, 5, 0}, false},   // it was before the gateway saw its log
+		{time.Hour, []int{5, 5, 5}, true},    // all were put back, keys and all
+	} {
+		if kept, err := isKeptAfter(t, test.reset, 2, test.sizes...); (!kept && err == nil) != test.stops {
+			t.Errorf("with %+v it is kept: %v, and the error is %v", test, kept, err)
+		}
 	}
 }

@@ -151,7 +151,7 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if !present || (now != reported.Floor && now != verdict.Kept) {
 		return verdict, fmt.Errorf("the plan does not hold replica %d's floor as it is now; make a new one", s.number)
 	}
-	if err := noteUsed(s.keysDir, plan); err != nil {
+	if err := errors.Join(noteUsed(s.keysDir, plan), noteReset(s.keysDir)); err != nil {
 		return verdict, err
 	}
 	if err := replica.Reset(s.settings, plan.Restart, plan.Source == s.number); err != nil {

@@ -24,6 +24,11 @@ const (
 	withdrawnFloorsFile = "withdrawn-floors"
 )
 
+// lastResetFile lets a replica tell gateways and operators why its log is shorter than one that they have seen.
+const lastResetFile = "last-reset"
+
+func noteReset(keysDir string) error { return writeNote(keysDir, lastResetFile, time.Now().UTC()) }
+
 func noteStart(keysDir string) error { return writeNote(keysDir, startedFile, time.Now().UTC()) }
 
 // noteUsed adds the reports of a plan that is being applied.

@@ -4,19 +4,23 @@ import (
 	"context"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 )
 
-func (n *node) GetSettings(ctx context.Context, _ *api.GetSettingsRequest) (*api.GetSettingsResponse, error) {
+func (n *node) GetSettings(ctx context.Context, request *api.GetSettingsRequest) (response *api.GetSettingsResponse, err error) {
 	if err := n.barrier(ctx); err != nil {
 		return nil, err
 	}
-	amended := n.state.Amended()
-	if amended == nil {
-		return new(api.GetSettingsResponse), nil
+	amended, response := n.state.Amended(), new(api.GetSettingsResponse)
+	if len(request.Challenge) == records.ChallengeSize {
+		inForce := records.InForce{Network: n.network.ID, Number: amended.GetNumber(), Challenge: request.Challenge}
+		response.Signatures = append(response.Signatures, inForce.Sign(n.secrets.identity, n.replica.Status().Self+1))
 	}
-	proof, err := n.prove(ctx, amended.Leaf)
-	return &api.GetSettingsResponse{Proof: proof}, err
+	if amended != nil {
+		response.Proof, err = n.prove(ctx, amended.Leaf)
+	}
+	return response, err
 }
 
 func (n *node) GetQuote(ctx context.Context, request *api.GetQuoteRequest) (*api.GetQuoteResponse, error) {

@@ -41,7 +41,8 @@ type withdrawing struct {
 // openWithdrawing goes on without a note that it cannot read, which only a reset needs.
 func (n *node) openWithdrawing(keysDir string) {
 	w := &withdrawing{keysDir: keysDir, changed: make(chan struct{}, 1)}
-	err := errors.Join(noteStart(keysDir), readNote(keysDir, ownFloorsFile, &w.own), readNote(keysDir, withdrawnFloorsFile, &w.heard))
+	err := errors.Join(noteStart(keysDir), readNote(keysDir, ownFloorsFile, &w.own), readNote(keysDir, withdrawnFloorsFile, &w.heard),
+		readNote(keysDir, lastResetFile, &n.lastReset))
 	if err != nil {
 		n.log.Warn("could not keep the notes for a reset", "error", err)
 	}

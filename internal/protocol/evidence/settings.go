@@ -35,6 +35,11 @@ func (n *Network) Settings(proof *api.LogProof) (Settings, error) {
 	return Settings{amendment.Number, settings}, err
 }
 
+// InForce reports whether Q replicas have signed that settings were still the latest when they were sent a challenge.
+func (n *Network) InForce(settings Settings, challenge []byte, response *api.GetSettingsResponse) bool {
+	return records.InForce{Network: n.ID, Number: settings.Number, Challenge: challenge}.Holds(n.genesis.Roster(), response.GetSignatures())
+}
+
 func (n *Network) checkAmendment(amendment *api.Amendment) error {
 	if err := records.CheckAmendment(n.ID, n.genesis.Roster(), amendment); err != nil {
 		return fmt.Errorf("the change to the settings is %w: %v", ErrUnsigned, err)

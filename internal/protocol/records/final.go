@@ -32,24 +32,35 @@ func (r Refused) Sign(identity ed25519.PrivateKey, replica int) *api.Refusal_Sig
 
 // SignedBy reports whether the replica that a signature names has made it.
 func (r Refused) SignedBy(roster genesis.Roster, signed *api.Refusal_Signature) bool {
+	return signedByReplica(roster, r.message(), signed)
+}
+
+func signedByReplica(roster genesis.Roster, message []byte, signed *api.Refusal_Signature) bool {
 	number := signed.GetReplica()
 	if number < 1 || number > uint32(len(roster.Replicas)) {
 		return false
 	}
-	return signature.Claim{Key: roster.Replicas[number-1].Key, Message: r.message(), Signature: signed.Signature}.Holds()
+	return signature.Claim{Key: roster.Replicas[number-1].Key, Message: message, Signature: signed.Signature}.Holds()
 }
 
 // IsFinalRefusal reports whether err is a refusal of this write that Q replicas have
 // signed. After any other error the write may have been made, or may yet be.
 func IsFinalRefusal(network [32]byte, roster genesis.Roster, write *api.SignedWrite, err error) bool {
 	refusal, _ := errors.AsType[*api.Refusal](err)
-	if len(refusal.GetSignatures()) < max(roster.Signers, 1) || refusal.Reason.Retryable() {
+	if refusal == nil || refusal.Reason.Retryable() {
 		return false
 	}
-	refused := Refused{network, WriteID(write), refusal.Reason}
+	return signedByQuorum(roster, Refused{network, WriteID(write), refusal.Reason}.message(), refusal.Signatures)
+}
+
+// signedByQuorum wants Q signatures or more, by rising number, and that all of them hold.
+func signedByQuorum(roster genesis.Roster, message []byte, signatures []*api.Refusal_Signature) bool {
+	if len(signatures) < max(roster.Signers, 1) {
+		return false
+	}
 	var last uint32
-	for _, signed := range refusal.Signatures {
-		if signed.GetReplica() <= last || !refused.SignedBy(roster, signed) {
+	for _, signed := range signatures {
+		if signed.GetReplica() <= last || !signedByReplica(roster, message, signed) {
 			return false
 		}
 		last = signed.Replica

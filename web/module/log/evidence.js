@@ -48,6 +48,11 @@ export class Evidence {
     return proof ? JSON.parse(this.#log.events(proof)[0].amended.settings) : this.genesis;
   }
 
+  /** Returns the number of those settings. */
+  settingsNumber({ proof }) {
+    return proof ? this.#log.events(proof)[0].amended.number : 0;
+  }
+
   /** Returns what a prover needs of a poll that has a key, having checked its digests. */
   setting(record, encodedKey) {
     const { requested: { spec, digest }, drawn, keyed } = record;

@@ -5,14 +5,16 @@ import { read, witnessWaitMs } from "./read.js";
 
 /**
  * Puts ask(call) to all gateways, and returns the answer that ranks highest by compare. It waits for two that the
- * genesis knows by different keys, since another address may be a second name, but only for some seconds.
+ * genesis knows by different keys, since another address may be a second name, but only for some seconds. Where those two
+ * do not agree on the best, lone(answer) may throw.
  */
-export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord } = {}) {
+export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord } = {}, lone) {
   const done = new AbortController();
   const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry };
   const [asked, answers, refusals] = [[...new Set(gateways)], [], []];
   const keyOf = ({ gateway }) => keys.get(gateway);
-  const suffice = (some) => some.length === asked.length || new Set(some.map(keyOf).filter(Boolean)).size >= 2;
+  const areTwo = (some) => new Set(some.map(keyOf).filter(Boolean)).size >= 2;
+  const suffice = (some) => some.length === asked.length || areTwo(some);
   let timer, lie;
   const hear = async (gateway) => {
     try {
@@ -32,6 +34,8 @@ export async function readBest({ gateways, keys, link }, ask, compare, { signal,
   if (answers.length === 0 && refusals.length === 0) throw lie ?? new Refusal("Unavailable", "no gateway has answered");
   if (answers.length === 0) throw suffice(refusals) ? refusals[0].error : asLoneWord(refusals[0].error);
   const best = answers.reduce((a, b) => (compare(a.value, b.value) < 0 ? b : a));
-  if (!suffice(answers.filter(({ value }) => compare(value, best.value) === 0))) onLoneWord?.(best.gateway);
+  const agreeing = answers.filter(({ value }) => compare(value, best.value) === 0);
+  if (!areTwo(agreeing)) lone?.(best.value);
+  if (!suffice(agreeing)) onLoneWord?.(best.gateway);
   return best.value;
 }

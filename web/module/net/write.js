@@ -88,17 +88,22 @@ function unsettled(signed, cause) {
 }
 
 /** Returns the refusal in a gateway's error, if Q replicas have signed it for this write. docs/formats.md has the format. */
-function finalRefusal({ id, genesis: { replicas, signers } }, signed, { encoded }) {
+function finalRefusal({ id, genesis }, signed, { encoded }) {
   try {
     const { reason, message = "", signatures = [] } = decode("Refusal", fromBase64(encoded));
     const number = enums.Reason.split(/\s+/).indexOf(reason) + 1;
     const writeId = sha256(concat(fromHex(signed.signer), fromBase64(signed.write)));
     const said = concat(utf8("quorumglass/v2/refusal\n"), fromHex(id), writeId, Uint8Array.of(0, 0, 0, number));
-    const holds = ({ replica, signature }, i) =>
-      replica > (signatures[i - 1]?.replica ?? 0) && isSignedBy(fromHex(replicas[replica - 1].key), said, fromBase64(signature));
-    const isFinal = number > 0 && !isRetryable(reason) && signatures.length >= Math.max(signers, 1) && signatures.every(holds);
+    const isFinal = number > 0 && !isRetryable(reason) && isSignedByQuorum(genesis, said, signatures);
     return isFinal ? new Refusal(reason, message) : undefined;
   } catch {
     return undefined; // what cannot be read is not signed
   }
+}
+
+/** Whether Q replicas or more have signed some bytes, by rising number. It throws if a signature cannot be read. */
+export function isSignedByQuorum({ replicas, signers }, said, signatures) {
+  const holds = ({ replica, signature }, i) =>
+    replica > (signatures[i - 1]?.replica ?? 0) && isSignedBy(fromHex(replicas[replica - 1].key), said, fromBase64(signature));
+  return signatures.length >= Math.max(signers, 1) && signatures.every(holds);
 }
