@@ -22,6 +22,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
 - [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
+- [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)
 - [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
 - [Duplicate undid corrected addresses and added voters](duplicate-undid-corrections.md)
@@ -82,6 +83,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
+- [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
+- [A liar could make an honest replica wait half an hour for a new snapshot](liar-spaces-out-savepoints.md)
+- [Where one replica can fork, it could make gateways and operators exit without a fork](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
 - [A liar's reason stood when the true one was not proved](liars-reason-when-none-is-proved.md)
@@ -108,6 +112,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A floor file from an earlier reset made a plan say that nothing was lost](old-floor-file-hides-a-loss.md)
 - [An old register of a poll that began with no voters gave out a pass again](old-register-with-no-roll.md)
 - [Old settings made a gateway the only witness](old-settings-dropped-the-witness.md)
+- [One gateway could pass old settings off as the latest](old-settings-shown-as-the-latest.md)
 - [A gateway passed off an older poll as the one just requested](older-poll-passed-off.md)
 - [One gateway chose the next voter number](one-gateway-chose-voter-numbers.md)
 - [With one of two gateways down, the organiser was told to check their connection](one-gateway-down-blamed-on-the-user.md)
@@ -137,6 +142,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
 - [With one replica paused, a read that Q must agree on could wait out its whole time](paused-replica-stalls-agreed-reads.md)
 - [A lying replica could take any amount of a peer's memory](peer-takes-any-memory.md)
+- [A replica that could not list its blobs kept others from restarting](peer-that-lists-no-blobs.md)
 - [A wrong clock alone deleted pieces, and stopped the renewal of keys](pieces-deleted-by-a-wrong-clock.md)
 - [One replica had honest members overwrite their pieces](pieces-overwritten.md)
 - [Polls that were sealed together all missed their deadline](polls-sealed-together-all-miss.md)
@@ -158,7 +164,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A replacement that another copy had overtaken revoked the link, and gave no new one](replacement-overtaken-unsent.md)
 - [On a ledger of version 2.0, replacing a pass that had voted stopped every later `poll issue`](replacing-a-used-pass-on-an-old-ledger.md)
 - [One replica took over an honest gateway's voting page](replica-serves-a-page.md)
-- [A reset that is said to lose nothing forgets signed refusals](reset-forgets-refusals.md)
+- [A reset that was said to lose nothing forgot signed refusals](reset-forgets-refusals.md)
 - [After a gateway's restart, an organiser with no seat could fill its line again](restart-forgets-used-up-numbers.md)
 - [A replica that restarts while another is down may wait for it (open)](restart-while-another-is-down.md)
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
@@ -199,6 +205,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A waiting `poll remind` sent revoked links, missed votes, and hung later commands if it was killed](waiting-reminder.md)
 - [A weight of 1,200 was read as 1](weight-with-a-comma.md)
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
+- [A floor that had been withdrawn could become good again](withdrawal-taken-back.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
 

@@ -9,7 +9,7 @@ down.
 gateway can prove old settings, they ask two gateways where they have several, and go by the later. A false charge costs nothing: the ledger takes the
 true one.
 
-**Cost.** One more round trip or two. A client that has only one gateway can still be shown settings that were once in force. If
+**Cost.** One more round trip or two. A client that had only one gateway could still be [shown old settings](old-settings-shown-as-the-latest.md). If
 the poll's end is within nine minutes of a whole number of days away, such a gateway can add one day's fee.
 
 **Test.** `go test ./internal/net/client -run TestBugOneGatewaysQuoteEmptiesTheAccount`, and `TestTheModulePaysOnNobodysWord` in

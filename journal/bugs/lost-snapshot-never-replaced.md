@@ -8,6 +8,6 @@ signed, and no log was compacted.
 **Fix.** The pause doubles after each savepoint that leaves some replica still asking, up to 34 minutes. So it outgrows the time that a draft takes, whether it is the
 leader that asks or a follower with a slow disk.
 
-**Cost.** A liar that asks for ever can make an honest replica wait that long for its new snapshot.
+**Cost.** A liar that asks for ever could make an honest replica [wait that long](liar-spaces-out-savepoints.md) for its new snapshot.
 
 **Test.** `go test ./internal/node/ledger/replica -run TestBugALeaderThatLosesItsSnapshotNeverGetsAnother`.

@@ -8,7 +8,7 @@ line's room, look-ups, heavy ballots, the window and the intake. Read only: addr
 [A restart](restart-forgets-used-up-numbers.md) reopened the line to an organiser. [Counted ballots](counted-ballots-turned-away.md) brought a false warning.
 A gateway's documented memory adds up to 5 GiB and its unit allowed 4; that is now 6. By reading, a request that is evicted from the budget for those who wait keeps its place in line.
 
-**Open.** Where one replica can fork, it can [make gateways exit](liar-stops-a-gateway.md). Mended since: a fragile poll's [line could be shortened](still-polls-shorten-a-line.md), and a liar that kept a gateway's watch could [hide a poll](liar-hides-a-poll.md).
+**Mended since.** Where one replica can fork, it could [make gateways exit](liar-stops-a-gateway.md). A fragile poll's [line could be shortened](still-polls-shorten-a-line.md), and a liar that kept a gateway's watch could [hide a poll](liar-hides-a-poll.md).
 
 **Changed tests.**
 - `TestBugOneHeader…` and `TestAReportedAddressIsOnlyACandidate`: as strict, and exact where the first compared times.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -107,15 +108,40 @@ func TestTheModulePaysOnNobodysWord(t *testing.T) {
 		const labelled = `console.log((await organiser.quote(plan, { onLoneWord: console.log })).fee);`
 		want(t, n.organise(t, honest.address, true, labelled), honest.address+"\n"+n.organise(t, n.gateway, false, quote))
 	})
-	t.Run("settings that are not proved to be in force, with no second gateway", func(t *testing.T) {
-		stale := newWire(t, n.gateway)
-		stale.set("GetSettings", func(func() []byte) []byte { return []byte(`{}`) })
-		want(t, n.organise(t, stale.address, true, quote), "Unavailable")
-	})
 	t.Run("a quote that one gateway refuses", func(t *testing.T) {
 		refusing := newWire(t, n.gateway)
 		const refuse = `const honest = fetch;
 			globalThis.fetch = (url, options) => url === given + "/quorumglass.v1.LedgerService/GetQuote" ? Response.json({ code: "invalid_argument" }, { status: 400 }) : honest(url, options);`
 		want(t, n.organise(t, refusing.address, false, refuse+quote), n.organise(t, n.gateway, false, quote))
 	})
+}
+
+func TestTheModuleQuotesByNoOldPrices(t *testing.T) {
+	n := startNetwork(t, "toy", 3, 1)
+	amend := func(number, seatFee uint64) {
+		settings := n.Genesis.Settings
+		settings.SeatFee = seatFee
+		must(t, n.client.Amend(t.Context(), devnettest.Amendment(t, n.Network, number, settings)))
+	}
+	const quote = `console.log(await organiser.quote(plan).then(({ fee }) => fee, (error) => error.reason));`
+	liar := newWire(t, n.gateway)
+	var settings, quoted []byte
+	replay := func(kept *[]byte) func(func() []byte) []byte {
+		return func(forward func() []byte) []byte {
+			if *kept == nil {
+				*kept = forward()
+			}
+			return *kept
+		}
+	}
+	liar.set("GetSettings", replay(&settings))
+	liar.set("GetQuote", replay(&quoted))
+
+	amend(1, 100)
+	got := []string{n.organise(t, liar.address, true, quote)}
+	amend(2, 10)
+	got = append(got, n.organise(t, liar.address, true, quote), n.organise(t, liar.address, false, quote))
+	if want := "300 Unavailable 30"; strings.Join(got, " ") != want {
+		t.Errorf("before the prices fell, after it, and with an honest gateway in reach: got %v, want %s", got, want)
+	}
 }

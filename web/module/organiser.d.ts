@@ -18,6 +18,7 @@ export interface Organiser {
   /**
    * The least fee, which is held to settings that the keepers have signed, and the present charge. Look at them, and then
    * add them to the plan. If no second gateway bears them out within some seconds, onLoneWord is told whose word they are.
+   * One gateway's fee is taken only if it proves that its prices are still in force, and otherwise this fails as Unavailable.
    */
   quote(plan: Omit<Plan, "fee">, options?: Retrying & { onLoneWord?: (gateway: string) => void }): Promise<{ fee: number; maxCharge: number }>;
   /** Returns a poll that was created earlier with this key. */

@@ -95,6 +95,12 @@ func Pinned(ctx context.Context) bool {
 	return r.pinned
 }
 
+// PinnedTo reports whether calls with ctx go to server i and nowhere else.
+func PinnedTo(ctx context.Context, i int) bool {
+	r, _ := ctx.Value(routeKey{}).(route)
+	return r.pinned && r.server == uint64(i)
+}
+
 type hasteKey struct{}
 
 // Hasten makes calls with the returned context go to a second server as well once

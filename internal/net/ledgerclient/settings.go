@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -27,7 +28,7 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 		}
 		settings, err := network.Settings(response.Proof)
 		inForce := records.InForce{Network: c.network, Number: settings.Number, Challenge: challenge}
-		if err != nil || len(response.Signatures) != 1 || !inForce.SignedBy(c.roster, response.Signatures[0]) {
+		if err != nil || len(response.Signatures) != 1 || !inForce.SignedBy(c.roster, response.Signatures[0]) || !isOwn(ctx, response.Signatures[0]) {
 			return signed{}, errUnsignedSettings
 		}
 		mu.Lock()
@@ -55,3 +56,9 @@ func (c *Client) SignedSettings(ctx context.Context, network *evidence.Network, 
 }
 
 var errUnsignedSettings = api.Refuse(api.Reason_REASON_UNAVAILABLE, "too few replicas have signed which settings are in force")
+
+// isOwn reports whether a signature is that of the replica that was asked. A liar could
+// otherwise pass on another's, and so be one of Q that agree, and have too few signatures between them.
+func isOwn(ctx context.Context, signature *api.Refusal_Signature) bool {
+	return hedge.PinnedTo(ctx, int(signature.GetReplica())-1)
+}

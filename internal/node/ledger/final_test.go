@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -281,5 +282,24 @@ func TestAResetThatKeepsARefusalDoesNotWait(t *testing.T) {
 		if _, soon := errors.AsType[*TooSoonError](err); !soon {
 			t.Errorf("a second reset, which forgets the refusal, ended with: %v", err)
 		}
+	}
+}
+
+// The keepers make a plan, start again without it, and go back to it later.
+func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
+	t.Parallel()
+	c, payer := newCluster(t, 1, nil), newKey()
+	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+	c.checkpoint()
+	c.stopAll()
+	must(0, os.CopyFS(c.path(0, "planned"), os.DirFS(c.path(0, "data"))))
+	stopped, plan := c.planReset(false)
+	c.startAll()
+	_, err := c.settled(c.signed(payer, transfer(newKey(), 50), nil))
+	wantRefusal(t, "a payment of too much", err, api.Reason_REASON_INSUFFICIENT_FUNDS)
+	c.stopAll()
+	must(0, errors.Join(os.RemoveAll(c.path(0, "data")), os.Rename(c.path(0, "planned"), c.path(0, "data"))))
+	if _, err := stopped[0].Apply(plan, Consent{}); err == nil {
+		t.Error("the plan was applied")
 	}
 }

@@ -207,18 +207,12 @@ func TestAnOutvotedReplicaStaysOutUntilItIsMended(t *testing.T) {
 	c.settle()
 	c.pay(1)
 	must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
-	restart := func(logAge time.Duration) {
-		for _, r := range c.replicas {
-			r.adjust = func(cfg *replica.Config) { cfg.LogAge = logAge }
-		}
-		c.startAll()
-	}
 	c.stopAll()
 	c.falsifyTreasury(stray, 500)
-	restart(8 * time.Second)
+	c.startWithLogAge(8 * time.Second)
 	c.awaitReason(stray, reason)
 	c.stopAll()
-	restart(7 * 24 * time.Hour)
+	c.startWithLogAge(7 * 24 * time.Hour)
 	eventually(t, "the others serve", func() bool { return c.metric(0, "ready")+c.metric(1, "ready") == 2 })
 	signed := c.floorOf(stray)
 	c.pay(1)
@@ -238,4 +232,30 @@ func TestAnOutvotedReplicaStaysOutUntilItIsMended(t *testing.T) {
 	if want := c.balance(c.treasury); account.Balance != want || want <= 500 {
 		t.Errorf("it has a balance of %d, want %d", account.Balance, want)
 	}
+}
+
+// The proof that it is outvoted has come, and the replica dies before it has written that down.
+func TestAReplicaThatDiesAsItIsOutvotedIsOutvotedAgain(t *testing.T) {
+	t.Parallel()
+	const stray, reason = 2, "the network has signed another state"
+	c := newCluster(t, 3, nil)
+	c.settle()
+	c.pay(1)
+	must(only(c.world, stray, c.client.GetCheckpoint, new(api.GetCheckpointRequest)))
+	c.stopAll()
+	c.falsifyTreasury(stray, 500)
+	c.startWithLogAge(8 * time.Second)
+	c.awaitReason(stray, reason)
+	c.stopAll()
+	must(0, os.Remove(c.path(stray, "data", "OUTVOTED")))
+	c.startWithLogAge(7 * 24 * time.Hour)
+	c.awaitReason(stray, reason)
+}
+
+// startWithLogAge has savepoints come at a quarter of that age.
+func (c *cluster) startWithLogAge(age time.Duration) {
+	for _, r := range c.replicas {
+		r.adjust = func(cfg *replica.Config) { cfg.LogAge = age }
+	}
+	c.startAll()
 }

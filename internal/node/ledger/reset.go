@@ -68,27 +68,26 @@ func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) 
 }
 
 // readFloor takes a damaged floor for none.
-func (s *Stopped) readFloor() (reset.Head, error) {
+func (s *Stopped) readFloor() (reset.Head, floor.Refusals, error) {
 	head, err := floor.Read(s.keysDir)
 	if errors.Is(err, floor.ErrDamaged) {
-		return reset.Head{}, nil
+		return reset.Head{}, floor.Refusals{}, nil
 	}
-	return reset.HeadOf(head), err
+	if err != nil {
+		return reset.Head{}, floor.Refusals{}, err
+	}
+	refusals, err := floor.Refused(s.keysDir)
+	return reset.HeadOf(head), refusals, err
 }
 
 // Report signs the replica's floor. One that is missing or damaged counts as restored.
 // To start the replica again withdraws the report.
 func (s *Stopped) Report(restored bool) (reset.Report, error) {
-	head, err := s.readFloor()
+	head, refusals, err := s.readFloor()
 	if err != nil {
 		return reset.Report{}, err
 	}
-	report := reset.Report{Replica: s.number, Floor: head, Restored: restored || head.Size == 0, Made: time.Now().UTC()}
-	if head.Size > 0 {
-		if report.Refusals, err = floor.Refused(s.keysDir); err != nil {
-			return reset.Report{}, err
-		}
-	}
+	report := reset.Report{Replica: s.number, Floor: head, Refusals: refusals, Restored: restored || head.Size == 0, Made: time.Now().UTC()}
 	if err := addNotes(s.keysDir, &report); err != nil {
 		return reset.Report{}, err
 	}
@@ -143,12 +142,12 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if err := checkExpired(plan.Waits(verdict, s.genesis.Signers, longestRefusal), consent); err != nil {
 		return verdict, err
 	}
-	now, err := s.readFloor()
+	now, refusals, err := s.readFloor()
 	if err != nil {
 		return verdict, err
 	}
 	reported, present := plan.ReportOf(s.number)
-	if !present || (now != reported.Floor && now != verdict.Kept) {
+	if !present || (now != reported.Floor && now != verdict.Kept) || !reported.Refusals.Covers(refusals) {
 		return verdict, fmt.Errorf("the plan does not hold replica %d's floor as it is now; make a new one", s.number)
 	}
 	if err := errors.Join(noteUsed(s.keysDir, plan), noteReset(s.keysDir)); err != nil {

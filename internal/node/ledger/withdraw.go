@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -64,11 +65,25 @@ func (n *node) withdrawReports(ctx context.Context) {
 func (w *withdrawing) hear(from int, data []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(data) > maxWithdrawal || len(data)%ed25519.SignatureSize != 0 || bytes.Equal(data, w.heard[from]) {
+	if len(data) > maxWithdrawal || len(data)%ed25519.SignatureSize != 0 {
 		return
 	}
-	w.heard[from] = bytes.Clone(data)
-	sleep.Wake(w.changed)
+	if all := joinWithdrawals(w.heard[from], data); !bytes.Equal(all, w.heard[from]) {
+		w.heard[from] = all
+		sleep.Wake(w.changed)
+	}
+}
+
+// joinWithdrawals keeps what was heard before, as far as there is room. A replica whose keys folder
+// has been restored no longer knows of its later reports, and those are withdrawn all the same.
+func joinWithdrawals(before, now []byte) (all []byte) {
+	for signature := range slices.Chunk(before, ed25519.SignatureSize) {
+		if !bytes.Contains(now, signature) {
+			all = append(all, signature...)
+		}
+	}
+	all = append(all, now...)
+	return all[max(0, len(all)-maxWithdrawal):]
 }
 
 func (n *node) noteWithdrawals(ctx context.Context) {

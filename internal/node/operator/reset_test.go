@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,12 +14,36 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
 // The keepers follow the runbook's reset, from a copy that lacks the last poll. They do not
 // restart the gateways. A gateway that stops by itself is started, as its unit would.
 func TestBugAGatewayServesNewPollsAfterAResetThatLostSome(t *testing.T) {
+	resetWithLoss(t, func(n *network) { n.restart(func(*devnet.Node) {}, n.Ledgers...) })
+}
+
+// Two shorter logs of three may be a liar's and one that it keeps behind, so these two must say that they were reset.
+func TestAResetThatLeavesABareMajorityStopsThoseWhoSawTheLostLog(t *testing.T) {
+	resetWithLoss(t, func(n *network) {
+		n.Gateways[0].Signal(syscall.SIGSTOP)
+		n.restart(func(*devnet.Node) {}, n.Ledgers...)
+		for i := range n.Ledgers {
+			n.eventually("a replica opened", func() bool {
+				status, _ := n.ledger.GetStatus(hedge.Pin(n.ctx, i), new(api.GetStatusRequest))
+				return status.GetOpen()
+			})
+		}
+		n.Ledgers[2].Kill()
+		n.Gateways[0].Signal(syscall.SIGCONT)
+		n.check(n.Operators[0].Start())
+		n.expectExit(n.Operators[0], "contradicts")
+	})
+}
+
+// resetWithLoss resets three replicas to an old copy, and has them started.
+func resetWithLoss(t *testing.T, startLedgers func(*network)) {
 	binary, dir := devnettest.Binary(t), t.TempDir()
 	n := start(t, devnet.Config{Binary: binary, Ledgers: 3}, 2)
 	gateway, source := n.Gateways[0], n.Ledgers[0]
@@ -73,7 +98,7 @@ func TestBugAGatewayServesNewPollsAfterAResetThatLostSome(t *testing.T) {
 
 	plan := []string{"plan", "plan.json"}
 	for _, node := range n.Operators {
-		node.Kill()
+		node.Stop() // which saves the head of its log
 	}
 	for i, node := range n.Ledgers {
 		node.Kill()
@@ -88,7 +113,7 @@ func TestBugAGatewayServesNewPollsAfterAResetThatLostSome(t *testing.T) {
 	for _, node := range n.Ledgers {
 		reset(node, "apply", "plan.json", "--accept-loss")
 	}
-	n.restart(func(*devnet.Node) {}, n.Ledgers...)
+	startLedgers(n)
 	// The copy has no open poll, so the operators may forget the lost log at once.
 	n.restart(func(node *devnet.Node) { n.check(os.RemoveAll(filepath.Join(node.KeysDir, "log-head"))) }, n.Operators...)
 	n.check(n.AwaitLedger(n.ctx, 2))

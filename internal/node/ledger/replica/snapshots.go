@@ -73,6 +73,9 @@ func (r *Replica) openShelf(state core.State) {
 	cfg.Kept = func(c snapshot.Claim) { r.loop.report(func(n *core.Node) { n.Saved(c.Index, c.Size) }) }
 	r.shelf = snapshot.Open(cfg, state.Base.Index, state.Applied.Index)
 	r.loop.node.Saved(r.shelf.Signed().Index, r.shelf.Signed().Size)
+	if r.shelf.HasDraft() && r.shelf.Outvoted() == 0 {
+		r.loop.node.DraftLost()
+	}
 	r.Listen(snapshotTopic, r.shelf.Hear)
 	r.network.HandleLatest("GET", "snapshot", r.serveSnapshot)
 	r.network.HandleLatest("GET", "rest-of/snapshot", r.serveSnapshot)

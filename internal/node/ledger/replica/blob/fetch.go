@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/peer"
 )
 
@@ -144,7 +145,7 @@ type copying struct {
 
 func (c *copying) copyFrom(ctx context.Context, member int) error {
 	if err := c.copyListed(ctx, member); err != nil {
-		return fmt.Errorf("replica %d: %w", member+1, err)
+		return &core.BlobsError{Member: member, Err: err}
 	}
 	return nil
 }

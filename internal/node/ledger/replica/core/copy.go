@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -230,6 +231,38 @@ func (n *Node) FetchFailed(err error) {
 	case asker == nil:
 		n.passOver(fmt.Sprintf("%s failed: %v", n.gate.waiting, err))
 	case asker == n.gate:
+		if failed, ok := errors.AsType[*BlobsError](err); ok {
+			n.tryWithout(failed.Member)
+		}
 		n.restartGate(fmt.Sprintf("copying blobs failed: %v", err))
 	}
 }
+
+// A BlobsError says whose blobs could not be copied.
+type BlobsError struct {
+	Member int
+	Err    error
+}
+
+func (e *BlobsError) Error() string { return fmt.Sprintf("replica %d: %v", e.Member+1, e.Err) }
+func (e *BlobsError) Unwrap() error { return e.Err }
+
+// unlisted has the peers that answered a poll and then did not give their blobs. The gate would wait
+// for those for ever. So for a while it ignores their answers, which is as safe as if those were lost.
+type unlisted struct {
+	peers [MaxMembers]bool
+	until time.Duration
+}
+
+// tryWithout does nothing unless enough others are open to let this replica in by a marker.
+func (n *Node) tryWithout(peer int) {
+	others := n.openAnswers()
+	if n.gate.answers[peer].GetOpen() {
+		others--
+	}
+	if others >= n.majority() {
+		n.unlisted.peers[peer], n.unlisted.until = true, n.now.Mono+answerTimeout
+	}
+}
+
+func (n *Node) ignores(peer int) bool { return n.unlisted.peers[peer] && n.now.Mono < n.unlisted.until }

@@ -66,7 +66,7 @@ func TestAReplicaWhoseDiskHangsSaysSoAndTheRestGoOn(t *testing.T) {
 
 // hang holds up one kind of a machine's work on its disks, at times for longer than StuckAfter.
 func (s *storm) hang(m *machine) {
-	hangs := pick(s.world, append(m.hangs(), &m.blobsHang)...)
+	hangs := pick(s.world, append(m.hangs(), &m.blobsHang, &m.listHangs)...)
 	*hangs = true
 	s.after(s.upTo(2*StuckAfter), func() { *hangs = false })
 }
@@ -82,4 +82,29 @@ func TestSimulationOfDisksThatHang(t *testing.T) {
 			t.Errorf("%v; replay with -seed=%d -schedules=1: %v", size, seed, err)
 		}
 	})
+}
+
+// No write of theirs hangs, so they go on answering the poll.
+func TestAReplicaRestartsWhileOthersCannotListTheirBlobs(t *testing.T) {
+	for members, unlisting := range map[int]int{5: 1, 7: 2} {
+		for seed := range uint64(10) {
+			w := newWorld(seed, members)
+			w.handshakes = seed%2 == 0
+			err := w.play(func(w *world) {
+				w.bootAll()
+				w.run(2 * time.Second)
+				for _, m := range w.machines[1:][:unlisting] {
+					m.listHangs = true
+				}
+				w.machines[0].crash()
+				w.machines[0].boot()
+				if !w.runUntil(5*time.Second, w.machines[0].open) {
+					violated("it is %s", w.machines[0].node.Status().Waiting)
+				}
+			})
+			if err != nil {
+				t.Errorf("%d replicas, seed %d: %v", members, seed, err)
+			}
+		}
+	}
 }

@@ -209,7 +209,7 @@ func (n *Node) receiveStatus(from int, status *peerpb.Status) {
 			g.term, g.target, g.source = status.GetTerm(), position(status.GetLast()), from
 			n.copyFrom(n.log.last.Index)
 		}
-	case status.GetId() != g.request:
+	case status.GetId() != g.request || n.ignores(from):
 	case g.stage == secondPoll && status.GetBoot() != g.first[from].GetBoot():
 		n.startGate()
 	default:
@@ -236,7 +236,7 @@ func (n *Node) Connected(peer int, boot uint64) {
 		n.answerPoll(peer) // its stream may have been ready before ours
 	}
 	switch g := n.gate; {
-	case g == nil || g.stage > secondPoll:
+	case g == nil || g.stage > secondPoll || n.ignores(peer):
 	case g.stage == firstPoll && g.answers[peer] == nil:
 		g.answers[peer] = &peerpb.Status{Boot: boot}
 		n.concludePoll()
@@ -331,6 +331,7 @@ func (n *Node) spendVote() {
 	if vote.For == 0 {
 		vote.For = raftID(n.cfg.Self)
 	}
+	n.unlisted = unlisted{}
 	n.enter(spendingVote)
 	n.write(Write{Vote: &vote})
 }

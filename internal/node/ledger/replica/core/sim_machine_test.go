@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
@@ -24,7 +25,7 @@ type machine struct {
 	floorEntries map[cosign.Head]Position
 	barred       []int
 	// What hangs is not finished until it no longer does.
-	floorHangs, logHangs, applyHangs, blobsHang bool
+	floorHangs, logHangs, applyHangs, blobsHang, listHangs bool
 	// applyTakes is the least time for each round of applying.
 	applyTakes time.Duration
 	*process
@@ -359,7 +360,8 @@ func (m *machine) fetchBlobs(from []int) {
 	finish := func(n *Node) {
 		m.disk.changeAndSync(func(im *image) { im.blobs |= blobs })
 		if len(boots) < len(from) {
-			n.FetchFailed(errFetch)
+			silent := slices.IndexFunc(from, func(id int) bool { _, listed := boots[id]; return !listed })
+			n.FetchFailed(&BlobsError{from[silent], errFetch})
 		} else {
 			n.BlobsCopied(boots)
 		}
@@ -369,7 +371,7 @@ func (m *machine) fetchBlobs(from []int) {
 	}
 	for _, id := range from {
 		m.later(m.w.oneWay(), func(*Node) {
-			if m.reaches(id) {
+			if m.reaches(id) && !m.w.machines[id].listHangs {
 				blobs |= m.w.machines[id].disk.blobs
 				boots[id] = m.w.machines[id].node.boot
 			}

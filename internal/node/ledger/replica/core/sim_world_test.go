@@ -189,7 +189,7 @@ func (w *world) heal() {
 	w.tracef("heal")
 	w.weather, w.cut, w.intercept = calm, [MaxMembers][MaxMembers]bool{}, nil
 	for _, m := range w.machines {
-		m.floorHangs, m.logHangs, m.applyHangs, m.blobsHang = false, false, false, false
+		m.floorHangs, m.logHangs, m.applyHangs, m.blobsHang, m.listHangs = false, false, false, false, false
 		m.boot()
 		m.resume()
 	}
