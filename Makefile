@@ -43,7 +43,7 @@ test-timing:
 	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
 	node web/moduletest/timing.js 30
 
-# The outside check of the promises: docs/blackbox.md. It takes 25 minutes, Linux and eight quiet cores.
+# The outside check of the promises: docs/blackbox.md. It takes 30 minutes, Linux, Node, Chromium and eight quiet cores.
 blackbox: build
 	blackbox/run.sh bin $(SEED)
 

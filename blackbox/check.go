@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"math/bits"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -254,14 +255,16 @@ func (c *checker) finality(p *Poll) {
 	}
 }
 
-// audit accepts "unavailable" only if t < 6, or over three members' disks were missing at once. One that has left counts as none.
+var unavailablePart = regexp.MustCompile(`\w+ unavailable `)
+
+// audit accepts "unavailable" only of ballots, and only if over three members' disks were missing at once, or with t < 6 any. One that has left counts as none.
 func (c *checker) audit(p *Poll) {
-	excused := false
-	for at := p.Job.Requested.TimeMs; p.Audit == 4 && !excused && at < p.AuditAt; at += 100 {
+	excused, lacksBallots := false, p.Audit == 4 && slices.Equal(unavailablePart.FindAllString(p.AuditSays, -1), []string{"ballots unavailable "})
+	for at := p.Job.Requested.TimeMs; lacksBallots && !excused && at < p.AuditAt; at += 100 {
 		missing := slices.DeleteFunc(c.members(p), func(m string) bool {
 			return !slices.ContainsFunc(c.spans[m], func(s *Span) bool { return s.Kind == "disk" && s.From <= at && at < s.To+repairTime })
 		})
-		excused = len(missing) > 3 || p.T < 6
+		excused = len(missing) > 3 || (p.T < 6 && len(missing) > 0)
 	}
 	if promise := map[int]string{4: "P30", 6: "P31"}[p.Audit]; p.Audit != 0 && !excused {
 		c.fail("%s: the audit of job %d (%d of %d) exits with %d: %.900s", cmp.Or(promise, "P16"), p.ID, p.T, p.N, p.Audit, p.AuditSays)

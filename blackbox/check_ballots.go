@@ -102,7 +102,7 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 			c.tally["not counted, never in line"]++
 			continue
 		case !chance(end) && !(*strict && lasted && p.Job.Stage == api.Stage_STAGE_COMPLETE):
-			c.tally["not counted, in line with no network"]++
+			c.tally[map[bool]string{false: "not counted, in line with no network", true: "not counted, in line with under 3 s of network"}[c.works(p, p.Close, end) > 0]]++
 		case lasted:
 			promise = "P10: job %d did not count %d ballots that were in line at a gateway that lasted"
 		case slices.ContainsFunc(c.Strikes, func(s *Strike) bool {

@@ -90,8 +90,8 @@ func (d *device) end(last sighting) {
 // hasDevice is true of a voter who uses the page, the module or a slow link. A browser costs a hundred times what the
 // other voters do. So there are few, and most come in the last seconds.
 func (p *plan) hasDevice(serial int, lead int64) bool {
-	isChosen := p.Kind == "target" && slices.Contains([]int64{20, 45, 61, 70, 77, 84}, int64(serial)*100/p.voters)
-	return isSlow(serial, lead) || (isChosen && (*pages || *module != ""))
+	isChosen := p.Kind == "target" && slices.ContainsFunc([]int64{20, 45, 61, 70, 77, 84}, func(percent int64) bool { return int64(serial) == p.voters*percent/100 })
+	return isSlow(serial, lead) || (isChosen && !*slowLinks && (*pages || *module != ""))
 }
 
 func isSlow(serial int, lead int64) bool { return *slowLinks && serial < 4 && lead > 45_000 }

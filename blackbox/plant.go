@@ -118,6 +118,9 @@ var lies = []struct {
 		h.Errands = append(h.Errands, &Errand{Withdrawn: []int64{1}})
 	}},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
+	{"a small committee's ballots lost with no fault", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans, p.T, p.Audit, p.AuditSays = nil, 3, 4, "ballots unavailable in 2 batches"
+	}},
 	{"an audit found fraud", "P31", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Audit = 6 }},
 }
 
