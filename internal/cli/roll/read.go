@@ -9,6 +9,9 @@ import (
 	"unicode"
 )
 
+// maxProblems is far more than anybody would mend, and bounds their memory.
+const maxProblems = 50_000
+
 // Read returns the sheet's voters, or every problem of every row.
 func (s *Sheet) Read(layout Layout) (Roll, error) {
 	rows := s.Rows
@@ -23,6 +26,9 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	voters := make(Roll, len(rows))
 	for i, row := range rows {
 		voters[i] = r.voter(row)
+		if len(r.problems) > maxProblems {
+			return nil, refuse(0, "see that the right columns are chosen", "it has over %d problems, and the first is in %s", maxProblems, r.problems[0])
+		}
 	}
 	if r.problems != nil {
 		return nil, r.problems

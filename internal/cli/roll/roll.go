@@ -11,6 +11,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -108,7 +109,14 @@ func (p Problems) Error() string {
 	return fmt.Sprintf("%s (and %d more)", p[0], len(p)-1)
 }
 
+// add quotes only the start of a long cell, which a workbook can repeat in every row at no cost.
 func (p *Problems) add(row int, fix, format string, args ...any) {
+	const mostQuoted = 100
+	for i, arg := range args {
+		if text, ok := arg.(string); ok && utf8.RuneCountInString(text) > mostQuoted {
+			args[i] = fmt.Sprintf("%.*s…", mostQuoted, text)
+		}
+	}
 	*p = append(*p, Problem{Row: row, What: fmt.Sprintf(format, args...), Fix: fix})
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -23,9 +24,15 @@ const (
 	// maxItem bounds the bytes of one row, shared text or tag. A part that is read whole may have eight times as many.
 	maxItem  = 512 << 10
 	maxDepth = 32
-	// maxKept bounds the memory of all cells and texts. Each counts as its text and perText more.
-	maxKept = 80 << 20
-	perText = 24
+	// maxKept bounds the memory of all cells and texts, and of the voters that are made of them.
+	// Each counts as its text and perText more, and a row as perRow. What a text has beyond
+	// longText counts three times, for the copies by which voters are compared.
+	maxKept  = 92 << 20
+	perText  = 24
+	perRow   = 384
+	longText = 64
+	// maxIndex bounds the bytes of the archive's list of parts.
+	maxIndex = 512 << 10
 )
 
 var errWorkbook = errors.New("malformed workbook")
@@ -55,7 +62,7 @@ func parseWorkbook(data []byte) (*Sheet, error) {
 }
 
 func readWorkbook(data []byte) (*Sheet, error) {
-	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
+	archive, err := openArchive(data)
 	if err != nil {
 		return nil, err
 	}
@@ -75,6 +82,27 @@ func readWorkbook(data []byte) (*Sheet, error) {
 	return book.sheet, nil
 }
 
+// openArchive limits what is read on opening, which is the list of parts. That takes a hundred times its size in memory.
+func openArchive(data []byte) (*zip.Reader, error) {
+	file := &rationedFile{bytes.NewReader(data), maxIndex}
+	archive, err := zip.NewReader(file, int64(len(data)))
+	file.left = math.MaxInt64
+	return archive, err
+}
+
+type rationedFile struct {
+	file io.ReaderAt
+	left int64
+}
+
+func (f *rationedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.left -= int64(len(p))
+	if f.left < 0 {
+		return 0, errWorkbook
+	}
+	return f.file.ReadAt(p, offset)
+}
+
 // A workbook is what has been read of one so far.
 type workbook struct {
 	sheet         *Sheet
@@ -89,7 +117,7 @@ type workbookRow struct {
 
 func (w *workbook) keep(texts ...string) error {
 	for _, text := range texts {
-		w.kept += len(text) + perText
+		w.kept += perText + len(text) + 2*max(0, len(text)-longText)
 	}
 	if w.kept > maxKept {
 		return errWorkbook
@@ -112,7 +140,7 @@ func (w *workbook) addRow(row workbookRow) error {
 	if !slices.ContainsFunc(cells, isFilled) {
 		return nil
 	}
-	w.kept += 4 * perText // for the row itself
+	w.kept += perRow
 	if err := w.keep(cells...); err != nil {
 		return err
 	}

@@ -3,10 +3,13 @@ package roll_test
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -80,9 +83,34 @@ func TestHostileWorkbooks(t *testing.T) {
 	}
 }
 
-func workbookOf(shared, sheet string) []byte {
+func TestAWorkbookWithAVastListOfPartsIsRefused(t *testing.T) {
+	var names []string
+	for i := range 20 {
+		names = append(names, strconv.Itoa(i)+strings.Repeat("/a", 30_000))
+	}
+	if _, err := roll.Parse(workbookOf("<s/>", "<w/>", names...)); err == nil || !strings.Contains(err.Error(), "too large") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWorkbooksProblemsTakeLittleRoom(t *testing.T) {
+	const row = `<row><c t="s"><v>0</v></c></row>`
+	for text, rows := range map[string]int{strings.Repeat("x", 100_000): 50, "x": 60_000} {
+		data := workbookOf("<s><si><t>"+text+"</t></si></s>", "<w><row><c><v>Email</v></c></row>"+strings.Repeat(row, rows)+"</w>")
+		_, err := read(string(data), roll.Choice{})
+		problems, _ := errors.AsType[roll.Problems](err)
+		if size := len(fmt.Sprint([]roll.Problem(problems))); size > 10_000 || !strings.Contains(fmt.Sprint(err), "row 2") {
+			t.Errorf("%d rows have problems of %d bytes: %.200v", rows, size, err)
+		}
+	}
+}
+
+func workbookOf(shared, sheet string, otherParts ...string) []byte {
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
+	for _, name := range otherParts {
+		archive.Create(name)
+	}
 	for name, content := range map[string]string{
 		"xl/workbook.xml":            `<w><sheets><sheet id="1"/></sheets></w>`,
 		"xl/_rels/workbook.xml.rels": `<r><Relationship Id="1" Target="s.xml"/></r>`,
