@@ -115,7 +115,7 @@ func (b *booth) path(extension string) string {
 func ballotName(id uint64, serial uint32) string { return fmt.Sprintf("poll-%d-serial-%d", id, serial) }
 
 func (b *booth) make(ctx context.Context) (*client.Ballot, []answerView, error) {
-	ctx, cancel := b.limit(ctx)
+	ctx, cancel := b.limitStall(ctx)
 	defer cancel()
 	poll, err := b.client.Open(ctx, b.pass.Job)
 	if err != nil {

@@ -196,6 +196,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)
 - [Two copies of a console that replaced links at once left a voter with none](two-replacements-at-once.md)
+- [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
+- [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
+- [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)

@@ -8,8 +8,8 @@
 limit nor the audit's own runs out while bytes are coming.
 In one run at 2 Mbit/s, with three gateways and the default timeout, an audit of 1,000 ballots passed in 161 s and took 39 MB.
 
-**Cost.** Fewer ballots in flight, which will slow an audit over a link that is both fast and long. That was not measured. A
-gateway gives each reply about a minute, so by arithmetic an audit of full batches needs about 1 Mbit/s.
+**Cost.** Fewer ballots in flight, which will slow an audit over a link that is both fast and long. That was not measured.
+With eight gateways over real connections it took [another fix](download-seemed-to-stand-still.md).
 
 **Test.** `HEAVY=1 go test ./audit -run TestBugAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable`, and `go test
 ./internal/net/client -run TestAStallTimeout`.

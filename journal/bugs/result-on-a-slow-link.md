@@ -10,8 +10,8 @@ only on trial, once in 15 s, and is hung up on unless it is twice as fast. An at
 cannot keep the link by starting afresh.
 Since the oldest may be sending junk, one other's second try runs to its end. `results` and the console wait while bytes come.
 
-**Cost.** In simulated time that result takes under 40 s with four gateways, and under 45 s with sixteen. A gateway itself gives
-each reply about a minute.
+**Cost.** In simulated time that result takes under 40 s with four gateways, and under 45 s with sixteen. Over real HTTP/1.1 this
+[did not work at first](download-seemed-to-stand-still.md).
 
 **Test.** `go test ./internal/net/client -run 'TestASlowLinkCostsOnlyTime|TestAStallTimeout'`, and with `HEAVY=1`
 `TestBugAResultNeverArrivesOverASlowLink`.

@@ -208,6 +208,32 @@ func TestBugABallotNeverGetsThroughALinkThatHasSlowed(t *testing.T) {
 	t.Log(screen, " after ", time.Since(began).Round(time.Second))
 }
 
+// The check fetches over 2 MB, which takes this link longer than any one limit that the page once had.
+func TestTheExplorerChecksAResultOverASlowLink(t *testing.T) {
+	bugtest.Heavy(t)
+	inBrowser(t)
+	b, n := startBrowser(t), startNetwork(t, "standard", 11, 1)
+	spec := townMeeting(time.Minute)
+	spec.Committee, spec.Threshold = 11, 6
+	poll := n.open(t, spec)
+	n.voteInTownMeeting(t, poll)
+	n.awaitResult(t, poll)
+	page := b.incognito(t, "").open(t, phone, fmt.Sprint(n.gateway, "/polls/", poll.Job.Id))
+	page.await("#verify", "")
+	const bytesASecond = 16_000
+	call(page, cdpnetwork.EmulateNetworkConditionsByRule, cdpnetwork.EmulateNetworkConditionsByRuleParams{
+		MatchedNetworkConditions: []*cdpnetwork.Conditions{{Latency: 100, DownloadThroughput: bytesASecond, UploadThroughput: bytesASecond}},
+	})
+	page.click("#verify")
+	began := time.Now()
+	const isUnderWay = `!document.querySelector("#verdict .notice:not(.busy)")`
+	for evaluate[bool](page, isUnderWay) && time.Since(began) < 6*time.Minute {
+		time.Sleep(time.Second)
+	}
+	wantAll(t, page.text("#verdict"), "The decryption is verified in this browser")
+	t.Log("it took ", time.Since(began).Round(time.Second))
+}
+
 // The committee stands still across the close. One voter watches, and later opens the link again.
 // The other shuts the page while in line, and comes back after the end.
 func TestBugAVoterWhoWasInLineIsToldThatNoBallotCame(t *testing.T) {

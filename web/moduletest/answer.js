@@ -21,6 +21,7 @@ const methods = {
   signature: ({ Key, Message, Signature }) => isSignedBy(fromBase64(Key), fromBase64(Message), fromBase64(Signature)),
   receipt: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).fingerprint,
   receiptFile: ({ genesis, receipt }) => new Evidence(genesis).receipt(receipt).file,
+  stage: ({ genesis, proof }) => new Evidence(genesis).record(1, { proof }).stage,
   isLegal: ({ question, answer }) => Boolean(isLegal(shapeOf(question), answer)),
   outcome: ({ question, counts, weight }) => outcomeOf(shapeOf(question), counts, weight),
   shutOut: ({ job, notes }) => shutOutSentences(shutOutOf({ ...job, notes })),

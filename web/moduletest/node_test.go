@@ -25,7 +25,7 @@ func must[T any](value T, err error) T {
 
 // noteSources makes "go test" run these tests again when the JavaScript changes.
 var noteSources = sync.OnceFunc(func() {
-	for _, folder := range []string{".", "../module", "../../internal/crypto/ballot/testdata", "../../internal/net/voter/testdata"} {
+	for _, folder := range []string{".", "../module", "../verifier", "../../internal/crypto/ballot/testdata", "../../internal/net/voter/testdata"} {
 		filepath.WalkDir(folder, func(path string, _ fs.DirEntry, err error) error {
 			os.Stat(path)
 			return err
@@ -62,6 +62,8 @@ func asJSON(message proto.Message) json.RawMessage { return must(api.ToJSON(mess
 func TestVectors(t *testing.T) { runTests(t, "vectors.test.js") }
 
 func TestGatewaysThatHangOrLie(t *testing.T) { runTests(t, "gateways.test.js") }
+
+func TestASlowLinkCostsOnlyTime(t *testing.T) { runTests(t, "slow.test.js") }
 
 func runTests(t *testing.T, file string) {
 	t.Parallel()

@@ -61,8 +61,13 @@ type body struct {
 	link *Link
 }
 
-func (b body) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p[:min(len(p), packet)])
-	time.Sleep(time.Until(b.link.book(n)))
-	return n, err
+// Read returns only once p is full, as net/http does within a chunk of HTTP/1.1.
+func (b body) Read(p []byte) (filled int, err error) {
+	for filled < len(p) && err == nil {
+		var n int
+		n, err = b.ReadCloser.Read(p[filled:min(len(p), filled+packet)])
+		filled += n
+		time.Sleep(time.Until(b.link.book(n)))
+	}
+	return filled, err
 }

@@ -106,7 +106,9 @@ type turns struct {
 
 // A turn is one attempt. turns.mu guards it.
 type turn struct {
-	// bytes is what its present try has got, and lastBeat the part of that in the last beat.
+	// flow is that of its present try, if it has one.
+	flow *flow
+	// bytes is what that had got at the last beat, and lastBeat the part which came in that beat.
 	bytes, lastBeat int64
 	// outdone is set once it has failed a trial.
 	outdone bool
@@ -147,7 +149,18 @@ func (all *turns) olderThan(t *turn) []*turn {
 	return all.attempts[:max(slices.Index(all.attempts, t), 0)]
 }
 
-// await returns once no older attempt is getting bytes, or a trial is due.
+// areFlowing judges attempts together, since on a slow link each has only a part of it.
+func areFlowing(attempts []*turn) bool {
+	var recent int64
+	for _, t := range attempts {
+		if t.flow != nil {
+			recent += max(t.lastBeat, t.flow.bytes.Load()-t.bytes)
+		}
+	}
+	return isFlowing(recent, beat)
+}
+
+// await returns once the older attempts are not getting bytes, or a trial is due.
 func (all *turns) await(ctx context.Context, t *turn, notBefore time.Time) {
 	for !all.mayTry(t, notBefore) {
 		select {
@@ -161,8 +174,8 @@ func (all *turns) await(ctx context.Context, t *turn, notBefore time.Time) {
 func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	t.bytes, t.lastBeat = 0, 0
-	if !slices.ContainsFunc(all.olderThan(t), func(older *turn) bool { return isFlowing(older.lastBeat, beat) }) {
+	t.flow, t.bytes, t.lastBeat = nil, 0, 0
+	if !areFlowing(all.olderThan(t)) {
 		return true
 	}
 	now := time.Now()
@@ -177,6 +190,9 @@ func (all *turns) mayTry(t *turn, notBefore time.Time) bool {
 func (all *turns) watch(ctx context.Context, t *turn) (context.Context, context.CancelFunc) {
 	ctx, stop := WithStallTimeout(ctx, attemptTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
+	all.mu.Lock()
+	t.flow = flowOf(ctx)
+	all.mu.Unlock()
 	every(ctx, beat, func() {
 		if all.isOutdone(ctx, t) {
 			cancel(errNoFaster)
@@ -204,7 +220,8 @@ func (all *turns) isOutdone(ctx context.Context, t *turn) bool {
 			rivals++
 		}
 	}
-	if !wholeBeat || !isFlowing(t.lastBeat, beat) || rivals == 0 || (t.outdone && rivals == 1) {
+	takesRoom := t.lastBeat > 0 && areFlowing(all.attempts)
+	if !wholeBeat || !takesRoom || rivals == 0 || (t.outdone && rivals == 1) {
 		return false
 	}
 	t.outdone = true

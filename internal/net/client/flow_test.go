@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -19,6 +21,8 @@ const resultSize = 1_544_000
 
 // A sender is how one gateway sends a result. Its zero value is an honest one.
 type sender struct {
+	// size, if set, replaces resultSize.
+	size int
 	// rate, if set, is its bytes a second.
 	rate int
 	// breaksOff has it hang up just before the end.
@@ -31,7 +35,7 @@ type senders []sender
 
 func (s senders) RoundTrip(r *http.Request) (*http.Response, error) {
 	i, _ := strconv.Atoi(r.URL.Host)
-	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(&sending{s[i], r.Context(), resultSize})}, nil
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(&sending{s[i], r.Context(), cmp.Or(s[i].size, resultSize)})}, nil
 }
 
 type sending struct {
@@ -76,7 +80,7 @@ func fetchFrom(ctx context.Context, c *Client, g *gateway) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	n, err := io.Copy(io.Discard, response.Body)
+	n, err := new(bytes.Buffer).ReadFrom(response.Body) // with ever larger reads, as Connect does
 	if err != nil {
 		return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "%v", err)
 	}
@@ -112,6 +116,25 @@ func TestASlowLinkCostsOnlyTime(t *testing.T) {
 				}
 				time.Sleep(time.Minute) // for the attempts to end
 			})
+		})
+	}
+}
+
+// Opening a poll has the usual patience, which on such a link runs out before the first attempt has been judged.
+func TestEightGatewaysDoNotStarveOneAnotherOnAVerySlowLink(t *testing.T) {
+	const size = 40_000
+	for _, rate := range []int{2300, 2600, 3000, 4000, 8000} {
+		synctest.Test(t, func(t *testing.T) {
+			gateways := slices.Repeat(senders{{size: size}}, 8)
+			c := connectTo(new(Client), slices.Repeat([]conduct{honest}, len(gateways))...)
+			c.link.client = &http.Client{Transport: slowlink.New(rate, gateways)}
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second*size/time.Duration(rate))
+			defer cancel()
+			_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) { return fetchFrom(ctx, c, g) })
+			if err != nil {
+				t.Errorf("at %d bytes a second, in twice the time that it takes: %v", rate, err)
+			}
+			time.Sleep(time.Minute)
 		})
 	}
 }

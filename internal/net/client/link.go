@@ -14,6 +14,9 @@ const (
 	leastTimed = 8 << 10
 	// uploadFactor is how much slower a phone sends than it receives.
 	uploadFactor = 2
+	// One read of an answer asks for what has been coming in readTime, within these bounds.
+	readTime           = 100 * time.Millisecond
+	leastRead, maxRead = 256, 32 << 10
 )
 
 // A linkMeter measures the client's connection by the calls that pass through it.
@@ -64,8 +67,11 @@ type timedBody struct {
 	size  int
 }
 
+// Read asks for little at a time. Over HTTP/1.1 a read returns only once it is full,
+// so with a large one a download would seem to stand still while its bytes are coming.
 func (b *timedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	expected := b.size / (1 + int(time.Since(b.began)/readTime))
+	n, err := b.ReadCloser.Read(p[:min(len(p), maxRead, max(leastRead, expected))])
 	b.size += n
 	b.flow.add(n)
 	if err == io.EOF && b.size >= leastTimed {

@@ -21,8 +21,9 @@ const (
 	// Bulky is the deposit of a request whose reply may be megabytes.
 	Bulky = 256 << 10
 
-	// transferTime is how long a body or a reply may take. It suits a phone on a poor connection.
+	// transferTime is how long a body, or a stride of a reply, may take. It suits a phone on a poor connection.
 	transferTime = time.Minute
+	stride       = 64 << 10
 	// maxRefusing bounds the refusals that wait to be read.
 	maxRefusing = 1024
 

@@ -128,6 +128,22 @@ func TestUnreadRepliesAreBoundedAndLeaveRoom(t *testing.T) {
 	})
 }
 
+func TestAReplyEndsForBeingSlowAndNotForBeingLong(t *testing.T) {
+	bothProtocols(t, func(t *testing.T, h2 bool) {
+		s := newSite(t, 16<<20)
+		for bytesASecond, arrives := range map[int64]bool{2000: true, 500: false} {
+			response, err := post(t.Context(), s.client(1, h2), nil, 0, 1<<20)
+			for err == nil {
+				time.Sleep(time.Second)
+				_, err = io.CopyN(io.Discard, response.Body, bytesASecond)
+			}
+			if (err == io.EOF) != arrives {
+				t.Errorf("at %d bytes a second: %v", bytesASecond, err)
+			}
+		}
+	})
+}
+
 func TestStalledBodiesLeaveRoom(t *testing.T) {
 	bothProtocols(t, func(t *testing.T, h2 bool) {
 		const share, dealing = 100 << 10, 500 << 10

@@ -3,6 +3,7 @@ package limit
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 )
@@ -26,6 +27,7 @@ type ticket struct {
 	flushed   bool
 	headers   int // their size
 	delivered int // the bytes that the connection has taken
+	renewedAt int // how many it had taken when they last earned the reply more time
 	deadline  time.Time
 
 	mu sync.Mutex
@@ -245,9 +247,25 @@ func (t *ticket) Write(data []byte) (int, error) {
 	if err := t.begin(); err != nil {
 		return 0, err
 	}
-	n, err := t.ResponseWriter.Write(data)
-	t.delivered += n
-	return n, err
+	before := t.delivered
+	err := t.deliver(data)
+	return t.delivered - before, err
+}
+
+// deliver moves the deadline after each stride, so that a reply ends for being slow and not for being long.
+func (t *ticket) deliver(data []byte) error {
+	for part := range slices.Chunk(data, stride) {
+		n, err := t.ResponseWriter.Write(part)
+		t.delivered += n
+		if err == nil && t.delivered-t.renewedAt >= stride {
+			t.renewedAt = t.delivered
+			err = t.beginReply()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Flush implements [http.Flusher]. What is written after it has a deadline of its own.

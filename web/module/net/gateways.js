@@ -3,7 +3,10 @@
 import { concat } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 
-const callTimeoutMs = 45_000;
+/** A call ends after a period in which it has brought less than the least rate, in bytes a millisecond. */
+const [periodMs, leastRate] = [45_000, 1];
+/** Bounds one that keeps just above it. */
+const mostPeriods = 40;
 const largestAnswer = 8 << 20;
 /** Ample for a receipt or a refusal. A voter may be paying for each byte. */
 const largestVerdict = 256 << 10;
@@ -38,12 +41,16 @@ export class Link {
   }
 }
 
-/** Calls one method of the JSON API, once. */
-export async function call(gateway, method, request = {}, { signal, link } = {}) {
+/** Calls one method of the JSON API, once. onBytes is told whenever more of an answer has come. */
+export async function call(gateway, method, request = {}, { signal, link, onBytes } = {}) {
   const service = gatewayMethods.has(method) ? "GatewayService" : "LedgerService";
   const attempt = new AbortController();
   const abort = () => attempt.abort();
-  const timer = setTimeout(abort, callTimeoutMs);
+  let [periods, brought] = [0, 0];
+  const timer = setInterval(() => {
+    if (brought < leastRate * periodMs || ++periods === mostPeriods) abort();
+    brought = 0;
+  }, periodMs);
   signal?.addEventListener("abort", abort);
   try {
     const sent = performance.now();
@@ -52,7 +59,10 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
     const began = performance.now();
     link?.noteRoundTrip(began - sent);
     if (!response.ok) throw await refusalIn(response);
-    const body = await bodyOf(response, largestAnswer);
+    const body = await bodyOf(response, largestAnswer, (size) => {
+      brought += size;
+      onBytes?.();
+    });
     link?.noteDownload(Number(response.headers.get("Content-Length") ?? body.length), performance.now() - began);
     const answer = JSON.parse(new TextDecoder().decode(body));
     if (typeof answer !== "object" || answer === null) throw new Refusal("FalseAnswer", `its answer to ${method} is no message`);
@@ -60,7 +70,7 @@ export async function call(gateway, method, request = {}, { signal, link } = {})
   } catch (error) {
     throw asRefusal(error, gateway);
   } finally {
-    clearTimeout(timer);
+    clearInterval(timer);
     signal?.removeEventListener("abort", abort);
   }
 }
@@ -95,12 +105,13 @@ function post(url, options) {
   return fetch(url, { method: "POST", credentials: "omit", ...options });
 }
 
-async function bodyOf(response, limit) {
+async function bodyOf(response, limit, onPart) {
   const [reader, parts] = [response.body.getReader(), []];
   for (let size = 0; size <= limit; size += parts.at(-1).length) {
     const { done, value } = await reader.read();
     if (done) return concat(...parts);
     parts.push(value);
+    onPart?.(value.length);
   }
   await reader.cancel();
   throw new Error("its answer is too long");

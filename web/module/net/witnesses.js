@@ -10,12 +10,18 @@ import { read, witnessWaitMs } from "./read.js";
  */
 export async function readBest({ gateways, keys, link }, ask, compare, { signal, onRetry, onLoneWord } = {}, lone) {
   const done = new AbortController();
-  const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry };
   const [asked, answers, refusals] = [[...new Set(gateways)], [], []];
   const keyOf = ({ gateway }) => keys.get(gateway);
   const areTwo = (some) => new Set(some.map(keyOf).filter(Boolean)).size >= 2;
   const suffice = (some) => some.length === asked.length || areTwo(some);
   let timer, lie;
+  const waitForOthers = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => done.abort(), witnessWaitMs + 3 * link.roundTrip);
+  };
+  // A quick refusal must not beat an answer that is on its way over a slow link.
+  const onBytes = () => refusals.length > 0 && answers.length === 0 && waitForOthers();
+  const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry, onBytes };
   const hear = async (gateway) => {
     try {
       answers.push({ gateway, value: await read([gateway], link, ask, options) });
@@ -24,7 +30,7 @@ export async function readBest({ gateways, keys, link }, ask, compare, { signal,
       if (error.reason === "FalseAnswer") return void (lie = error);
       refusals.push({ gateway, error });
     }
-    timer ??= setTimeout(() => done.abort(), witnessWaitMs + 3 * link.roundTrip);
+    if (timer === undefined) waitForOthers();
     if (suffice(answers) || suffice(refusals)) done.abort();
   };
   await Promise.all(asked.map(hear));

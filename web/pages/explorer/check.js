@@ -3,7 +3,8 @@
 import { connect } from "../../module/quorumglass.js";
 import { h, notice } from "../common/dom.js";
 
-const timeoutMs = 120_000;
+/** A call that fails after this is not made again. One that is only slow runs on. */
+const retryForMs = 45_000;
 
 const refuse = (why) => ({ verdict: () => notice("bad", "This result is refused", `Do not rely on these figures. ${why}`) });
 const unfinished = (why) => ({ verdict: () => notice("warn", "The check could not be finished", `This says nothing of the result. Please try again. (${why})`) });
@@ -24,14 +25,15 @@ function plainly(details) {
 export async function check(id, shown) {
   const figuresOf = ({ shut_out: _, ...figures }) => JSON.stringify(figures);
   try {
-    const signal = AbortSignal.timeout(timeoutMs);
-    const network = await connect({ gateways: [location.origin], trustGateway: true, signal });
-    const proven = await network.result(id, { signal });
+    const [began, trying] = [performance.now(), new AbortController()];
+    const options = { signal: trying.signal, onRetry: (error) => performance.now() - began > retryForMs && trying.abort(error) };
+    const network = await connect({ gateways: [location.origin], trustGateway: true, ...options });
+    const proven = await network.result(id, options);
     if (figuresOf(proven) !== figuresOf(shown)) return refuse("They are not the ones in the signed log.");
 
     // The verifier takes a while to set up its curves, so that waits for the button.
     const { quickCheck } = await import("../../verifier/verifier.js");
-    const report = await quickCheck({ gateways: [location.origin], networkId: network.id, poll: id, signal });
+    const report = await quickCheck({ gateways: [location.origin], networkId: network.id, poll: id });
     const [wrong] = [...report.findings, ...report.falseAnswers];
     if (wrong) return refuse(`The check found: ${wrong.fault} (${wrong.detail}).`);
     if (report.verdict !== "ok") return unfinished(report.checks.find(({ verdict }) => verdict !== "ok").detail);

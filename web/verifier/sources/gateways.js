@@ -9,7 +9,11 @@ import { sha256 } from "../vendor/noble.js";
 import { readAtMost } from "./zip.js";
 
 const longestAnswer = 12 << 20;
+/** After this the next gateway is asked too. A call ends after such a period in which its gateway has sent less than the least rate. */
 const patienceMs = 60_000;
+const leastBytesAMs = 1;
+/** Bounds a call that keeps just above it. */
+const mostPeriods = 40;
 /** After an answer that took longer, the others go first. Or one gateway could spend all the patience on each call. */
 const slowMs = 2000;
 
@@ -20,6 +24,8 @@ export class Gateways {
   #signal;
   #log;
   #job;
+  /** The bytes so far from each gateway, whose calls share the link. */
+  #received = new Map();
   /** The answers that contradicted the log, each as {gateway, fault, detail}. They are the gateway's fault, and not the poll's. */
   falseAnswers = [];
 
@@ -28,20 +34,24 @@ export class Gateways {
     this.#signal = signal;
   }
 
-  async #call(url, method, request) {
+  async #call(url, method, request, signal) {
     const call = new AbortController();
     const abort = () => call.abort();
-    const timer = setTimeout(abort, patienceMs);
-    this.#signal?.addEventListener("abort", abort);
+    const received = () => this.#received.get(url) ?? 0;
+    let [periods, before] = [0, received()];
+    const timer = setInterval(() => {
+      if (received() - before < leastBytesAMs * patienceMs || ++periods === mostPeriods) abort();
+      before = received();
+    }, patienceMs);
+    signal.addEventListener("abort", abort);
     try {
       const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: call.signal };
       const response = await fetch(`${url}/quorumglass.v1.${method}`, options);
-      const body = await readAtMost(response.body, longestAnswer);
+      const body = await readAtMost(response.body, longestAnswer, (length) => this.#received.set(url, received() + length));
       need(response.ok, `it answered with status ${response.status}`);
       return parse(`${method.split("/")[1]}Response`, body);
     } finally {
-      clearTimeout(timer);
-      this.#signal?.removeEventListener("abort", abort);
+      clearInterval(timer);
     }
   }
 
@@ -49,19 +59,46 @@ export class Gateways {
     this.#urls = [...this.#urls.filter((other) => other !== url), url];
   }
 
+  // Yields each gateway's {url, answer} or {url, error} as it comes. The next is asked after each, or when patience has run out.
+  async *#replies(method, request) {
+    const [unasked, underWay, hangUp] = [[...this.#urls], new Map(), new AbortController()];
+    const abort = () => hangUp.abort();
+    let timer;
+    this.#signal?.addEventListener("abort", abort);
+    try {
+      while (unasked.length + underWay.size > 0) {
+        this.#signal?.throwIfAborted();
+        const url = unasked.shift();
+        if (url) underWay.set(url, this.#reply(url, method, request, hangUp.signal));
+        const reply = await Promise.race([...underWay.values(), new Promise((resolve) => (timer = setTimeout(resolve, patienceMs)))]);
+        clearTimeout(timer);
+        this.#signal?.throwIfAborted();
+        if (!reply) continue;
+        underWay.delete(reply.url);
+        yield reply;
+      }
+    } finally {
+      this.#signal?.removeEventListener("abort", abort);
+      abort();
+    }
+  }
+
+  async #reply(url, method, request, signal) {
+    const began = performance.now();
+    const reply = await this.#call(url, method, request, signal).then((answer) => ({ url, answer }), (error) => ({ url, error }));
+    if (performance.now() - began > slowMs) this.#askLast(url);
+    return reply;
+  }
+
   // Asks the gateways in turn, until `take` gives something for an answer. If it finds the answer false, it throws a Finding.
   async #ask(what, method, request, take) {
     const complaints = [];
-    for (const url of [...this.#urls]) {
-      this.#signal?.throwIfAborted();
+    for await (const { url, answer, error: failure } of this.#replies(method, request)) {
       try {
-        const began = performance.now();
-        const answer = await this.#call(url, method, request);
-        if (performance.now() - began > slowMs) this.#askLast(url);
+        if (failure) throw failure;
         const taken = take(answer, url);
         if (taken !== undefined) return taken;
       } catch (error) {
-        this.#signal?.throwIfAborted();
         if (error.fault === "forked log") throw error;
         if (error instanceof Finding) this.falseAnswers.push({ gateway: url, fault: error.fault, detail: error.message });
         complaints.push(`${url}: ${error.message}`);

@@ -74,8 +74,8 @@ async function readFile({ name, method, size, storedSize, from }, part) {
   return readAtMost(inflated, size).catch((error) => need(false, `${name} is damaged: ${error.message}`));
 }
 
-/** Reads a stream of bytes to its end, and refuses one that is longer than the limit. */
-export async function readAtMost(stream, limit) {
+/** Reads a stream of bytes to its end, and refuses one that is longer than the limit. onChunk is told each one's length. */
+export async function readAtMost(stream, limit, onChunk) {
   const reader = stream.getReader();
   const chunks = [];
   for (let length = 0; ; ) {
@@ -85,5 +85,6 @@ export async function readAtMost(stream, limit) {
     if (length > limit) await reader.cancel();
     need(length <= limit, "it is too long");
     chunks.push(value);
+    onChunk?.(value.length);
   }
 }
