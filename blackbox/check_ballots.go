@@ -53,6 +53,7 @@ func grace(p *Poll) int64 { return min(p.DecWin/2, 300_000) }
 func (c *checker) line(p *Poll, lost []*Cast) {
 	end, found, inLine := p.Close+grace(p), map[string][]string{}, 0
 	sealed := cmp.Or(p.Job.Sealed.GetTimeMs(), end)
+	cameBack := c.works(p, end-tick, end) > 0 // so the outage did not outlast the seal
 	for _, cast := range lost {
 		early, told := p.Close-cast.Sent, len(cast.InLine) > 0
 		if early <= 0 && !told {
@@ -101,8 +102,8 @@ func (c *checker) line(p *Poll, lost []*Cast) {
 		case !told:
 			c.tally["not counted, never in line"]++
 			continue
-		case !chance(end) && !(*strict && lasted && p.Job.Stage == api.Stage_STAGE_COMPLETE):
-			c.tally[map[bool]string{false: "not counted, in line with no network", true: "not counted, in line with under 3 s of network"}[c.works(p, p.Close, end) > 0]]++
+		case !chance(end) && !cameBack && !(*strict && lasted && p.Job.Stage == api.Stage_STAGE_COMPLETE):
+			c.tally["not counted, in line with no network"]++
 		case lasted:
 			promise = "P10: job %d did not count %d ballots that were in line at a gateway that lasted"
 		case slices.ContainsFunc(c.Strikes, func(s *Strike) bool {

@@ -37,6 +37,13 @@ var lies = []struct {
 		h.Spans, h.Strikes = []*Span{{c.First, "dead", p.Close - 50, p.Close + 900}}, nil
 		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
 	}},
+	{"a ballot in line lost to an outage that ended in time", "gateway that lasted", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Spans = nil
+		for _, name := range h.Replicas {
+			h.Spans = append(h.Spans, &Span{name, "dead", p.Close - 500, p.Close + grace(p) - 2500})
+		}
+		h.Casts = append(h.Casts, &Cast{Job: p.ID, Serial: 9999, Path: "client", First: c.First, Sent: p.Close - 100, Done: p.Close, InLine: []Word{{c.First, "", p.Close - 90}}, Outcome: "NotCounted"})
+	}},
 	{"cut short with no warning", "no warning", func(h *History, p *Poll, c *Cast, t *Transfer) { p.Job.Sealed.CutShort, p.Result.ShutOut = true, nil }},
 	{"a revoked pass counted", "P23", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Revokes = append(h.Revokes, &Revoke{p.ID, c.Serial, []Answer{{Says: "ok"}}})
