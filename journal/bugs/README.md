@@ -42,6 +42,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One gateway's quote emptied the organiser's account](false-quote.md)
 - [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
+- [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
 - [One flipped bit lowered the floor, without a word](flipped-bit-lowers-floor.md)
 - [After a restart, the floor could forget the entry that a signed refusal rests on](floor-entry-falls.md)
@@ -102,6 +103,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
+- [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
 - [Operators that joined together each called every replica three times](newcomers-call-every-replica.md)
 - [A transfer that was refused to a new account was made later](newcomers-refused-transfer.md)
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
@@ -186,6 +188,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
+- [Suspicions about the ledger, and what came of each](suspicions-replica.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excuses a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)

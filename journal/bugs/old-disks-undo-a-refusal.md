@@ -9,7 +9,7 @@ started as if nothing had happened, the payer was funded, and a copy of the refu
 as it does when it has lost a payment.
 
 **Cost.** A signed refusal waits 25 ms for a write of the floor that is coming anyway, and then makes one. Strangers can so cause up to 40 syncs a second.
-The floor has the entry's number and not its contents: a replica that lies at the gate, together with 2Q - n - 1 that have lost their data, is not covered. That was not tried.
+The entry's number alone did not cover [a liar and a lost disk](new-disk-undoes-a-refusal.md).
 A reset [forgot them too](reset-forgets-refusals.md).
 
 **Test.** `go test ./internal/node/ledger -run TestOldDisksDoNotUndoASignedRefusal`.

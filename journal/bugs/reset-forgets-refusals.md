@@ -9,6 +9,6 @@ expiry, and no flag overrides it. Q keepers' clocks have then passed it, and so 
 The floor keeps its note through a reset that loses nothing. The gate compares the term too.
 
 **Cost.** Such a reset cannot end within ten minutes of the last refusal. A refusal waits up to 25 ms for the floor more often. The floor's last two blocks have a third form.
-Not covered: a replica that lies *during* that reset, as the copy's source or as a leader that stamps entries ten minutes early. Nothing that is signed covers remembered refusals.
+A source that lies about its copy is [caught as that is applied](new-disk-undoes-a-refusal.md). Not covered: after a reset that had to wait, a lying leader that stamps its first entries from before the expiry.
 
 **Test.** `go test ./internal/node/ledger -run 'TestBugAResetThatLosesNothingUndoesASignedRefusal|TestAResetWaitsUntil|TestAResetThatKeepsARefusal'`, and `TestALongLogOfAnEarlierTermDoesNotOpenTheGate` in `replica/core`.

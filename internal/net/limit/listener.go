@@ -3,6 +3,7 @@ package limit
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"net"
 	"sync"
 )
@@ -16,7 +17,13 @@ const (
 
 // FitDescriptors shrinks all of a process's budgets of connections alike, if it may
 // not open so many files. It must be called before they are used.
-func FitDescriptors(budgets ...*Budget) { fit(maxDescriptors(), budgets) }
+func FitDescriptors(budgets ...*Budget) {
+	descriptors := maxDescriptors()
+	if descriptors < 2*keptDescriptors {
+		slog.Warn("this process may open few files, so it keeps few connections; raise ulimit -n, or its unit's LimitNOFILE", "limit", descriptors)
+	}
+	fit(descriptors, budgets)
+}
 
 func fit(descriptors int, budgets []*Budget) {
 	room, wanted := max(descriptors-keptDescriptors, descriptors/2), 0

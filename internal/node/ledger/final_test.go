@@ -14,6 +14,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
@@ -302,4 +303,71 @@ func TestAPlanFromBeforeARefusalIsNotApplied(t *testing.T) {
 	if _, err := stopped[0].Apply(plan, Consent{}); err == nil {
 		t.Error("the plan was applied")
 	}
+}
+
+// refuseAt has one replica sign the refusal of a write.
+func (c *cluster) refuseAt(replica int, request *api.SubmitRequest) floor.Refusals {
+	eventually(c.t, "the refusal is signed", func() bool {
+		_, err := c.client.Submit(hedge.Pin(c.ctx, replica), request)
+		refusal, _ := errors.AsType[*api.Refusal](err)
+		return len(refusal.GetSignatures()) > 0
+	})
+	return must(floor.Refused(c.path(replica, "keys")))
+}
+
+// A liar can give a replica that has lost its data any entries that extend its floor's head.
+// Here those are made by a network that is put back, and has no floors, to before the refusal.
+func TestAReplicaWithANewDiskSignsNoLogThatUndoesItsRefusal(t *testing.T) {
+	t.Parallel()
+	const victim, reason = 0, "not the one by which it signed refusals"
+	c, payer := newCluster(t, 3, nil), newKey()
+	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+	payment := c.signed(payer, transfer(newKey(), 50), nil)
+	var refused floor.Refusals
+	c.loseDataOf(func() { refused = c.refuseAt(victim, payment) })
+	own := must(os.ReadFile(c.path(victim, "keys", floor.Name)))
+	for i := range c.replicas {
+		must(0, os.Remove(c.path(i, "keys", floor.Name)))
+	}
+	c.startAll()
+	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
+	c.accept(payment)
+	eventually(t, "the other log is long enough for the gate", func() bool {
+		c.stopAll()
+		c.startAll()
+		other := c.refuseAt(victim, c.signed(payer, transfer(newKey(), 1000), nil))
+		return other.Term > refused.Term && other.Entry > refused.Entry
+	})
+
+	c.replicas[victim].stop()
+	must(0, errors.Join(os.RemoveAll(c.path(victim, "data")), os.WriteFile(c.path(victim, "keys", floor.Name), own, 0o600)))
+	signed := c.floorOf(victim)
+	for range 2 { // and after a restart
+		c.start(victim)
+		c.awaitReason(victim, reason)
+		c.pay(1)
+		c.checkpoint()
+		c.replicas[victim].stop()
+	}
+	if got := c.floorOf(victim); got != signed {
+		t.Errorf("it has signed on, from size %d to %d", signed.N, got.N)
+	}
+}
+
+func TestAReplicaWithANewDiskComesToTheGroundsOfItsRefusals(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	c.settle()
+	c.refuseAt(0, c.expiring(c.treasury, 2*time.Second, cancellation(1))) // which is forgotten again
+	for range 3 {
+		time.Sleep(time.Second)
+		c.refuseAt(0, c.signed(c.treasury, cancellation(1), nil))
+		c.pay(1)
+		c.replicas[0].stop()
+		c.start(0) // so that the next grounds are summed from the disk
+	}
+	c.replicas[0].stop()
+	must(0, os.RemoveAll(c.path(0, "data")))
+	c.start(0)
+	c.settle()
 }

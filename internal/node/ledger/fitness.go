@@ -3,12 +3,15 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/state"
 )
 
 // A replica that agrees with its peers on entries may still hold a wrong state: all their
@@ -66,10 +69,24 @@ func (n *node) astray() error {
 	if rival := n.standing.rival.Load(); rival != nil {
 		return fmt.Errorf("%w; %s", rival, astrayAdvice)
 	}
+	if entry := n.state.MissedGrounds(); entry != 0 {
+		return fmt.Errorf("its log is not the one by which it signed refusals (at entry %d); %s", entry, astrayAdvice)
+	}
 	if entry := n.replica.Outvoted(); entry != 0 {
 		return fmt.Errorf("the network has signed another state than this replica's (at entry %d); %s", entry, astrayAdvice)
 	}
 	return nil
+}
+
+// expectGrounds keeps a replica that has lost entries from signing others that undo its refusals.
+func (n *node) expectGrounds(refusals floor.Refusals) {
+	var grounds state.Grounds
+	if refusals.Grounds != [16]byte{} {
+		grounds = state.Grounds{Entry: refusals.Entry, Digest: refusals.Grounds}
+	}
+	secret := sha256.Sum256(append([]byte("quorumglass grounds of refusals\n"), n.secrets.identity.Seed()...))
+	// The next entry may be a savepoint, which cannot wait for keepInTouch.
+	n.state.Expect(secret[:], grounds, func() { n.replica.SetAstray(true) })
 }
 
 // catchUp returns nil once the replica has applied all that was committed before the

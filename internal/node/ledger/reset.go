@@ -156,10 +156,11 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if err := replica.Reset(s.settings, plan.Restart, plan.Source == s.number); err != nil {
 		return verdict, err
 	}
-	if !plan.Remembers(reported.Refusals) {
-		reported.Refusals = floor.Refusals{} // those writes have expired
+	// While those writes are good, the replica still checks the copy against them as it applies it.
+	if !plan.Remembers(refusals) || refusals.UntilMs < time.Now().UnixMilli() {
+		refusals = floor.Refusals{}
 	}
-	return verdict, s.moveFloor(verdict.Kept, reported.Refusals)
+	return verdict, s.moveFloor(verdict.Kept, refusals)
 }
 
 // checkExpired goes by this keeper's clock. Q keepers do so, and a majority's clocks make ledger time.

@@ -47,6 +47,10 @@ func (s *State) Load(db *pebble.DB) error {
 
 	s.retention = retention{period: s.genesis.Retention()}
 	s.next = Summary{Position: watch.Position{Revision: lastNumber(last[:8]), Head: s.log.Head()}, Stats: rules.Stats()}
+	if err := s.grounds.load(db, saved.Answers); err != nil {
+		return err
+	}
+	s.next.Grounds = s.groundsAt(int64(lastNumber(last)))
 	s.setDB(db)
 	s.hub.Reset(s.next.Position, open)
 	s.summary.Store(new(s.next))

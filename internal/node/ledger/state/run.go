@@ -44,11 +44,13 @@ func (s *State) decodeEntries(tx *replica.Tx, entries []replica.Entry) (steps []
 // turn, and only that verdict counts: it may need what an earlier step brings.
 func (s *State) run(steps []step) ([]rules.Result, rules.Changes) {
 	results := make([]rules.Result, 0, len(steps))
-	visible := make(chan struct{})
+	if s.unseen == nil {
+		s.unseen = make(chan struct{})
+	}
 	for {
 		s.judge(steps[len(results):])
 		s.mu.Lock()
-		s.visible = visible
+		s.visible = s.unseen
 		for len(results) < len(steps) && steps[len(results)].judged {
 			results = append(results, s.apply(steps[len(results)]))
 		}

@@ -36,7 +36,8 @@ func (n *Node) copyLog() {
 	case n.now.Mono-g.since > answerTimeout:
 		n.startGate()
 	case n.now.Mono >= g.retryAt:
-		g.retryAt = n.now.Mono + chunkRetry
+		// The source sends a whole chunk for each request, so the pause doubles.
+		g.retryAt = n.now.Mono + max(chunkRetry, n.now.Mono-g.since)
 		request := &peerpb.LogRequest{Id: g.request, After: g.copyAfter}
 		n.send(g.source, &peerpb.Control{Kind: &peerpb.Control_LogRequest{LogRequest: request}})
 	}

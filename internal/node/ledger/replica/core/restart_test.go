@@ -101,3 +101,26 @@ func TestALongLogOfAnEarlierTermDoesNotOpenTheGate(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASlowSourceIsAskedLessAndLessOften(t *testing.T) {
+	err := newWorld(1, 3).play(func(w *world) {
+		direct(w)
+		w.machines[c].crash()
+		w.machines[a].commit(moment)
+		m := w.machines[c]
+		m.boot()
+		w.runUntil(time.Second, func() bool { return m.node.gate.stage == copyingLog })
+		w.isolate(c)
+		asked := map[time.Duration]bool{}
+		w.runUntil(answerTimeout, func() bool {
+			asked[m.node.gate.retryAt] = true
+			return m.node.gate.stage != copyingLog
+		})
+		if len(asked) < 2 || len(asked) > 5 {
+			violated("it asked %d times", len(asked))
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
