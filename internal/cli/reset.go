@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -88,7 +89,7 @@ func resetPlanCommand() *cobra.Command {
 		if err := saveIndented(args[0], plan); err != nil {
 			return err
 		}
-		return s.print(viewOfPlan(plan, verdict))
+		return s.print(viewOfPlan(g, plan, verdict))
 	})
 }
 
@@ -98,13 +99,13 @@ func resetApplyCommand() *cobra.Command {
 		Use:   "apply PLAN",
 		Short: "Check a plan, and ready this replica's folders to start as it says",
 		Args:  cobra.ExactArgs(1),
-	}, func(s *session, _ *genesis.Genesis, replica *ledger.Stopped, args []string) error {
+	}, func(s *session, g *genesis.Genesis, replica *ledger.Stopped, args []string) error {
 		var plan reset.Plan
 		if err := loadJSON(args[0], &plan); err != nil {
 			return err
 		}
 		verdict, err := replica.Apply(plan, consent)
-		view := viewOfPlan(plan, verdict)
+		view := viewOfPlan(g, plan, verdict)
 		view.Applied = err == nil
 		if errors.Is(err, ledger.ErrUnsignedState) {
 			view.writeText(s.notes)
@@ -156,12 +157,18 @@ type planView struct {
 	Source int        `json:"source"`
 	Copy   reset.Head `json:"copy"`
 	reset.Verdict
-	Unsigned bool `json:"unsigned_state"`
-	Applied  bool `json:"applied"`
+	// NotBefore is when the writes have expired whose refusals the copy may lack.
+	NotBefore time.Time `json:"not_before,omitzero"`
+	Unsigned  bool      `json:"unsigned_state"`
+	Applied   bool      `json:"applied"`
 }
 
-func viewOfPlan(plan reset.Plan, verdict reset.Verdict) planView {
-	return planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict, Unsigned: plan.Restart.Unsigned != nil}
+func viewOfPlan(g *genesis.Genesis, plan reset.Plan, verdict reset.Verdict) planView {
+	view := planView{Source: plan.Source, Copy: plan.Copy, Verdict: verdict, Unsigned: plan.Restart.Unsigned != nil}
+	if waits := plan.Waits(g); len(waits) > 0 {
+		view.NotBefore = waits[0].Until
+	}
+	return view
 }
 
 func (v planView) writeText(w io.Writer) {
@@ -174,6 +181,9 @@ func (v planView) writeText(w io.Writer) {
 		fmt.Fprintf(w, "WHAT WAS CONFIRMED MAY BE LOST: a replica signed a log of size %d.\n", v.FurthestOff)
 	default:
 		fmt.Fprintln(w, "WHAT WAS CONFIRMED MAY BE LOST: those off it or unknown are enough to have confirmed another log.")
+	}
+	if !v.NotBefore.IsZero() {
+		fmt.Fprintf(w, "The copy may lack refusals of writes, so the plan can be applied only from %s. Those refusals then hold, unless a replica lies.\n", v.NotBefore.Format(time.RFC3339))
 	}
 	if v.Unsigned {
 		fmt.Fprintf(w, "THE COPY HAS NO SIGNED SNAPSHOT: its log is checked, but balances and running sums are as replica %d has them.\n", v.Source)

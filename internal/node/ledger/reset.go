@@ -139,7 +139,7 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if plan.Restart.Unsigned != nil && !consent.UnsignedState {
 		return verdict, ErrUnsignedState
 	}
-	if err := checkExpired(plan.Waits(verdict, s.genesis.Signers, longestRefusal), consent); err != nil {
+	if err := checkExpired(plan.Waits(s.genesis), consent); err != nil {
 		return verdict, err
 	}
 	now, refusals, err := s.readFloor()
@@ -169,7 +169,7 @@ func checkExpired(waits []reset.Wait, consent Consent) error {
 	for _, wait := range waits {
 		switch left := time.Until(wait.Until); {
 		case left <= 0:
-		case left <= 2*longestRefusal:
+		case left <= 2*reset.LongestRefusal:
 			return &TooSoonError{wait}
 		case !consent.Loss:
 			return fmt.Errorf("%w: replica %d's floor is dated far ahead of this clock, so its refusals cannot be waited out", ErrMayLose, wait.Replica)

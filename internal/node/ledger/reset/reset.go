@@ -28,6 +28,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // A Head is the size and root of a log.
@@ -205,6 +206,9 @@ func (p Plan) Remembers(r floor.Refusals) bool {
 	return p.Restart.LastTerm >= r.Term && p.Restart.LastIndex >= r.Entry
 }
 
+// LongestRefusal is how long a refusal can rest on the log: a write's lifetime, from a stamp that may be a little ahead.
+const LongestRefusal = records.MaxLifetime + 2*time.Second
+
 // A Wait is how long one replica's report holds a reset back.
 type Wait struct {
 	Replica int       `json:"replica"`
@@ -214,8 +218,8 @@ type Wait struct {
 // Waits says until when each replica may have refused a write that the copy would take, latest first.
 // One of the Q that signed a refusal is among the plan's, but if it was restored it does not know.
 // That matters only where too few others do, and then it may have refused one just before its report.
-func (p Plan) Waits(v Verdict, signers int, longestRefusal time.Duration) (waits []Wait) {
-	unsure := len(v.Absent)
+func (p Plan) Waits(g *genesis.Genesis) (waits []Wait) {
+	unsure := len(g.Replicas) - len(p.Reports)
 	for _, report := range p.Reports {
 		if report.Restored {
 			unsure++
@@ -223,8 +227,8 @@ func (p Plan) Waits(v Verdict, signers int, longestRefusal time.Duration) (waits
 	}
 	for _, report := range p.Reports {
 		switch {
-		case report.Restored && unsure >= signers:
-			waits = append(waits, Wait{report.Replica, report.Made.Add(longestRefusal)})
+		case report.Restored && unsure >= g.Signers:
+			waits = append(waits, Wait{report.Replica, report.Made.Add(LongestRefusal)})
 		case !p.Remembers(report.Refusals):
 			waits = append(waits, Wait{report.Replica, time.UnixMilli(report.Refusals.UntilMs).UTC()})
 		}

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 )
 
@@ -138,4 +140,31 @@ func FuzzPlan(f *testing.F) {
 			p.Judge(n.Genesis)
 		}
 	})
+}
+
+func TestAPlanWaitsForRefusalsThatItsCopyMayLack(t *testing.T) {
+	made := time.UnixMilli(1_000_000).UTC()
+	g := &genesis.Genesis{Signers: 2, Replicas: make([]genesis.Replica, 3)}
+	refused := func(term, entry uint64) Report {
+		return Report{Made: made, Refusals: floor.Refusals{Term: term, Entry: entry, UntilMs: made.UnixMilli() + 1}}
+	}
+	restored := Report{Made: made, Restored: true}
+	for name, test := range map[string]struct {
+		reports []Report
+		want    time.Duration
+	}{
+		"all on the copy":                {[]Report{refused(5, 100), refused(4, 90)}, 0},
+		"beyond its end":                 {[]Report{refused(5, 100), refused(5, 101)}, time.Millisecond},
+		"of a later term":                {[]Report{refused(5, 100), refused(6, 90)}, time.Millisecond},
+		"one restored":                   {[]Report{refused(5, 100), refused(5, 100), restored}, 0},
+		"one restored, and one not here": {[]Report{refused(5, 100), restored}, LongestRefusal},
+	} {
+		var got time.Duration
+		if waits := (Plan{Restart: replica.Restart{LastTerm: 5, LastIndex: 100}, Reports: test.reports}).Waits(g); len(waits) > 0 {
+			got = waits[0].Until.Sub(made)
+		}
+		if got != test.want {
+			t.Errorf("%s: it waits %v, want %v", name, got, test.want)
+		}
+	}
 }
