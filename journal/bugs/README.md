@@ -108,6 +108,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A transfer that was refused to a new account was made later](newcomers-refused-transfer.md)
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
+- [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
 - [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
 - [One gateway's `null` stopped every web voter of a poll](null-stopped-every-voter.md)
 - [A payment was made after Q replicas had signed that it never would be](old-disks-undo-a-refusal.md)

@@ -48,6 +48,8 @@ func (a *answers) add(answer *rulespb.Answer) {
 	heap.Push(&a.queue, answer)
 }
 
+func (a *answers) hasID(of *rulespb.Answer) bool { return a.byID[hash(of.Id)] != nil }
+
 func (a *answers) removeFirst() *rulespb.Answer {
 	answer := heap.Pop(&a.queue).(*rulespb.Answer)
 	delete(a.byID, hash(answer.Id))

@@ -109,7 +109,7 @@ func (s *State) TakeChanges() Changes {
 	changes := Changes{
 		Amended:    set.amended,
 		Answers:    set.answers,
-		Forgotten:  set.forgotten,
+		Forgotten:  slices.DeleteFunc(set.forgotten, s.answers.hasID), // a request's nonce can come back
 		Registries: set.registries,
 		Unreleased: set.unreleased,
 		Keep:       set.keep,

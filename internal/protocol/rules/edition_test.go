@@ -140,3 +140,19 @@ func TestOnlyTheFirstRequestWithANonceIsMade(t *testing.T) {
 		t.Errorf("the second request got %v", got)
 	}
 }
+
+// Replicas store their changes after different numbers of entries, and must store the same.
+func TestANonceThatIsForgottenAndUsedAgainIsStored(t *testing.T) {
+	w := newWorld(t, newGenesis(bfv.Toy, 0))
+	request := func() api.Reason {
+		command := w.request("alice", w.spec())
+		command.GetWrite().Write.Nonce = make([]byte, 16)
+		return api.ReasonOf(w.apply(command, 0).Err)
+	}
+	first := request()
+	w.now = w.now.Add(21 * time.Minute)
+	second := request()
+	if third := request(); first != 0 || second != 0 || third != api.Reason_REASON_DUPLICATE {
+		t.Errorf("got %v, %v and %v", first, second, third)
+	}
+}
