@@ -8,6 +8,11 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: NodeKeepsRestarting
+        # A replica with a full disk exits, and is started again. It may be up too often for NodeDown.
+        expr: changes(process_start_time_seconds{job=~"quorumglass.*"}[10m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps stopping; see its log. Is its disk full?"}
       - alert: LedgerHasNoQuorum
         # A replica that is down has no series, so this counts those that were seen this week. Once raised, it lasts until one is ready.
         expr: count(last_over_time(quorumglass_ledger_ready[7d]) or ALERTS{alertname="LedgerHasNoQuorum"}) unless count(quorumglass_ledger_ready == 1)
@@ -18,7 +23,7 @@ groups:
         expr: quorumglass_ledger_ready == 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} is recovering or cut off. Restart no other replica."}
+        annotations: {summary: "{{ $labels.instance }} is recovering or cut off, or its disk hangs. Restart no other replica."}
       - alert: LeaderKeepsChanging
         expr: increase(quorumglass_ledger_elections_total[10m]) > 3
         labels: {severity: warning}
@@ -64,6 +69,11 @@ groups:
         expr: increase(quorumglass_operator_failures_total[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} failed at {{ $labels.part }}; see its log."}
+      - alert: OperatorDiskFailing
+        expr: quorumglass_operator_disk_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a disk that is full or hangs, and can sign no ballots."}
       - alert: BallotsNotRepaired
         expr: quorumglass_operator_missing_pieces > 0
         for: 1h

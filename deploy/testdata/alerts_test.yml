@@ -28,3 +28,37 @@ tests:
       - {series: 'quorumglass_operator_missing_pieces{instance="a"}', values: 0x10}
     alert_rule_test:
       - {eval_time: 5m, alertname: LedgerHasNoQuorum, exp_alerts: []}
+  - name: an operator's disk fails, and is mended
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_operator_disk_failing{instance="a"}', values: 0 1 1 1 0}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: OperatorDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a has a disk that is full or hangs, and can sign no ballots."}
+      - {eval_time: 4m, alertname: OperatorDiskFailing, exp_alerts: []}
+  - name: one replica's disk hangs
+    interval: 1m
+    input_series:
+      - {series: 'quorumglass_ledger_ready{instance="a"}', values: 1 0 0 0 0}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: ReplicaNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a is recovering or cut off, or its disk hangs. Restart no other replica."}
+  - name: a replica with a full disk is up at every other look, and another is upgraded
+    interval: 30s
+    input_series:
+      - {series: 'up{job="quorumglass", instance="a"}', values: 1 0 1 0 1 0 1}
+      - {series: 'process_start_time_seconds{job="quorumglass", instance="a"}', values: 0 stale 58 stale 118 stale 178}
+      - {series: 'process_start_time_seconds{job="quorumglass", instance="b"}', values: 0 0 0 80 80 80 80}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: NodeDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: NodeKeepsRestarting
+        exp_alerts:
+          - exp_labels: {severity: warning, job: quorumglass, instance: a}
+            exp_annotations: {summary: "a keeps stopping; see its log. Is its disk full?"}

@@ -19,4 +19,4 @@ A key that comes back does not know what its poll's own secret answered meanwhil
 - `TestBugOneReplicaChoosesEveryHeir` and `TestBugOneReplicaKeepsEpochKeysOnTheDisk` are as strict without their controls. Each fails with its fix taken out.
 - The operator's four heavy tests check what they did before, and passed once with `HEAVY=1`. The other first tests differ only in their helpers' names, or are stricter.
 
-**Not tried.** A start of 2,000 operators, `rush-4` with the narrower rule for shares, a real failing disk, systemd, and a mix with the binaries of version 2.
+**Not tried.** A start of 2,000 operators, `rush-4` with the narrower rule for shares, a real failing disk, systemd itself ([its units were checked](units-and-signals.md)), and a mix with the binaries of version 2.

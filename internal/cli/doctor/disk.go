@@ -13,6 +13,21 @@ import (
 // minFree is about what a member keeps of one full poll.
 const minFree = 1 << 30
 
+// stuckAfter is how long a disk may take over the check before it is said to hang.
+const stuckAfter = 20 * time.Second
+
+// unlessStuck gives up on a check of a folder, since a call to a disk that hangs cannot be interrupted.
+func unlessStuck(dir string, check func(dir string) Finding) Finding {
+	found := make(chan Finding, 1)
+	go func() { found <- check(dir) }()
+	select {
+	case finding := <-found:
+		return finding
+	case <-time.After(stuckAfter):
+		return ill("disk "+dir, "look at the kernel's log, and mend or replace the disk", "stuck disk: a small write has not ended in %v", stuckAfter)
+	}
+}
+
 // disk checks that a folder has room, and takes a write that is synced.
 func disk(dir string) Finding {
 	check := "disk " + dir

@@ -1,5 +1,5 @@
 // Package doctor looks for the usual reasons why a node does not work: an
-// unreachable address, a wrong genesis file, a wrong clock, a full disk.
+// unreachable address, a wrong genesis file, a wrong clock, a full or stuck disk.
 package doctor
 
 import (
@@ -90,7 +90,7 @@ func Examine(ctx context.Context, config Config) []Finding {
 	}
 	for _, dir := range []string{config.KeysDir, config.DataDir} {
 		if dir != "" {
-			findings = append(findings, disk(dir))
+			findings = append(findings, unlessStuck(dir, disk))
 		}
 	}
 	return findings

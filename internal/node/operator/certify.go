@@ -129,7 +129,7 @@ func (c *certifier) verify(ctx context.Context, box *ballotBox, deadline time.Ti
 
 // keep returns nil once a piece is on disk.
 func (n *node) keep(job uint64, piece piecestore.Piece) error {
-	err := n.store.Put(job, piece)
+	err := n.dataFolder.timed(func() error { return n.store.Put(job, piece) })
 	if over, ok := errors.AsType[*piecestore.QuotaError](err); ok {
 		refusal := api.Refuse(api.Reason_REASON_OVERLOADED, "some of these serials have been in too many batches: send each ballot alone")
 		refusal.Serials = over.Serials

@@ -1,10 +1,12 @@
 package operator_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -53,36 +55,85 @@ func TestBugAnOperatorRenewsItsKeyOnceItsFullDiskIsFreed(t *testing.T) {
 	}
 }
 
-func TestAnOperatorWithAFullDiskIsNotReady(t *testing.T) {
-	n := start(t, devnet.Config{}, 1)
-	node := n.Operators[0]
+// An admin is the address of an operator's endpoints.
+type admin string
+
+// withAdmin restarts an operator with its endpoints, and waits until it is ready.
+func (n *network) withAdmin(node *devnet.Node) admin {
 	// The port is on an address of its own, so that no other test takes it meanwhile.
 	listener, err := net.Listen("tcp", "127.0.0.77:0")
 	n.check(err)
 	n.check(listener.Close())
-	*n.flags = []string{"--admin", listener.Addr().String()}
+	a := admin(listener.Addr().String())
+	*n.flags = []string{"--admin", string(a)}
 	n.restart(func(*devnet.Node) {}, node)
-	readiness := func() (status int, text string) {
-		response, err := http.Get("http://" + listener.Addr().String() + "/readyz")
-		if err != nil {
-			return 0, ""
-		}
-		defer response.Body.Close()
-		body, _ := io.ReadAll(response.Body)
-		return response.StatusCode, string(body)
+	n.eventually("it was ready", a.isWell)
+	return a
+}
+
+func (a admin) get(path string) (status int, text string) {
+	response, err := (&http.Client{Timeout: patience}).Get("http://" + string(a) + path)
+	if err != nil {
+		return 0, ""
 	}
-	isReady := func() bool {
-		status, _ := readiness()
-		return status == http.StatusOK
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response.StatusCode, string(body)
+}
+
+func (a admin) isWell() bool {
+	status, _ := a.get("/readyz")
+	_, metrics := a.get("/metrics")
+	return status == http.StatusOK && strings.Contains(metrics, "\nquorumglass_operator_disk_failing 0")
+}
+
+// blamesDisk reports whether the operator is not ready for some reason, and has the metric set that the alert watches.
+func (a admin) blamesDisk(reason string) func() bool {
+	return func() bool {
+		status, text := a.get("/readyz")
+		_, metrics := a.get("/metrics")
+		return status != http.StatusOK && strings.Contains(text, reason) && strings.Contains(metrics, "\nquorumglass_operator_disk_failing 1")
 	}
-	n.eventually("it was ready", isReady)
+}
+
+func TestAnOperatorWithAFullDiskIsNotReady(t *testing.T) {
+	n := start(t, devnet.Config{}, 1)
+	node := n.Operators[0]
+	admin := n.withAdmin(node)
 	for folder, room := range map[string]uint64{"keys": 0, "data": 64 << 10} {
 		limitFiles(n, node, room)
-		n.eventually("it said that its "+folder+" folder was full", func() bool {
-			status, text := readiness()
-			return status != http.StatusOK && strings.Contains(text, "the "+folder+" folder cannot be written")
-		})
+		n.eventually("it said that its "+folder+" folder was full", admin.blamesDisk("the "+folder+" folder cannot be written"))
 	}
 	limitFiles(n, node, unix.RLIM_INFINITY)
-	n.eventually("it was ready again", isReady)
+	n.eventually("it was ready again", admin.isWell)
+}
+
+// hang takes a lease on a new file, so that the kernel holds up whoever opens it, for 45 s or until it is closed.
+func (n *network) hang(path string) *os.File {
+	file, err := os.Create(filepath.Join(filepath.Dir(path), "leased"))
+	n.check(err)
+	n.t.Cleanup(func() { file.Close() })
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+	n.check(err)
+	n.check(os.Rename(file.Name(), path))
+	return file
+}
+
+// Only the piece's file hangs, so the operator's probe of the folder passes.
+func TestAnOperatorWhoseDiskHangsIsNotReady(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	node := n.Operators[0]
+	admin := n.withAdmin(node)
+	p := n.open(2, 2, time.Hour, patience)
+	folders, _ := filepath.Glob(filepath.Join(node.DataDir, "pieces-*"))
+	lease := n.hang(filepath.Join(folders[0], fmt.Sprint(p.id, ".pieces")))
+	data, cast := p.ballot(0), make(chan error, 1)
+	go func() {
+		_, err := p.client.Cast(p.ctx, data)
+		cast <- err
+	}()
+	n.eventually("it said that its disk hangs", admin.blamesDisk("the data folder's disk hangs"))
+	lease.Close()
+	n.check(<-cast)
+	n.eventually("it was ready again", admin.isWell)
 }

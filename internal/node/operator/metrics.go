@@ -52,6 +52,16 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return m
 }
 
+func serveDiskGauge(registerer prometheus.Registerer, trouble func() error) {
+	opts := prometheus.GaugeOpts{Name: "quorumglass_operator_disk_failing", Help: "Whether a folder's disk is full or hangs."}
+	promauto.With(registerer).NewGaugeFunc(opts, func() float64 {
+		if trouble() != nil {
+			return 1
+		}
+		return 0
+	})
+}
+
 // timed wraps work so that it is counted as being of some kind.
 func (m *metrics) timed(kind string, work func() error) func() error {
 	return func() error {

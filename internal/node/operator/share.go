@@ -77,7 +77,7 @@ func (w *worker) keepOpening(ctx context.Context, task seat.Action) error {
 	}
 	defer w.dropOpening()
 	defer w.released()
-	return w.keys.Keep(w.placeIn(task.Job), w.opening)
+	return w.keysFolder.timed(func() error { return w.keys.Keep(w.placeIn(task.Job), w.opening) })
 }
 
 func (w *worker) anchor(ctx context.Context, task seat.Action) error {
@@ -135,7 +135,8 @@ func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
 		return err
 	}
 	recorded := make(chan error, 1)
-	go func() { recorded <- w.keys.Answer(w.placeIn(task.Job), records.Decryption(task.Job)) }()
+	record := func() error { return w.keys.Answer(w.placeIn(task.Job), records.Decryption(task.Job)) }
+	go func() { recorded <- w.keysFolder.timed(record) }()
 	runtime.Gosched() // on one processor, the disk must start before the proof does
 
 	share, anchor, err := w.makeShare(ctx, task, total)

@@ -4,16 +4,11 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"sync"
 )
 
-// probing keeps probes from removing each other's file. They share one name, so that crashes leave only one.
-var probing sync.Mutex
-
 // Probe returns nil if a folder takes a new file of some size. It leaves nothing there.
+// Only one may run in a folder at a time: all use one name, so that crashes leave only one file.
 func Probe(dir string, size int) error {
-	probing.Lock()
-	defer probing.Unlock()
 	f, err := os.OpenFile(filepath.Join(dir, ".probe"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
