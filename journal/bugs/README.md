@@ -154,6 +154,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
+- [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
+- [A node that a signal ended stayed stopped](units-and-signals.md)
+- [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)
 - [A leader's early stamps had every replica refuse a write, which it then committed](refused-by-early-stamps.md)
 - [The refusal of a read was taken for the refusal of the write that it was to prove](refused-proof-taken-for-refused-write.md)
@@ -204,6 +207,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
+- [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
 - [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)
@@ -229,3 +233,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
+- [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)

@@ -179,6 +179,11 @@ func Unreserve(ctx context.Context, bytes int) {
 	}
 }
 
+// ChargedAs returns a context like work, whose costs are charged to the request of another. It must not be used once that has been answered.
+func ChargedAs(work, request context.Context) context.Context {
+	return context.WithValue(work, ticketKey{}, ticketOf(request))
+}
+
 // CallerOf returns who is charged for ctx's request.
 func CallerOf(ctx context.Context) Caller { return cmp.Or(ticketOf(ctx), new(ticket)).caller }
 

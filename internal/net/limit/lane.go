@@ -26,6 +26,9 @@ func InTurn[T any](ctx context.Context, work func() (T, error)) (none T, err err
 	if t == nil || t.allowance.Lane == nil {
 		return work()
 	}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer context.AfterFunc(t.ctx, giveUp)() // work that is [ChargedAs] a request may outlive it, but its wait may not
 	if err := t.allowance.Lane.enter(ctx, t.caller, t.path); err != nil {
 		return none, err
 	}

@@ -22,6 +22,14 @@ func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	passOn := func() (*api.SubmitResponse, error) { return g.passWrite(ctx, w, request) }
+	if w.GetRequest() != nil || w.GetRevoke() != nil { // even refused, they cost a quote or many look-ups
+		return inTurn(ctx, passOn)
+	}
+	return passOn()
+}
+
+func (g *gateway) passWrite(ctx context.Context, w *api.Write, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
 	response, err := g.relayed.Submit(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
@@ -31,5 +32,31 @@ func TestAWriteThatIsOfferedToAllIsChargedForEach(t *testing.T) {
 	allowance.Serve(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), caller, limit.Route{Serve: serve})
 	if owed := int(allowance.Rate.Take(caller, 0).Seconds() * perSecond); owed < 4*len(request.Attachment) {
 		t.Errorf("four copies of %d bytes were charged as %d", len(request.Attachment), owed)
+	}
+}
+
+// A replica has no rate for what a gateway relays, and cannot tell its callers apart.
+func TestCostlyWritesTakeTurnsAndBatchesAreNotRelayed(t *testing.T) {
+	t.Parallel()
+	g := standIns(t, 1, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		t.Errorf("%s reached the replica", r.URL.Path)
+		serveEmpty(w, r)
+	}))
+	_, key, _ := ed25519.GenerateKey(nil)
+	busy := &limit.Allowance{Memory: limit.NewBudget(1<<30, 1<<30), Lane: limit.NewLane(0)}
+	for _, w := range []*api.Write{{Action: &api.Write_Request{Request: new(api.JobSpec)}}, {Action: &api.Write_Revoke{Revoke: new(api.Revoke)}}} {
+		write, err := records.SignWrite(key, g.network.ID, time.Now().Add(time.Minute), w)
+		if err != nil {
+			t.Fatal(err)
+		}
+		brief, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		serve := func(_ http.ResponseWriter, r *http.Request, _ []byte) {
+			g.relayWrite(r.Context(), &api.SubmitRequest{Write: write})
+		}
+		busy.Serve(httptest.NewRecorder(), httptest.NewRequestWithContext(brief, "GET", "/", nil), limit.Key(nil), limit.Route{Serve: serve})
+		cancel()
+	}
+	if _, err := (relay{gateway: g}).SubmitBatch(t.Context(), new(api.SubmitBatchRequest)); api.ReasonOf(err) != api.Reason_REASON_NOT_ALLOWED {
+		t.Errorf("a batch got %v", err)
 	}
 }

@@ -64,3 +64,11 @@ func (n *node) revocationCost(revoke *api.Revoke) int {
 
 // quoteCost covers the pass that looks for room among the open polls.
 func (n *node) quoteCost() int { return perQuote + perKey*n.state.Summary().OpenJobs }
+
+// checkCost covers what the rules do to judge a write, where that is much.
+func (n *node) checkCost(w *api.Write) int {
+	if w.GetRequest() == nil {
+		return 0
+	}
+	return n.quoteCost()
+}

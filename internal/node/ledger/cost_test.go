@@ -251,6 +251,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		"fates":                       {asking(n.GetFates, &api.GetFatesRequest{Job: p.job.Id, Serials: make([]uint32, maxFateSerials)}), maxFateSerials * perKey},
 		"epochs":                      {asking(n.GetOperator, &api.GetOperatorRequest{Identity: member, WithProof: true, Epochs: make([]uint64, 256)}), 256 * perKey},
 		"a quote":                     {asking(n.GetQuote, &api.GetQuoteRequest{Spec: spec}), perQuote},
+		"a request for a poll":        {asking(n.Submit, c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)), perQuote},
 		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * perKey},
 		"a watch from the beginning": {func(ctx context.Context) error {
 			s := &watchStream{node: n, request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
@@ -266,6 +267,26 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		if owed, err := meter(c.ctx, 1, read.call); err != nil || owed < read.least*9/10 {
 			t.Errorf("%s: it was charged %d, want %d (%v)", name, owed, read.least, err)
 		}
+	}
+}
+
+// Its start is a pass over all open polls, and a gateway's callers have no rate here.
+func TestAWatchAmongManyPollsWaitsItsTurn(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	inParallel(t, limit.PerRequest/perOpenJob+1, 32, func(int) error {
+		spec := c.spec(c.now().Add(time.Hour))
+		spec.KeygenWindowMs = time.Hour.Milliseconds()
+		_, err := c.submit(c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil))
+		return err
+	})
+	n, _ := c.takeOver(0)
+	s := &watchStream{node: n, request: &api.WatchJobsRequest{Ids: []uint64{1}}} // it has no stream to send on
+	brief, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+	defer cancel()
+	if _, err := meter(brief, 0, s.follow); err == nil {
+		t.Error("it did not wait")
 	}
 }
 

@@ -36,7 +36,7 @@ func (l *Listener) Ticketed(now time.Time, gateway Key, polls []uint64) {
 		}
 		p.ticketed[gateway] = now
 	}
-	for _, p := range l.polls {
+	for _, p := range l.closedAt(now, gateway) {
 		if at, listed := p.ticketed[gateway]; listed && now.Sub(at) >= overtaking {
 			delete(p.ticketed, gateway)
 		}
