@@ -83,6 +83,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
+- [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
 - [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
 - [A liar could make an honest replica wait half an hour for a new snapshot](liar-spaces-out-savepoints.md)

@@ -256,7 +256,7 @@ func isBehind(event evidence.Event, w openWrite) bool {
 }
 
 func (c *Client) proveCancel(ctx context.Context, g *gateway, id uint64) error {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_FAILED})
 	if err == nil && job.Record.GetFinal().GetFailure() != api.Failure_FAILURE_CANCELLED {
 		return errNotLogged
 	}

@@ -116,7 +116,11 @@ func TestAReplicaChoosesNoHeaderAndServesNoPage(t *testing.T) {
 
 func TestARefusalIsRelayedOnlyFromQReplicas(t *testing.T) {
 	t.Parallel()
-	denies, answers := refusing(api.Reason_REASON_NOT_FOUND), http.HandlerFunc(serveEmpty)
+	denies, answers := refusing(api.Reason_REASON_NOT_FOUND), http.NewServeMux()
+	receipt := &api.Receipt{Job: 1, BallotDigest: []byte{0}, Proof: history.prove(firstBatch)}
+	answers.Handle(apiconnect.LedgerServiceGetReceiptProcedure, answering(&api.GetReceiptResponse{Receipt: receipt}))
+	answers.Handle(apiconnect.LedgerServiceGetLeavesProcedure, answering(&api.GetLeavesResponse{Proof: history.prove(requested)}))
+	answers.HandleFunc("/", serveEmpty)
 	for name, test := range map[string]struct {
 		replicas []http.Handler
 		denied   bool
@@ -125,9 +129,9 @@ func TestARefusalIsRelayedOnlyFromQReplicas(t *testing.T) {
 		"a liar and one that it lags": {[]http.Handler{denies, denies, answers, answers}, false},
 		"Q":                           {[]http.Handler{denies, denies, denies, denies}, true},
 	} {
-		public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 3, test.replicas...)), rpc.ClientOptions())
+		public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 3, test.replicas...))), rpc.ClientOptions())
 		for range 5 { // three calls each, which begin at the replicas in turn
-			_, ofReceipt := public.GetReceipt(t.Context(), new(api.GetReceiptRequest))
+			_, ofReceipt := public.GetReceipt(t.Context(), &api.GetReceiptRequest{Job: 1})
 			public.GetLeaves(t.Context(), new(api.GetLeavesRequest))
 			_, ofJob := public.GetJob(t.Context(), new(api.GetJobRequest))
 			for _, err := range []error{ofReceipt, ofJob} {
@@ -154,7 +158,7 @@ func (b bookkeeper) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuo
 }
 
 func (b bookkeeper) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
-	return &api.GetJobResponse{Job: &api.Job{Roll: &api.Roll{Size: uint32(b.number)}}}, nil
+	return &api.GetJobResponse{Job: &api.Job{Roll: &api.Roll{Size: uint32(b.number)}}, Proof: history.prove(requested)}, nil
 }
 
 func (b bookkeeper) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
@@ -184,11 +188,11 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 		_, handler := apiconnect.NewLedgerServiceHandler(bookkeeper{number: number}, rpc.HandlerOptions())
 		replicas = append(replicas, handler)
 	}
-	ctx, public := t.Context(), apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 2, replicas...)), rpc.ClientOptions())
+	ctx, public := t.Context(), apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, replicas...))), rpc.ClientOptions())
 	for range 2 * len(replicas) {
 		account, _ := public.GetAccount(ctx, new(api.GetAccountRequest))
 		quote, _ := public.GetQuote(ctx, new(api.GetQuoteRequest))
-		job, _ := public.GetJob(ctx, &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
+		job, _ := public.GetJob(ctx, &api.GetJobRequest{Id: 1, WithProof: true, WithAgreedRoll: true})
 		page, _ := public.ListJobs(ctx, &api.ListJobsRequest{Requester: []byte{1}})
 		got := []uint64{account.GetBalance(), quote.GetCharge(), uint64(job.GetJob().GetRoll().GetSize())}
 		for _, listed := range page.GetJobs() {
@@ -209,11 +213,11 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 func TestAReadWithAProofTakesOneReplica(t *testing.T) {
 	_, up := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
 	down := refusing(api.Reason_REASON_UNAVAILABLE)
-	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 4, up, up, up, down, down)), rpc.ClientOptions())
-	if _, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true}); err != nil {
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 4, up, up, up, down, down))), rpc.ClientOptions())
+	if _, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true}); err != nil {
 		t.Errorf("with a majority up: %v", err)
 	}
-	_, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
+	_, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, WithAgreedRoll: true})
 	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("a roll that only three replicas gave: %v", err)
 	}
@@ -223,15 +227,15 @@ func TestAReadWithAProofTakesOneReplica(t *testing.T) {
 type mute struct{ bookkeeper }
 
 func (mute) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
-	return new(api.GetJobResponse), nil
+	return &api.GetJobResponse{Proof: history.prove(requested)}, nil
 }
 
 func TestOneReplicaCannotHideARollOrFalsifySlices(t *testing.T) {
 	_, liar := apiconnect.NewLedgerServiceHandler(mute{bookkeeper{number: 99}}, rpc.HandlerOptions())
 	_, honest := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
-	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, standIns(t, 2, liar, honest, honest)), rpc.ClientOptions())
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
 	for range 3 { // calls begin at the replicas in turn
-		job, err := public.GetJob(t.Context(), &api.GetJobRequest{WithProof: true, WithAgreedRoll: true})
+		job, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, WithAgreedRoll: true})
 		if size := job.GetJob().GetRoll().GetSize(); size != 7 {
 			t.Errorf("the roll has %d voters, and the error is %v", size, err)
 		}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,8 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// relayWrite passes a write on to the ledger. It takes one replica's word only for
-// an answer that the caller will have proved from the log, and passes on a replica's
+// relayWrite passes a write on to the ledger. It takes one replica's word only if neither a proof nor
+// Q can be had, and only for an answer that the caller will have proved from the log. It passes on a replica's
 // refusal only with the signatures of Q.
 func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	// This refusal is of the bytes that came, which their sender can check for itself.
@@ -32,17 +34,41 @@ func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*
 func (g *gateway) passWrite(ctx context.Context, w *api.Write, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
 	defer cancel()
-	response, err := g.relayed.Submit(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)
-	provable := w.GetTransfer() != nil || w.GetRequest() != nil || w.GetCancel() != nil || w.GetRevoke() != nil
-	if (err == nil && (provable || g.genesis.Signers == 1)) || api.ReasonOf(err).Retryable() {
-		return response, err
+	first, err := g.relayed.Submit(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)
+	if (err == nil && (g.genesis.Signers == 1 || g.isLogged(ctx, w, request.Write, first.Outcome))) || api.ReasonOf(err).Retryable() {
+		return first, err
 	}
 	limit.Work(ctx, g.relayed.Pool.Len()*(limit.PerRequest+proto.Size(request)))
-	response, err = g.relayed.SubmitToAll(ctx, request)
-	if api.ReasonOf(err).Retryable() {
-		return nil, notKnownYet(w, err)
+	response, err := g.relayed.SubmitToAll(ctx, request)
+	provable := w.GetTransfer() != nil || w.GetRequest() != nil || w.GetCancel() != nil || w.GetRevoke() != nil
+	switch {
+	case !api.ReasonOf(err).Retryable():
+		return response, err
+	case first != nil && provable:
+		return first, nil
 	}
-	return response, err
+	return nil, notKnownYet(w, err)
+}
+
+// isLogged reports whether the log proves the outcome of a transfer or a request. They are the common
+// writes, and this spares offering them to replicas that have yet to apply them, which would log them again.
+func (g *gateway) isLogged(ctx context.Context, w *api.Write, signed *api.SignedWrite, outcome *api.Outcome) bool {
+	var proof *api.LogProof
+	switch {
+	case w.GetTransfer() != nil:
+		response, _ := passProved(ctx, g, g.relayed.GetLeaves, &api.GetLeavesRequest{From: outcome.GetLeaf(), Limit: 1}, g.judgeLeaves)
+		proof = response.GetProof()
+	case w.GetRequest() != nil:
+		response, _ := g.passJob(ctx, &api.GetJobRequest{Id: outcome.GetJob(), WithProof: true, AtLeast: api.Stage_STAGE_DRAWING})
+		proof = response.GetProof()
+	}
+	events, _ := g.network.Events(proof)
+	if len(events) == 0 {
+		return false
+	}
+	id, behind := records.WriteID(signed), records.Abridge(signed.Signer, w, signed.Signature)
+	isBehind := slices.ContainsFunc(events[0].GetSigned(), func(s *api.Signed) bool { return proto.Equal(s, behind) })
+	return isBehind || bytes.Equal(events[0].GetTransferred().GetWriteId(), id[:])
 }
 
 func notKnownYet(w *api.Write, why error) error {

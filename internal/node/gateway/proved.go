@@ -1,0 +1,198 @@
+package gateway
+
+// A client that gets a false answer takes the gateway for a liar, and two gateways may ask the
+// same replica. So what the log can prove is checked here first, and one liar only costs time.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+)
+
+// A worth says how much a true answer shows. One that is not whole may be all that there is,
+// or its replica may be keeping the rest back.
+type worth struct {
+	whole bool
+	// shown ranks those that are not.
+	shown int64
+}
+
+// A judge fails for an answer that is false.
+type judge[Request, Response any] func(*Request, *Response) (worth, error)
+
+// passProved passes on the first answer that is true and whole, or else the best of Q that are
+// true. Like [pass], it passes on a refusal only from Q replicas.
+func passProved[Request, Response any](ctx context.Context, g *gateway, call procedure[Request, Response], request *Request, judge judge[Request, Response]) (*Response, error) {
+	if g.relayed.Pool.Len() == 1 {
+		return pass(ctx, g, call, request)
+	}
+	ctx, enough := context.WithTimeout(ctx, relayTimeout)
+	defer enough()
+	var best bestAnswer[Response]
+	checked := func(ctx context.Context, request *Request) (*Response, error) {
+		response, err := call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		found, err := judge(request, response)
+		switch {
+		case errors.Is(err, evidence.ErrFork):
+			found = worth{whole: true} // the client must see that for itself
+		case err != nil:
+			return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "a replica's answer is not proved: %v", err)
+		}
+		best.offer(response, found)
+		if found.whole {
+			enough()
+		}
+		return response, nil
+	}
+	_, err := checked(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)
+	if ctx.Err() == nil {
+		_, err = passAgreed(ctx, g, checked, request, func(*Response) bool { return true })
+	}
+	response, found := best.get()
+	if refused := err != nil && !api.ReasonOf(err).Retryable() && ctx.Err() == nil; response == nil || (refused && !found.whole) {
+		return nil, err
+	}
+	return response, nil
+}
+
+// A bestAnswer is safe for concurrent use.
+type bestAnswer[Response any] struct {
+	mu       sync.Mutex
+	response *Response
+	worth    worth
+}
+
+func (b *bestAnswer[Response]) offer(response *Response, w worth) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.response == nil || (!b.worth.whole && (w.whole || w.shown > b.worth.shown)) {
+		b.response, b.worth = response, w
+	}
+}
+
+func (b *bestAnswer[Response]) get() (*Response, worth) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.response, b.worth
+}
+
+// judgeJob takes a record for whole if it has reached the stage that was asked for, and has the values that were.
+func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobResponse) (worth, error) {
+	record, err := g.network.Record(request.Id, response.Proof)
+	if err != nil {
+		return worth{}, err
+	}
+	notes, err := g.network.Notes(request.Id, response.Notes)
+	key, total := bfv.KeyDigest(response.Key), bfv.CiphertextDigest(response.Total)
+	switch {
+	case err != nil:
+		return worth{}, err
+	case min(response.Job.GetStage(), api.Stage_STAGE_DECRYPTING) > record.Stage:
+		return worth{}, fmt.Errorf("%w: it does not prove the stage that it claims", evidence.ErrWrongJob)
+	case len(response.Key) > 0 && !bytes.Equal(key[:], record.Keyed.GetKeyDigest()):
+		return worth{}, evidence.ErrWrongKey
+	case len(response.Total) > 0 && !bytes.Equal(total[:], record.Closed.GetTotalDigest()):
+		return worth{}, evidence.ErrWrongTotal
+	}
+	wanted := request.AtLeast
+	if wanted == api.Stage_STAGE_PUBLISHING {
+		wanted = api.Stage_STAGE_DECRYPTING // publishing leaves no milestone
+	}
+	lacksKey := request.WithKey && record.Keyed != nil && len(response.Key) == 0
+	lacksTotal := request.WithTotal && record.Closed != nil && len(response.Total) == 0
+	return worth{
+		whole: (record.Stage >= wanted || record.Stage.Final()) && !lacksKey && !lacksTotal,
+		shown: int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1)),
+	}, nil
+}
+
+func (g *gateway) judgeReceipt(request *api.GetReceiptRequest, response *api.GetReceiptResponse) (worth, error) {
+	receipt := response.Receipt
+	if receipt.GetJob() != request.Job || receipt.GetSerial() != request.Serial {
+		return worth{}, evidence.ErrWrongReceipt
+	}
+	_, err := g.network.Receipt(receipt)
+	return worth{whole: true}, err
+}
+
+func judgeBlobs(request *api.GetBlobsRequest, response *api.GetBlobsResponse) (worth, error) {
+	isNamed := func(blob, hash []byte) bool {
+		sum := sha256.Sum256(blob)
+		return bytes.Equal(sum[:], hash)
+	}
+	if !slices.EqualFunc(response.Blobs, request.Hashes, isNamed) {
+		return worth{}, errors.New("these are not the blobs that were asked for")
+	}
+	return worth{whole: true}, nil
+}
+
+// judgeBatches and judgeLeaves doubt an empty page, which its reader takes for the end.
+func (g *gateway) judgeBatches(request *api.ListBatchesRequest, response *api.ListBatchesResponse) (worth, error) {
+	if len(response.Batches) == 0 && response.Proof == nil {
+		return worth{}, nil
+	}
+	events, err := g.network.Events(response.Proof)
+	if err != nil {
+		return worth{}, err
+	}
+	next := request.From
+	isNext := func(event evidence.Event, batch *api.Batch) bool {
+		next++
+		return event.GetJob() == request.Job && proto.Equal(event.GetBatch(), batch) && batch.Number == next-1
+	}
+	if !slices.EqualFunc(events, response.Batches, isNext) {
+		return worth{}, errors.New("these are not the batches that were asked for")
+	}
+	return worth{whole: len(events) > 0}, nil
+}
+
+func (g *gateway) judgeLeaves(request *api.GetLeavesRequest, response *api.GetLeavesResponse) (worth, error) {
+	events, err := g.network.Events(response.Proof)
+	for i, event := range events {
+		if event.Index != request.From+uint64(i) {
+			return worth{}, errors.New("these are not the leaves that were asked for")
+		}
+	}
+	return worth{whole: len(events) > 0}, err
+}
+
+// judgeCheckpoint takes none for whole, since any may be an old one.
+func (g *gateway) judgeCheckpoint(request *api.GetCheckpointRequest, response *api.GetCheckpointResponse) (worth, error) {
+	tree, err := g.network.Checkpoint(response.Checkpoint)
+	if err != nil || request.SinceSize == 0 || request.SinceSize > uint64(tree.N) {
+		return worth{shown: tree.N}, err
+	}
+	if len(response.SinceRoot) != tlog.HashSize {
+		return worth{}, errors.New("it shows no earlier root")
+	}
+	_, err = g.network.Extends(tlog.Tree{N: int64(request.SinceSize), Hash: tlog.Hash(response.SinceRoot)}, response)
+	return worth{shown: tree.N}, err
+}
+
+func (g *gateway) judgeOperator(_ *api.GetOperatorRequest, response *api.GetOperatorResponse) (worth, error) {
+	_, err := g.network.Events(response.Proof)
+	return worth{whole: true}, err
+}
+
+// judgeJobs can check only that a list moves on.
+func judgeJobs(request *api.ListJobsRequest, response *api.ListJobsResponse) (worth, error) {
+	if request.Before != 0 && response.Next >= request.Before {
+		return worth{}, errors.New("its list does not move on")
+	}
+	return worth{whole: true}, nil
+}

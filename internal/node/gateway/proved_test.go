@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// The leaves of history, which are all of poll 1.
+const (
+	requested = iota
+	drawn
+	keyed
+	firstBatch
+	secondBatch
+)
+
+// A signedLog has a checkpoint of the whole, and an old one.
+type signedLog struct {
+	checkpointtest.Log
+	genesis     *genesis.Genesis
+	latest, old string
+	key         []byte
+	batches     []*api.Batch
+}
+
+var history = func() *signedLog {
+	l := &signedLog{genesis: genesis.New("test", "toy"), key: []byte("the key")}
+	keys, digest := checkpointtest.Enrol(l.genesis, 2, 3), bfv.KeyDigest(l.key)
+	for number := range uint32(2) {
+		entries := []*api.Certificate_Entry{{Serial: number, BallotDigest: []byte{byte(number)}}}
+		l.batches = append(l.batches, &api.Batch{Number: number, Certificate: &api.Certificate{Entries: entries}})
+	}
+	for _, event := range []*api.Event{
+		{Kind: &api.Event_Requested{Requested: new(api.Requested)}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
+		{Kind: &api.Event_Keyed{Keyed: &api.Keyed{KeyDigest: digest[:]}}},
+		{Kind: &api.Event_Batch{Batch: l.batches[0]}}, {Kind: &api.Event_Batch{Batch: l.batches[1]}},
+	} {
+		event.Job = 1
+		leaf, _ := proto.Marshal(event)
+		l.Append(leaf)
+		l.old, l.latest = l.latest, checkpointtest.Sign(l.genesis, l.Head(), keys...)
+	}
+	return l
+}()
+
+func (l *signedLog) prove(leaves ...uint64) *api.LogProof { return l.Prove(l.latest, leaves...) }
+
+// at has a gateway check proofs against this log's signers.
+func (l *signedLog) at(g *gateway) *gateway {
+	g.network, _ = evidence.NewNetwork(l.genesis)
+	return g
+}
+
+func answering(message proto.Message) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		data, _ := proto.Marshal(message)
+		serveEmpty(w, r)
+		w.Write(data)
+	}
+}
+
+// slowly lets a liar answer first.
+func slowly(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		next.ServeHTTP(w, r)
+	}
+}
+
+// outlastsLies asks often enough to begin at each of three replicas, of which one tells each lie in turn.
+func outlastsLies[Request, Response any](
+	t *testing.T, call func(apiconnect.LedgerServiceClient, context.Context, *Request) (*Response, error),
+	request *Request, truth *Response, lies map[string]*Response,
+) {
+	lies["nothing"] = new(Response)
+	for name, lie := range lies {
+		liar, honest := answering(any(lie).(proto.Message)), slowly(answering(any(truth).(proto.Message)))
+		public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
+		for range 3 {
+			if got, err := call(public, t.Context(), request); !proto.Equal(any(got).(proto.Message), any(truth).(proto.Message)) {
+				t.Errorf("%T, with a liar that gives %s: got %.100v, %v", request, name, any(got), err)
+			}
+		}
+	}
+}
+
+func TestBugAGatewayPassesOnOneReplicasFalseAnswer(t *testing.T) {
+	t.Parallel()
+	type client = apiconnect.LedgerServiceClient
+	h, voting := history, &api.Job{Stage: api.Stage_STAGE_VOTING}
+	milestones, forged := h.prove(requested, drawn, keyed), h.prove(firstBatch)
+	forged.Leaves[0].Data = append([]byte{8, 1}, forged.Leaves[0].Data...)
+
+	outlastsLies(t, client.GetJob, &api.GetJobRequest{Id: 1, WithProof: true, WithKey: true, AtLeast: voting.Stage},
+		&api.GetJobResponse{Job: voting, Proof: milestones, Key: h.key}, map[string]*api.GetJobResponse{
+			"a stage with no proof": {Job: voting, Proof: h.prove(requested, drawn)},
+			"an old record":         {Proof: h.prove(requested, drawn)},
+			"another key":           {Job: voting, Proof: milestones, Key: []byte("another")},
+			"no key":                {Job: voting, Proof: milestones},
+			"a total":               {Job: voting, Proof: milestones, Key: h.key, Total: []byte("early")},
+			"false notes":           {Job: voting, Proof: milestones, Key: h.key, Notes: forged},
+		})
+	receipt := func(serial uint32, proof *api.LogProof) *api.GetReceiptResponse {
+		return &api.GetReceiptResponse{Receipt: &api.Receipt{Job: 1, Serial: serial, BallotDigest: []byte{byte(serial)}, Proof: proof}}
+	}
+	outlastsLies(t, client.GetReceipt, &api.GetReceiptRequest{Job: 1}, receipt(0, h.prove(firstBatch)), map[string]*api.GetReceiptResponse{
+		"another's": receipt(1, h.prove(secondBatch)), "a forgery": receipt(0, forged),
+	})
+	hash := sha256.Sum256(h.key)
+	outlastsLies(t, client.GetBlobs, &api.GetBlobsRequest{Hashes: [][]byte{hash[:]}}, &api.GetBlobsResponse{Blobs: [][]byte{h.key}}, map[string]*api.GetBlobsResponse{
+		"another blob": {Blobs: [][]byte{hash[:]}},
+	})
+	outlastsLies(t, client.ListBatches, &api.ListBatchesRequest{Job: 1, WithProof: true},
+		&api.ListBatchesResponse{Batches: h.batches, Proof: h.prove(firstBatch, secondBatch)}, map[string]*api.ListBatchesResponse{
+			"a later page":  {Batches: h.batches[1:], Proof: h.prove(secondBatch)},
+			"another batch": {Batches: h.batches[:1], Proof: h.prove(secondBatch)},
+			"a forgery":     {Batches: h.batches[:1], Proof: forged},
+		})
+	outlastsLies(t, client.GetLeaves, &api.GetLeavesRequest{From: firstBatch, Limit: 1}, &api.GetLeavesResponse{Proof: h.prove(firstBatch)}, map[string]*api.GetLeavesResponse{
+		"another leaf": {Proof: h.prove(secondBatch)}, "a forgery": {Proof: forged}, "no leaf": {Proof: h.prove()},
+	})
+	outlastsLies(t, client.GetCheckpoint, new(api.GetCheckpointRequest), &api.GetCheckpointResponse{Checkpoint: h.latest}, map[string]*api.GetCheckpointResponse{
+		"an old one": {Checkpoint: h.old},
+	})
+	for _, until := range []uint64{0, secondBatch + 1} {
+		since := h.Since(h.latest, keyed)
+		outlastsLies(t, client.GetCheckpoint, &api.GetCheckpointRequest{SinceSize: keyed, UntilSize: until}, since, map[string]*api.GetCheckpointResponse{
+			"no path": {Checkpoint: h.latest, SinceRoot: since.SinceRoot},
+		})
+	}
+	outlastsLies(t, client.GetSlices, &api.GetSlicesRequest{Dealt: true}, &api.GetSlicesResponse{Dealt: []*api.DealtSlice{{Slice: h.key}}}, map[string]*api.GetSlicesResponse{})
+
+	_, key, _ := ed25519.GenerateKey(nil)
+	write, _ := records.SignWrite(key, h.genesis.ID(), time.Now().Add(time.Hour), &api.Write{Action: &api.Write_Request{Request: new(api.JobSpec)}})
+	outlastsLies(t, client.Submit, &api.SubmitRequest{Write: write}, &api.SubmitResponse{Outcome: &api.Outcome{Job: 1}}, map[string]*api.SubmitResponse{
+		"another poll": {Outcome: &api.Outcome{Job: 2}},
+	})
+}
+
+func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
+	t.Parallel()
+	down := refusing(api.Reason_REASON_UNAVAILABLE)
+	g := history.at(standIns(t, 2, answering(&api.GetBlobsResponse{Blobs: [][]byte{{1}}}), down, down))
+	_, err := relay{gateway: g}.GetBlobs(t.Context(), &api.GetBlobsRequest{Hashes: [][]byte{{2}}})
+	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+		t.Errorf("got %v", err)
+	}
+}
