@@ -12,4 +12,4 @@ A swamped replica keeps its watches for 20 s out of touch, and is not probed whi
 One that is cut off while swamped can hide news from its watchers for 20 s, though members ask elsewhere when news is due.
 
 **Test.** `TestOverdueDrawsDoNotSwampALeaderThatLags` in `internal/node/ledger/backlog`; `TestSilenceAfterAWarningRenewsIt` and `TestASwampedServerThatIsHeardIsNotProbed` in `internal/net/hedge`.
-That a swamped replica keeps its watches is shown only by `rush-4`. [The runs](overload-fails-polls.md) all made 300 keys.
+`TestASwampedReplicaKeepsItsWatches` in `internal/node/ledger`. [More of the stall](operators-keep-a-slow-ledger-down.md) was found later. [The runs](overload-fails-polls.md) all made 300 keys.

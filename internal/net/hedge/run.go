@@ -151,7 +151,7 @@ func (r *running[T]) newAttempt(peer int, now time.Time) attempt {
 	if r.suspect[peer] {
 		// A suspect gets a chance, but holds nobody up. Nor must one that is
 		// slow to refuse bring the next attempt sooner than one that is quick.
-		return attempt{began: now, patience: max(silence, r.race.Pause(now)), ofSuspect: true}
+		return attempt{began: now, patience: max(r.Health.probeAfter(), r.race.Pause(now)), ofSuspect: true}
 	}
 	// Peers that pass their probes and are late all the same are a sign of load, so add to it more slowly.
 	a := attempt{began: now, patience: r.Patience, hasty: r.Haste > 0 && r.attempts == 1}
@@ -187,7 +187,7 @@ func (r *running[T]) probePending(now time.Time) {
 	if now.Before(r.probeAt) {
 		return
 	}
-	r.probeAt = now.Add(min(max(now.Sub(r.latest)/2, silence), maxStretch*silence))
+	r.probeAt = now.Add(max(min(now.Sub(r.latest)/2, maxStretch*silence), r.Health.probeAfter()))
 	for peer := range r.pending {
 		if !r.suspect[peer] {
 			r.Health.Check(peer)

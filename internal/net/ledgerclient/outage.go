@@ -33,6 +33,7 @@ func (h held) Do(request *http.Request) (*http.Response, error) {
 // sitOut returns a replica that is serving, once there is one or ctx ends. If none
 // is at first, it holds back all calls and asks one replica every second or two.
 func (c *Client) sitOut(ctx context.Context) (server int) {
+	back := c.Pool.Back()
 	for _, server := range c.Pool.Order(ctx) {
 		if c.serves(ctx, server) {
 			return server
@@ -46,7 +47,7 @@ func (c *Client) sitOut(ctx context.Context) (server int) {
 		select {
 		case <-ctx.Done():
 			return server
-		case <-c.Pool.Back(): // a Check has found one
+		case <-back: // a probe has found one
 			return c.Pool.Order(ctx)[0]
 		case <-time.After(c.Pool.Backoff(surveyPatience)):
 		}
@@ -56,7 +57,12 @@ func (c *Client) sitOut(ctx context.Context) (server int) {
 	}
 }
 
+// serves uses a probe where it can, since that stays out. A replica that is too swamped to answer
+// in time would otherwise never be heard to say so, and would be asked as often as a dead one.
 func (c *Client) serves(ctx context.Context, server int) bool {
+	if c.Pool.Len() > 1 {
+		return c.Pool.Passes(ctx, server)
+	}
 	ctx, cancel := context.WithTimeout(hedge.Pin(ctx, server), surveyPatience)
 	defer cancel()
 	status, _, _ := c.status(ctx)

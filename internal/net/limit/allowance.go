@@ -54,6 +54,11 @@ type Allowance struct {
 // Refused counts the requests that were turned away or evicted.
 func (a *Allowance) Refused() uint64 { return a.refused.Load() }
 
+// AwaitTurn waits as long as a caller's request would for its turn, or until ctx ends.
+func (a *Allowance) AwaitTurn(ctx context.Context, caller Caller) error {
+	return a.Queue.wait(ctx, a, caller)
+}
+
 // A Route is one kind of request.
 type Route struct {
 	MaxBody int

@@ -56,6 +56,15 @@ func (q *Queue) Waiting() int {
 // Crowd counts all that wait for a processor, in the queue and beyond it.
 func (q *Queue) Crowd() int { return q.Waiting() + runnable() }
 
+// Admit returns when it is a new connection's turn for its handshake, or with an error
+// if it has been closed or ctx has ended. All new connections together take turns with the allowances.
+func (q *Queue) Admit(ctx context.Context, conn *Conn) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	conn.OnClose(cancel)
+	return q.wait(ctx, nil, Remote(conn.RemoteAddr().String()))
+}
+
 // wait returns when it is the caller's turn, or ctx has ended. The nil Queue has no wait.
 func (q *Queue) wait(ctx context.Context, allowance *Allowance, caller Caller) error {
 	if q == nil {

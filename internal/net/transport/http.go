@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -16,6 +17,11 @@ import (
 const (
 	dialTimeout   = 5 * time.Second
 	shutdownGrace = 3 * time.Second
+	// handshakeTimeout is as long as a silent connection lasts. A server that took the connection is
+	// most likely only slow. To give up would waste both ends' work, and join the back of its queue.
+	handshakeTimeout = 30 * time.Second
+	// headerTimeout is how long a server waits for each of a handshake and a request's headers.
+	headerTimeout = 10 * time.Second
 
 	// maxFrame is kept small because both ends of a connection hold buffers as
 	// large as the largest frame that it has ever carried.
@@ -48,6 +54,8 @@ type Dialer struct {
 	// Relay says that the calls are other people's. The identity is then charged for
 	// them apart from its own, and lends them none of its authority.
 	Relay bool
+	// Peer asks a server that has [QueueHandshakes] to take this one at once.
+	Peer bool
 	// Proxy, if set, carries every connection, as for a node behind a firewall:
 	// socks5://[user:password@]host:port. It sees only TLS.
 	Proxy *url.URL
@@ -62,13 +70,15 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 	config := ClientTLS(server, d.Identity)
 	if d.Relay {
 		config.ServerName = relayName
+	} else if d.Peer {
+		config.ServerName = peerName
 	}
 	return &http.Client{
 		Transport: &http.Transport{
 			Proxy:               http.ProxyURL(d.Proxy),
 			DialContext:         dial,
 			TLSClientConfig:     config,
-			TLSHandshakeTimeout: dialTimeout,
+			TLSHandshakeTimeout: handshakeTimeout,
 			Protocols:           &protocols,
 			HTTP2:               http2Config(),
 			// Without this, every request of a first burst dials for itself.
@@ -102,7 +112,7 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 		Handler:           handler,
 		Protocols:         &protocols,
 		HTTP2:             http2Config(),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       15 * time.Minute,
 		ConnContext:       limit.WithConn,
 		MaxHeaderBytes:    16 << 10,
@@ -114,6 +124,24 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 		server.TLSConfig = ServerTLS(identity)
 	}
 	return server
+}
+
+// QueueHandshakes has a server's handshakes wait for admit, which is [limit.Queue.Admit]. They
+// are most of what thousands of callers cost who come at once, and would leave no time for its peers.
+// Anybody can claim to be a peer, and is then bound only by the listener's rate of handshakes.
+func QueueHandshakes(server *http.Server, admit func(context.Context, *limit.Conn) error) {
+	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		conn, limited := hello.Conn.(*limit.Conn)
+		if !limited || hello.ServerName == peerName {
+			return nil, nil
+		}
+		ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout-headerTimeout)
+		defer cancel()
+		if err := admit(ctx, conn); err != nil {
+			return nil, err
+		}
+		return nil, conn.SetDeadline(time.Now().Add(headerTimeout))
+	}
 }
 
 // Serve runs server until ctx ends, and then gives requests under way a few

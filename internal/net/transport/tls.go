@@ -69,6 +69,9 @@ func ClientTLS(server ed25519.PublicKey, identity ed25519.PrivateKey) *tls.Confi
 // relayName is the server's name in the handshake of a connection that relays.
 const relayName = "relay"
 
+// peerName is its name to a [Dialer] with Peer set.
+const peerName = "peer"
+
 // Relays reports whether a request's sender passes it on for somebody else.
 func Relays(r *http.Request) bool { return r.TLS != nil && r.TLS.ServerName == relayName }
 

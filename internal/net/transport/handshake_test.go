@@ -1,0 +1,52 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+)
+
+// A replica that had thousands of handshakes to make could not finish its peers', and its
+// callers gave theirs up after 5 s and began again.
+func TestHandshakesWaitTheirTurnButForAPeers(t *testing.T) {
+	t.Parallel()
+	public, identity, _ := ed25519.GenerateKey(nil)
+	server := NewServer(http.NotFoundHandler(), identity)
+	waiting, turn := make(chan struct{}, 1), make(chan struct{})
+	QueueHandshakes(server, func(context.Context, *limit.Conn) error {
+		waiting <- struct{}{}
+		<-turn
+		return nil
+	})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go Serve(t.Context(), server, limit.Listen(listener, limit.NewBudget(8, 8)))
+	call := func(d Dialer) error {
+		client := d.Client(public)
+		defer client.CloseIdleConnections()
+		response, err := client.Get("https://" + listener.Addr().String())
+		if err == nil {
+			response.Body.Close()
+		}
+		return err
+	}
+
+	called := make(chan error)
+	go func() { called <- call(Dialer{}) }()
+	<-waiting
+	if err := call(Dialer{Peer: true}); err != nil {
+		t.Errorf("a peer: %v", err)
+	}
+	time.Sleep(headerTimeout + time.Second)
+	close(turn)
+	if err := <-called; err != nil {
+		t.Errorf("the caller that waited: %v", err)
+	}
+}
