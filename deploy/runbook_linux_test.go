@@ -53,6 +53,7 @@ func TestRunbook(t *testing.T) {
 	s := newSite(t, 6)
 	s.doctor()
 	p := s.newPublic()
+	p.askForTooMuch()
 
 	stopLoad := p.load()
 	select {
@@ -225,9 +226,36 @@ func (p *public) run() error {
 	return p.tally(poll)
 }
 
+// askForTooMuch requests one poll beyond each of the capacities that the runbook gives.
+func (p *public) askForTooMuch() {
+	ballots, batches := p.spec(time.Hour), p.spec(time.Hour)
+	ballots.MaxVoters, ballots.MaxWeight = 200_000, 200_000                                      // in 30 s
+	batches.MaxVoters, batches.MaxWeight, batches.OpensMs = 50_000, 50_000, batches.ClosesMs-500 // in full batches
+	balance := func() uint64 { return must(p.client.Balance(p.ctx, keyfile.Public(p.key))) }
+	before := balance()
+	for unit, spec := range map[string]*api.JobSpec{"ballots a second": ballots, "batches a second": batches} {
+		spec.Fee = 0 // which is the least
+		_, err := p.client.Request(p.ctx, p.key, spec)
+		if api.ReasonOf(err) != api.Reason_REASON_NETWORK_FULL || !strings.Contains(err.Error(), unit) {
+			p.t.Errorf("a poll of too many %s: %v", unit, err)
+		}
+	}
+	if after := balance(); after != before {
+		p.t.Errorf("the refusals took the balance from %d to %d", before, after)
+	}
+}
+
 // open requests a poll that lasts for some time.
 func (p *public) open(lasts time.Duration) (*client.Poll, error) {
-	id, err := p.client.Request(p.ctx, p.key, &api.JobSpec{
+	id, err := p.client.Request(p.ctx, p.key, p.spec(lasts))
+	if err != nil {
+		return nil, fmt.Errorf("requesting a poll: %w", err)
+	}
+	return p.client.Open(p.ctx, id)
+}
+
+func (p *public) spec(lasts time.Duration) *api.JobSpec {
+	return &api.JobSpec{
 		Questions:       []*api.Question{{Options: []string{"a", "b"}, Min: 1, Max: 1}},
 		Committee:       5,
 		Threshold:       3,
@@ -239,11 +267,7 @@ func (p *public) open(lasts time.Duration) (*client.Poll, error) {
 		KeygenWindowMs:  60_000,
 		DecryptWindowMs: 60_000,
 		Fee:             100,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("requesting a poll: %w", err)
 	}
-	return p.client.Open(p.ctx, id)
 }
 
 // vote gives each serial a power of two as its weight, so that the tally shows each ballot.
