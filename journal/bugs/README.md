@@ -194,8 +194,10 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A final poll's notes were read stale](stale-notes.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
+- [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
+- [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
-- [A swamped ledger excuses a dead committee](swamped-ledger-excuses-a-committee.md)
+- [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)

@@ -8,10 +8,11 @@ stuck, at 5 s. A gateway too bore 5 s with a replica that passes probes. Meanwhi
 
 **Fix.** A gateway's batch or look-up goes to a second replica as well after 1 s (`ledgerclient.BeforeSeal`, `hedge.Hasten`). Both were always safe to repeat.
 It does not in a rush, while the leader is busy, while the ledger says that it is swamped, or after three slow answers in a row.
+For those cases the replica itself speaks. Once an entry that the others have committed has waited a second for its disk, it is *outpaced*, and answers its batches and look-ups
+with `Unavailable`. A committed entry is durable on a majority, so disks that are all slow never send every caller away.
 
-**Cost.** One more copy of a call that takes over 1 s when there is no sign of load. **Still open:** with such a sign the wait is 5 s as before,
-as it is for all other writes. To cure that, a replica must say sooner that its disk hangs, without taking a slow disk for a hung one.
+**Cost.** One more copy of a call that takes over 1 s when there is no sign of load, and of each batch that goes to an outpaced replica. Other writes wait 5 s as before.
 
-**Test.** `go test ./internal/net/ledgerclient -run 'HungLeader|LoadedLedger'`. `TestABatchLeavesAHungLeaderAfterASecond` takes 5 s of made-up time without the fix, and
-`TestBugInARushABatchWaitsOutAHungLeader` is expected to fail. The outside check had six violations in 18 polls without the fix (overdue seals), and none in one run with it.
-The loss of ballots did not recur in either run.
+**Test.** `go test ./internal/net/ledgerclient -run 'HungLeader|LoadedLedger'`, `go test ./internal/lab/sim -run LeaderWhoseDiskHangs`, and `go test ./internal/node/ledger/... -run 'TestBugInARushABatch|IsOutpaced'`.
+`TestBugInARushABatchWaitsOutAHungLeader` had a fake replica, which would have passed it by fiat. It now hangs a real one's disk, and the simulation has its limit on time.
+The outside check had six violations in 18 polls without the first fix (overdue seals), and none in one run with it.

@@ -49,6 +49,16 @@ type route struct {
 	insist bool
 	// agreeing is how many replicas must give a refusal, if more than one.
 	agreeing int
+	// haste, if not zero, is how long the first attempt is counted on.
+	haste time.Duration
+}
+
+// beforeSeal follows ledgerclient.BeforeSeal.
+func (pl *pool) beforeSeal(first int) route {
+	if pl.w.Rush {
+		return route{first: first}
+	}
+	return route{first: first, haste: time.Second}
 }
 
 func ask[T any](pl *pool, first int, serve request[T], done func(T, error)) (cancel func()) {
@@ -110,6 +120,8 @@ func (a *asking[T]) attempt(peer int) {
 	a.pending[peer], a.latest, a.probeAt = true, w.now, w.now+silence
 	if a.suspect[peer] {
 		a.race.CountOn(peer, w.time().Add(max(silence, a.race.Pause(w.time()))))
+	} else if a.attempts == 1 && a.haste > 0 {
+		a.race.CountOn(peer, w.time().Add(a.haste))
 	}
 	pinned(a.pool, peer, a.serve, func(value T, err error) {
 		a.pending[peer] = false

@@ -16,6 +16,7 @@ const rollbackAge = 2.0
 var asLogged = map[Harm]workload.Action{
 	Kill: workload.Kill, PowerCut: workload.Kill, Wipe: workload.Wipe, Rollback: workload.Rollback,
 	Pause: workload.Pause, Cut: workload.Cut, Split: workload.Split, Starve: workload.Slow, SlowLink: workload.Slow,
+	HungDisk: workload.Pause,
 }
 
 func (w *world) planFault(f Fault) {
@@ -124,6 +125,9 @@ func (w *world) harm(m *machine, harm Harm, backups []image) (mend func()) {
 	case SlowLink:
 		m.lag = w.between(10*time.Millisecond, 60*time.Millisecond)
 		return func() { m.lag = 0 }
+	case HungDisk:
+		m.hungDisk = true
+		return func() { m.hungDisk = false }
 	case Starve:
 		return m.starve()
 	}

@@ -114,7 +114,7 @@ func (g *gateway) start(action line.Action) {
 		g.submit(a)
 	case line.LookUp:
 		g.tracef("looks up %v of job %d", a.Serials, a.Poll)
-		ask(g.pool, int(a.Poll)+a.Try, getFates(a.Poll, a.Serials), func(fates *evidence.Fates, err error) {
+		askBy(g.pool, g.pool.beforeSeal(int(a.Poll)+a.Try), getFates(a.Poll, a.Serials), func(fates *evidence.Fates, err error) {
 			g.tracef("has looked up job %d: %v", a.Poll, err)
 			g.step(func(now time.Time) { g.lines.LookedUp(now, a.Poll, fates, err) })
 		})
@@ -202,7 +202,7 @@ func (g *gateway) submit(a line.Submit) {
 		first = g.pool.home
 	}
 	g.tracef("submits %v of job %d with %d attached, try %d", serialsOf(votes), batch.Job, len(batch.Clashing), a.Try)
-	ask(g.pool, first, submitBatch(batch), func(fates *evidence.Fates, err error) {
+	askBy(g.pool, g.pool.beforeSeal(first), submitBatch(batch), func(fates *evidence.Fates, err error) {
 		if err != nil {
 			g.tracef("has a batch of job %d refused: %v", batch.Job, err)
 		}

@@ -112,6 +112,15 @@ func TestLimitsAfterALeadersDeath(t *testing.T) {
 
 const outageBegins, outageEnds = 4, 8
 
+func TestLimitsWithALeaderWhoseDiskHangs(t *testing.T) {
+	for _, rush := range []bool{false, true} {
+		hung := func(s *Schedule) {
+			s.Rush, s.Faults = rush, []Fault{{At: 5.5, For: 12, Do: HungDisk, Whom: Leader, Count: 1}}
+		}
+		holdTo(t, sizes[1:], 40, hung, limit{"a receipt past a hung leader", 1.5, 9, receiptWait(0)}, limit{"the seal", 2, 9, sealWait})
+	}
+}
+
 // As in the runbook's test, three of seven disks are lost, and one replica is late.
 var totalOutage = with(
 	Fault{At: outageBegins, For: outageEnds - outageBegins, Do: PowerCut, Whom: Replicas, Count: 1},

@@ -24,6 +24,7 @@ type machine struct {
 	// These are what faults do to it.
 	struck, everStruck          bool
 	frozen, starved, cut, split bool
+	hungDisk                    bool
 	lag                         time.Duration
 	// arrivals has when the last message from each machine is due, since none overtakes another.
 	arrivals [maxMachines]time.Duration
@@ -104,7 +105,13 @@ func (p *process) compute(cost time.Duration, then func()) {
 }
 
 // sync waits for the disk.
-func (p *process) sync(then func()) { p.after(p.w.between(p.w.Disk/2, p.w.Disk), then) }
+func (p *process) sync(then func()) {
+	if p.hungDisk {
+		p.after(100*time.Millisecond, func() { p.sync(then) })
+		return
+	}
+	p.after(p.w.between(p.w.Disk/2, p.w.Disk), then)
+}
 
 func (p *process) tracef(format string, args ...any) { p.w.tracef(p.name, format, args...) }
 

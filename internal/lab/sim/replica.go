@@ -81,6 +81,8 @@ type replica struct {
 	heldMark *cosign.Head
 	cosigned uint64
 	provers  []func() (waiting bool)
+	// hurried sends on the calls that a seal may be waiting for.
+	hurried []func()
 
 	listener *holds.Listener
 	backlog  backlog.Gauge
@@ -130,7 +132,7 @@ func (r *replica) instant() core.Instant {
 }
 
 func (r *replica) now() time.Time { return r.w.time().Add(r.offset) }
-func (r *replica) open() bool     { return r.status.Waiting == "" }
+func (r *replica) open() bool     { return r.status.Waiting == "" && r.status.Stuck == "" }
 func (r *replica) serving() bool  { return r.open() && r.status.Leader >= 0 }
 func (r *replica) leads() bool    { return r.open() && r.status.Leader == r.index }
 
@@ -196,6 +198,12 @@ func unavailable(err error) error {
 func (r *replica) publish() {
 	led, wasOpen := r.leads(), r.open()
 	r.status, r.offset = r.node.Status(), r.node.Time().Sub(r.w.time())
+	if r.status.Outpaced {
+		for _, sendOn := range r.hurried {
+			sendOn()
+		}
+		r.hurried = nil
+	}
 	if r.open() && !wasOpen {
 		r.tracef("is through the gate")
 	}

@@ -28,6 +28,8 @@ type Schedule struct {
 	Disk time.Duration
 	// LeastWindow is the network's min-window, if over a millisecond. It changes the network's id, and so the draws.
 	LeastWindow time.Duration
+	// Rush has gateways take a late answer for a queue, as they do in a rush.
+	Rush bool
 }
 
 // A Fault strikes up to Count machines, and heals. Its times are in seconds.
@@ -53,6 +55,7 @@ const (
 	Split    Harm = "split" // a replica is cut off from its peers, but not from clients
 	Starve   Harm = "starve"
 	SlowLink Harm = "slow link"
+	HungDisk Harm = "hung disk" // a replica's syncs do not end
 )
 
 // A Target says among which machines a fault picks.

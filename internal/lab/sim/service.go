@@ -68,6 +68,7 @@ func getJob(id uint64, atLeast api.Stage) request[seat.News] {
 
 func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 	return func(r *replica, reply func(*evidence.Fates, error)) {
+		r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
 		withJob(r, id, api.Stage_STAGE_DECRYPTING, reply, func(job *api.Job) {
 			leaves := r.ledger.fateLeaves(job, r.shownOf(serials))
 			prove(r, leaves, r.ledger.fates(job, leaves), reply)
@@ -78,6 +79,7 @@ func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 func submitBatch(batch *rulespb.Batch) request[*evidence.Fates] {
 	command := &rulespb.Command{Kind: &rulespb.Command_Batch{Batch: batch}}
 	return func(r *replica, reply func(*evidence.Fates, error)) {
+		r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
 		if lie := r.falseRefusal(batch); lie != nil {
 			reply(nil, lie)
 			return

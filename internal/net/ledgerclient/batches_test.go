@@ -11,7 +11,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
@@ -58,6 +57,15 @@ func (*hung) SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitB
 	return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "its disk hangs")
 }
 
+func (h *hung) GetFates(ctx context.Context, _ *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	_, err := h.SubmitBatch(ctx, nil)
+	return nil, err
+}
+
+func (*taker) GetFates(context.Context, *api.GetFatesRequest) (*api.GetFatesResponse, error) {
+	return new(api.GetFatesResponse), nil
+}
+
 // inMemory serves requests with no socket, so that a test can run on made-up time.
 type inMemory struct{ http.Handler }
 
@@ -69,8 +77,15 @@ func (m inMemory) RoundTrip(request *http.Request) (*http.Response, error) {
 
 type load struct{ swamped, rush, busy bool }
 
-// timeBatch says how long a batch takes that goes to a hung leader first.
-func timeBatch(t *testing.T, load load) (took time.Duration) {
+func timeBatch(t *testing.T, load load) time.Duration {
+	return timeCall(t, load, func(ctx context.Context, c *Client) error {
+		_, err := c.SendBatch(ctx, new(api.SubmitBatchRequest), 0)
+		return err
+	})
+}
+
+// timeCall says how long a call takes that goes to a hung leader first.
+func timeCall(t *testing.T, load load, call func(context.Context, *Client) error) (took time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		leader := &hung{fake{replica: 1, leader: 1, swamped: load.swamped, rush: load.rush}}
 		var servers []hedge.Server
@@ -87,7 +102,7 @@ func timeBatch(t *testing.T, load load) (took time.Duration) {
 		}
 
 		began := time.Now()
-		if _, err := c.SendBatch(t.Context(), new(api.SubmitBatchRequest), 0); err != nil {
+		if err := call(t.Context(), c); err != nil {
 			t.Error(err)
 		}
 		took = time.Since(began)
@@ -102,21 +117,21 @@ func TestABatchLeavesAHungLeaderAfterASecond(t *testing.T) {
 	}
 }
 
-// Nothing that the leader says tells its silence from a queue, so a copy would only add to the load.
+func TestALookUpLeavesAHungLeaderAfterASecond(t *testing.T) {
+	lookUp := func(ctx context.Context, c *Client) error {
+		_, err := c.GetFates(c.BeforeSeal(ctx), new(api.GetFatesRequest))
+		return err
+	}
+	if took := timeCall(t, load{}, lookUp); took != time.Second {
+		t.Errorf("the look-up took %v", took)
+	}
+}
+
+// Nothing that this leader says tells its silence from a queue, so a copy would only add to the load.
 func TestABatchIsNotSentTwiceToALoadedLedger(t *testing.T) {
 	for _, load := range []load{{swamped: true}, {rush: true}, {busy: true}} {
 		if took := timeBatch(t, load); took != 5*time.Second {
 			t.Errorf("with %+v, the batch took %v", load, took)
 		}
-	}
-}
-
-// The cure is for a replica to say sooner that its disk hangs, which the fake must then do too.
-func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	if took := timeBatch(t, load{rush: true}); took >= 5*time.Second {
-		t.Errorf("the batch took %v, by when its poll may have been sealed", took)
 	}
 }

@@ -43,6 +43,7 @@ type running struct {
 	dir      string
 	listener *sharedListener
 	adjust   func(*replica.Config)
+	opened   func(*node)
 
 	metrics *prometheus.Registry
 	stop    func()
@@ -83,12 +84,13 @@ func (c *cluster) start(i int) {
 	r.metrics, r.ended = prometheus.NewRegistry(), ended
 	adjust := r.adjust
 	cfg := Config{
-		Genesis:  c.genesis,
-		KeysDir:  filepath.Join(r.dir, "keys"),
-		DataDir:  filepath.Join(r.dir, "data"),
-		Listener: r.listener.lend(),
-		Log:      slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
-		Metrics:  r.metrics,
+		Genesis:           c.genesis,
+		KeysDir:           filepath.Join(r.dir, "keys"),
+		DataDir:           filepath.Join(r.dir, "data"),
+		Listener:          r.listener.lend(),
+		Log:               slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Metrics:           r.metrics,
+		testingOnlyOpened: r.opened,
 		testingOnlyAdjust: func(cfg *replica.Config) {
 			if cfg.WallClock = c.now; adjust != nil {
 				adjust(cfg)

@@ -10,23 +10,30 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // A replica serves its peers first. So a ledger that has no time left for its callers goes on
 // logging ticks, and its log shows no outage. Replicas therefore tell the leader when they
-// are swamped, and it logs the word of k, lest members be blamed for work that was not let in.
+// serve nobody, and it logs the word of k, lest members be blamed for work that was not let in.
+//
+// To be swamped is not enough for that: a busy replica may serve every member at once, and a dead
+// committee must then be named. So it sends an errand of its own the way of a member's work, and
+// vouches only for time in which every errand took so long that it is out of touch.
 
 const (
 	// A message on this topic is a rulespb.Spell with its sender's attestation.
 	spellTopic = "swamped"
 	spellEvery = time.Second
-	// leastSpell is longer than a replica stays swamped after one bad moment.
+	// leastSpell is the time for which a member must be live to be owed its place.
 	leastSpell = 5 * time.Second
 	// spellLife is for how long after its end a spell is taken to be going on.
-	spellLife = 3 * spellEvery
+	spellLife = touchTimeout + 3*spellEvery
 )
 
 // spells has the latest of each replica, by its place. It is safe for concurrent use.
@@ -68,17 +75,75 @@ func (n *node) hearSpell(from int, data []byte) {
 	n.spells.put(from, spell)
 }
 
+// A stall follows a replica's errands. It is safe for concurrent use.
+type stall struct {
+	mu sync.Mutex
+	// since is when the first of an unbroken run of errands set out, of which none has
+	// come back in time. All before slowUntil were slow; the one that began then is still out.
+	since, slowUntil time.Time
+}
+
+func (s *stall) setOut(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.slowUntil = now
+	if s.since.IsZero() {
+		s.since = now
+	}
+}
+
+// cameBack reports whether the errand was in time.
+func (s *stall) cameBack(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.slowUntil) >= touchTimeout {
+		return false
+	}
+	s.since, s.slowUntil = time.Time{}, time.Time{}
+	return true
+}
+
+// spell returns the time in which nobody is known to have been served, or nil if that is short.
+func (s *stall) spell(now time.Time) *rulespb.Spell {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	until := s.slowUntil
+	if now.Sub(until) >= touchTimeout {
+		until = now
+	}
+	if s.since.IsZero() || until.Sub(s.since) < leastSpell {
+		return nil
+	}
+	return &rulespb.Spell{SinceMs: s.since.UnixMilli(), UntilMs: until.UnixMilli()}
+}
+
+// runErrands keeps one out for as long as the replica is swamped, or they come back late.
+func (n *node) runErrands(ctx context.Context) {
+	every(ctx, spellEvery, func() {
+		for stalled := n.lag.Swamped(); stalled && ctx.Err() == nil; {
+			n.stall.setOut(n.replica.Now())
+			n.runErrand(ctx)
+			stalled = !n.stall.cameBack(n.replica.Now())
+		}
+	})
+}
+
+// runErrand waits for all that a member's share waits for, but for its own proof: a turn at the
+// door, a processor, and a quorum.
+func (n *node) runErrand(ctx context.Context) {
+	n.limits.workers.AwaitTurn(ctx, limit.Key(nil))
+	n.pool.Do(ctx, sched.Urgent, func() error { return nil })
+	for n.barrier(ctx) != nil && ctx.Err() == nil {
+		sleep.For(ctx, touchInterval)
+	}
+}
+
 func (n *node) reportSpells(ctx context.Context) {
-	var since time.Time // zero unless this replica is swamped
 	every(ctx, spellEvery, func() {
 		now := n.replica.Now()
-		switch {
-		case !n.lag.Swamped() || n.whyNotServing() != nil || n.state.Summary().Edition < rules.SecondEdition:
-			since = time.Time{}
-		case since.IsZero():
-			since = now
-		case now.Sub(since) >= leastSpell:
-			n.tellSpell(&rulespb.Spell{SinceMs: since.UnixMilli(), UntilMs: now.UnixMilli()})
+		spell := n.stall.spell(now)
+		if spell != nil && n.whyNotServing() == nil && n.state.Summary().Edition >= rules.SecondEdition {
+			n.tellSpell(spell)
 		}
 		attested := n.spells.longest(n.genesis.Attesters(), now)
 		if attested != nil && n.leads() {

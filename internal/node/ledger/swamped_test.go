@@ -1,14 +1,15 @@
 package ledger
 
 import (
-	"context"
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
+	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
 
 func TestNoOneReplicaShortensOrMakesUpASpell(t *testing.T) {
@@ -26,30 +27,102 @@ func TestNoOneReplicaShortensOrMakesUpASpell(t *testing.T) {
 	}
 }
 
-// It starves its whole process, and so runs beside no other test.
-func TestASwampedLedgerBlamesNoMember(t *testing.T) {
-	bugtest.Heavy(t)
-	c := newCluster(t, 3, nil)
+func TestASpellIsOnlyTimeInWhichEveryErrandWasLate(t *testing.T) {
+	at := func(seconds float64) time.Time { return time.UnixMilli(int64(1000 * seconds)) }
+	var s stall
+	want := func(now float64, spell *rulespb.Spell) {
+		t.Helper()
+		wantEqual(t, fmt.Sprint("the spell at ", now), s.spell(at(now)), spell)
+	}
+	s.setOut(at(10))
+	want(14, nil)
+	want(15, &rulespb.Spell{SinceMs: 10_000, UntilMs: 15_000})
+	s.cameBack(at(16))
+	s.setOut(at(16))
+	want(17, &rulespb.Spell{SinceMs: 10_000, UntilMs: 16_000}) // this one may yet be in time
+	want(18, &rulespb.Spell{SinceMs: 10_000, UntilMs: 18_000})
+	s.cameBack(at(18))
+	s.setOut(at(18))
+	s.cameBack(at(19))
+	want(30, nil)
+}
+
+// newSwampedCluster has replicas that take themselves for swamped, and returns them too.
+func newSwampedCluster(t *testing.T) (c *cluster, nodes []*node) {
+	if testing.Short() {
+		t.Skip("waits for seconds")
+	}
+	t.Parallel()
+	c, opened := newCluster(t, 3, nil), make(chan *node)
+	for _, r := range c.replicas {
+		r.stop()
+		r.opened = func(n *node) {
+			n.lag.Crowd = func() int { return 1000 }
+			go every(n.life, 5*time.Millisecond, func() { n.lag.Note(time.Second) })
+			opened <- n
+		}
+	}
+	for i := range c.replicas {
+		c.start(i)
+		nodes = append(nodes, <-opened)
+	}
+	c.settle()
+	return c, nodes
+}
+
+// The ledger is busy, yet would take a dealing at once. No member ever sends one.
+func TestBugASwampedLedgerExcusesADeadCommittee(t *testing.T) {
+	c, _ := newSwampedCluster(t)
 	c.register(3)
 	spec := c.spec(c.now().Add(votingTime))
-	spec.DecryptWindowMs = 20_000
+	spec.KeygenWindowMs = 10_000
+	p := c.request(spec)
+	p.await(api.Stage_STAGE_FAILED)
+	if final := p.job.Final; final.Failure != api.Failure_FAILURE_KEYGEN_TIMEOUT || len(final.Absent) != 3 {
+		t.Errorf("all three members were dead; the poll ended as %s, naming %v", final.Failure.Name(), final.Absent)
+	}
+}
+
+// The log moves throughout the window, but the members' shares get no processor.
+func TestASwampedLedgerBlamesNoMember(t *testing.T) {
+	c, nodes := newSwampedCluster(t)
+	c.register(3)
+	spec := c.spec(c.now().Add(votingTime))
+	spec.DecryptWindowMs = 14_000
 	p := c.request(spec).makeKey()
 	p.vote([]uint64{1, 0, 0, 0}, 0)
-	for i := range 3 * 200 {
-		c.watch(i%3, &api.WatchJobsRequest{Ids: []uint64{p.job.Id + 1}})
+	shares := []*api.SubmitRequest{p.shareBy(1), p.shareBy(2)}
+	for _, n := range nodes {
+		for range runtime.GOMAXPROCS(0) {
+			go n.pool.Do(c.ctx, sched.Urgent, func() error {
+				<-c.ctx.Done()
+				return nil
+			})
+		}
 	}
 	p.close()
-
-	starving, relent := context.WithCancel(c.ctx)
-	defer relent()
-	for range 3 * runtime.GOMAXPROCS(0) {
-		go func() {
-			for starving.Err() == nil {
-			}
-		}()
+	for _, share := range shares {
+		go p.submit(share)
 	}
 	p.await(api.Stage_STAGE_FAILED)
 	if final := p.job.Final; final.Failure != api.Failure_FAILURE_LEDGER_UNAVAILABLE || final.Absent != nil {
 		t.Errorf("the poll failed as %s, naming %v", final.Failure.Name(), final.Absent)
 	}
+}
+
+// Replicas 2 and 3 stop, so the first is out of touch, as it may seem to be when all are slow.
+func TestASwampedReplicaKeepsItsWatches(t *testing.T) {
+	c, nodes := newSwampedCluster(t)
+	stream := must(c.client.WatchJobs(hedge.Pin(c.ctx, 0), &api.WatchJobsRequest{KeepaliveMs: 200}))
+	defer stream.Close()
+	stream.Receive()
+	c.replicas[1].stop()
+	c.replicas[2].stop()
+	eventually(t, "the replica is out of touch", func() bool { return !nodes[0].inTouch.Load() })
+	for end := time.Now().Add(2 * touchTimeout); time.Now().Before(end); {
+		if !stream.Receive() || !stream.Msg().Swamped {
+			t.Fatalf("the watch got %v, %v", stream.Msg(), stream.Err())
+		}
+	}
+	c.replicas[0].stop()
 }

@@ -55,11 +55,12 @@ func (m *Meter) Run(ctx context.Context) {
 		due := time.Now().Add(interval)
 		time.Sleep(interval)
 		runtime.Gosched() // a goroutine that a timer wakes jumps the queue
-		m.note(time.Since(due))
+		m.Note(time.Since(due))
 	}
 }
 
-func (m *Meter) note(wait time.Duration) {
+// Note takes one sample of the wait.
+func (m *Meter) Note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
 	if m.Starved() && m.Crowd != nil && m.Crowd() >= swampedCrowd {
 		m.lingering.Store(int64(swampedLingers / interval))

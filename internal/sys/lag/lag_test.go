@@ -7,11 +7,11 @@ import (
 
 func TestAPauseIsSoonForgotten(t *testing.T) {
 	m := Meter{Crowd: func() int { return 0 }}
-	if m.note(time.Minute); m.Lag() < 50*time.Millisecond {
+	if m.Note(time.Minute); m.Lag() < 50*time.Millisecond {
 		t.Errorf("after a pause the lag is %v", m.Lag())
 	}
 	for range time.Second / 2 / interval {
-		m.note(0)
+		m.Note(0)
 	}
 	if m.Lag() > time.Millisecond {
 		t.Errorf("half a second later it is still %v", m.Lag())
@@ -21,7 +21,7 @@ func TestAPauseIsSoonForgotten(t *testing.T) {
 func TestASteadyWaitIsReported(t *testing.T) {
 	m := Meter{Crowd: func() int { return 0 }}
 	for range 50 {
-		m.note(30 * time.Millisecond)
+		m.Note(30 * time.Millisecond)
 	}
 	if got := m.Lag().Round(time.Millisecond); got != 30*time.Millisecond {
 		t.Errorf("the lag is %v", got)
@@ -41,13 +41,13 @@ func TestItTakesBothLagAndACrowdToSwamp(t *testing.T) {
 	} {
 		m := Meter{Crowd: func() int { return test.crowd }}
 		for range 20 {
-			m.note(test.wait)
+			m.Note(test.wait)
 		}
-		if m.note(0); m.Swamped() != test.want {
+		if m.Note(0); m.Swamped() != test.want {
 			t.Errorf("with a wait of %v and a crowd of %d, swamped is %v", test.wait, test.crowd, m.Swamped())
 		}
 		for range 2 * swampedLingers / interval {
-			m.note(0)
+			m.Note(0)
 		}
 		if m.Swamped() {
 			t.Error("it is swamped for good")

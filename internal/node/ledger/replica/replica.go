@@ -58,6 +58,7 @@ type Status struct {
 	Open      bool   // past the recovery gate, and serving
 	Waiting   string // if not Open, what for, in words
 	Stuck     string // what has been waiting for the disk for seconds, in words, or empty
+	Outpaced  bool   // the others have committed what has been waiting for the disk for a second
 	Term      uint64
 	Committed uint64
 	Applied   uint64
@@ -184,6 +185,7 @@ func (r *Replica) Status() Status {
 		Leader:        view.Leader,
 		Waiting:       view.Waiting,
 		Stuck:         view.Stuck,
+		Outpaced:      view.Outpaced,
 		Recovering:    view.Recovering,
 		Term:          view.Term,
 		Committed:     view.Committed,

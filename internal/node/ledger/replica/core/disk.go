@@ -9,6 +9,10 @@ import (
 // StuckAfter is how long work on the disk may take before the replica stops leading and serving.
 const StuckAfter = 5 * time.Second
 
+// OutpacedAfter is how long an entry may wait for the disk here, once the others have committed it,
+// before callers in a hurry are better off with them. It is well within the least time from a close to its seal.
+const OutpacedAfter = time.Second
+
 type pendingWrite struct {
 	awake time.Duration // Node.awake when it was issued
 	first uint64        // the index of its first entry, or zero
@@ -56,6 +60,17 @@ func (n *Node) deliver(m Message) {
 }
 
 func (n *Node) logStuck() bool { return len(n.writes) > 0 && n.awake-n.writes[0].awake > StuckAfter }
+
+// outpaced tells a disk that is worse than the others' from one that is slow like them: an entry
+// that is committed is durable on a majority, so only a minority can be waiting for it.
+func (n *Node) outpaced() bool {
+	for _, w := range n.writes {
+		if w.first != 0 {
+			return n.awake-w.awake > OutpacedAfter && w.first <= n.committed()
+		}
+	}
+	return false
+}
 
 func (n *Node) applyStuck() bool {
 	return len(n.applies) > 0 && n.awake-n.applies[0].awake > StuckAfter

@@ -108,3 +108,34 @@ func TestAReplicaRestartsWhileOthersCannotListTheirBlobs(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReplicaWhoseDiskIsWorseThanTheOthersIsOutpaced(t *testing.T) {
+	for place := range 2 {
+		scenario(t, 3, func(w *world) {
+			hung := w.past(w.leader(), place)
+			hung.logHangs = true
+			w.run(OutpacedAfter - tickEvery)
+			early := hung.node.Status().Outpaced
+			w.run(3 * tickEvery)
+			if early || !hung.node.Status().Outpaced {
+				violated("too early: %v; then %+v", early, hung.node.Status())
+			}
+			w.heal()
+			w.run(moment)
+			if hung.node.Status().Outpaced {
+				violated("it is still outpaced")
+			}
+		})
+	}
+	scenario(t, 3, func(w *world) {
+		for _, m := range w.machines {
+			m.logHangs = true
+		}
+		w.run(3 * OutpacedAfter)
+		for _, m := range w.machines {
+			if m.node.Status().Outpaced {
+				violated("it sends callers to disks that are no better")
+			}
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+)
+
+// A gateway that has restarted holds the poll past its close, and is then paused.
+func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(20) {
+		s := Quiet(seed, 5, 7, 40, 2)
+		s.Workload.Polls[0].MinBallots = 5
+		s.Faults = []Fault{
+			{At: 5.8, For: 0.4, Do: Kill, Whom: FirstGateway, Count: 1},
+			{At: 6.2, For: 0.3, Do: Kill, Whom: Gateways, Count: 1, Number: 1},
+			{At: 8.2, For: 6, Do: Pause, Whom: FirstGateway, Count: 1},
+			{At: 9.3, For: 6, Do: Starve, Whom: Replicas, Count: 7},
+		}
+		passes(t, s)
+	}
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
+)
+
+// In a rush a gateway waits for the replica that it has asked, so that must send it on.
+// The simulation holds this to a limit on time.
+func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, nil)
+	var hung [3]atomic.Bool
+	for i, r := range c.replicas {
+		r.stop()
+		r.adjust = func(cfg *replica.Config) {
+			cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				for hung[i].Load() && c.ctx.Err() == nil && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+					time.Sleep(10 * time.Millisecond)
+				}
+				return nil
+			}))
+		}
+	}
+	for i := range c.replicas {
+		c.start(i)
+	}
+	c.register(3)
+	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
+	batch, leader := p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 0), c.settle()
+
+	hung[leader].Store(true)
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, leader), time.Minute)
+	defer cancel()
+	_, batchErr := c.client.SubmitBatch(ctx, batch)
+	_, lookUpErr := c.client.GetFates(ctx, &api.GetFatesRequest{Job: p.job.Id, Serials: []uint32{0}})
+	for _, err := range []error{batchErr, lookUpErr} {
+		if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !strings.Contains(err.Error(), "fallen behind the others") {
+			t.Errorf("the hung leader's answer was %v", err)
+		}
+	}
+	must(c.client.SubmitBatch(c.at(leader), batch))
+
+	hung[leader].Store(false)
+	must(only(c.world, leader, c.client.SubmitBatch, batch))
+	if counted := p.fetchKey().job.Turnout.Ballots; counted != 1 {
+		t.Errorf("%d ballots were counted", counted)
+	}
+}

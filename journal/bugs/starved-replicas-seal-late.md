@@ -1,0 +1,12 @@
+# Starved replicas seal late when a gateway falls silent after the close
+
+**Open.**
+
+**Showed.** In the simulation. A gateway restarts at the close, holds the poll for tickets, and is paused 2.2 s later. Six replicas of seven are then starved. The poll had too few ballots,
+and was seen to fail up to 0.2 s after its limit, when the gateway woke. That schedule (seed 861) broke promise 4 in 73 of 300 draws.
+
+**Cause.** A starved replica waits 4.5 s for a silent gateway, in place of 1.5. That fits the promise only if the silence began by the close.
+
+**Fix tried.** None. To count the 4.5 s from the close would let a gateway that is only as starved as the replicas lapse with its voters in line, which is worse.
+
+**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugStarvedReplicasSealLate`, which is expected to fail.
