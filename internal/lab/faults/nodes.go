@@ -49,8 +49,8 @@ type Node struct {
 }
 
 // begin puts a local node under a fault, other than a cut, and returns what ends
-// it. A rollback needs the folder to go back to.
-func (n *Node) begin(do workload.Action, oldData string) (end func() error, err error) {
+// it. A rollback needs the snapshot to go back to.
+func (n *Node) begin(do workload.Action, oldData *mirror) (end func() error, err error) {
 	switch {
 	case do.EndsProcess():
 		return n.revive, n.kill(do, oldData)
@@ -62,7 +62,7 @@ func (n *Node) begin(do workload.Action, oldData string) (end func() error, err 
 	}
 }
 
-func (n *Node) kill(do workload.Action, oldData string) error {
+func (n *Node) kill(do workload.Action, oldData *mirror) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.dead++
@@ -80,10 +80,13 @@ func (n *Node) kill(do workload.Action, oldData string) error {
 		return err
 	}
 	go os.RemoveAll(trash)
-	if do == workload.Rollback {
-		return os.Rename(oldData, n.DataDir)
+	switch {
+	case do == workload.Wipe:
+		return os.Mkdir(n.DataDir, 0o700)
+	case oldData == nil:
+		return errors.New("there is no snapshot to go back to")
 	}
-	return os.Mkdir(n.DataDir, 0o700)
+	return oldData.restore()
 }
 
 // lastKilled returns when the node was last sent SIGKILL. That is when it stopped

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,7 +33,7 @@ func newNode(t *testing.T) (*Node, *fakeProcess) {
 	return node, process
 }
 
-func begin(t *testing.T, node *Node, do workload.Action, oldData string) func() error {
+func begin(t *testing.T, node *Node, do workload.Action, oldData *mirror) func() error {
 	t.Helper()
 	end, err := node.begin(do, oldData)
 	if err != nil {
@@ -46,8 +47,8 @@ func TestOverlappingFaultsCompose(t *testing.T) {
 	for _, brief := range []workload.Action{workload.Kill, workload.Wipe, workload.Pause, workload.Slow} {
 		for lasting, want := range stateUnder {
 			node, process := newNode(t)
-			endBrief := begin(t, node, brief, "")
-			endLasting := begin(t, node, lasting, "")
+			endBrief := begin(t, node, brief, nil)
+			endLasting := begin(t, node, lasting, nil)
 			if endBrief(); process.state != want {
 				t.Errorf("after a %s ends within a %s, the node is %s", brief, lasting, process.state)
 			}
@@ -58,17 +59,17 @@ func TestOverlappingFaultsCompose(t *testing.T) {
 	}
 }
 
-func snapshotOf(node *Node) (folder string, err error) {
+func snapshotOf(node *Node) (*mirror, error) {
 	m, err := node.mirror()
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	m.warm()
 	_, err = node.snapshot(m)
-	return m.to, err
+	return m, err
 }
 
-// A replica's mirror is begun long before its snapshot, and other faults may come between.
+// A mirror is begun before its snapshot, and other faults may come between.
 func TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier(t *testing.T) {
 	node, _ := newNode(t)
 	put := func(name, text string) { os.WriteFile(filepath.Join(node.DataDir, name), []byte(text), 0o600) }
@@ -77,7 +78,7 @@ func TestASnapshotKeepsNothingOfWhatItsMirrorSawEarlier(t *testing.T) {
 	time.Sleep(2 * clockGrain)
 	m, _ := node.mirror()
 	m.warm()
-	begin(t, node, workload.Wipe, "")()
+	begin(t, node, workload.Wipe, nil)()
 	os.Mkdir(filepath.Join(node.DataDir, "sub"), 0o700)
 	put("sub/log", "later")
 
@@ -111,7 +112,7 @@ func TestRollbackAndWipe(t *testing.T) {
 	if got := contents(); !slices.Equal(got, []string{"old"}) {
 		t.Errorf("after a rollback the folder holds %q", got)
 	}
-	begin(t, node, workload.Wipe, "")()
+	begin(t, node, workload.Wipe, nil)()
 	if entries, err := os.ReadDir(node.DataDir); err != nil || len(entries) > 0 {
 		t.Errorf("after a wipe the folder holds %v; the error is %v", entries, err)
 	}
@@ -120,7 +121,7 @@ func TestRollbackAndWipe(t *testing.T) {
 func TestANodeWithNoFolderCanLoseIt(t *testing.T) {
 	for _, do := range []workload.Action{workload.Wipe, workload.Rollback} {
 		node := &Node{Process: &fakeProcess{"running"}, DataDir: filepath.Join(t.TempDir(), "gateway-1", "data")}
-		var old string
+		var old *mirror
 		if do == workload.Rollback {
 			old, _ = snapshotOf(node)
 		}
@@ -141,5 +142,46 @@ func TestMirrorFollowsChangesBetweenPasses(t *testing.T) {
 	entries, _ := os.ReadDir(m.to)
 	if text, _ := os.ReadFile(filepath.Join(m.to, "changed")); string(text) != "two" || len(entries) != 1 {
 		t.Errorf("the copy has %v, and the changed file holds %q", entries, text)
+	}
+}
+
+func TestAReplicasLargeFilesAreNotCopiedUntilTheRollback(t *testing.T) {
+	node, _ := newNode(t)
+	os.Mkdir(filepath.Join(node.DataDir, "db"), 0o700)
+	log, gone := filepath.Join(node.DataDir, "db/log"), filepath.Join(node.DataDir, "db/gone")
+	text := bytes.Repeat([]byte("0123456789"), worthMarking)
+	early, late := text[:2*worthMarking], text[:3*worthMarking]
+	os.WriteFile(gone, early, 0o600)
+	os.WriteFile(log, early, 0o600)
+	first, _ := snapshotOf(node)
+	live, _ := os.Stat(log)
+	if kept, _ := os.Stat(filepath.Join(first.to, "db/log")); !os.SameFile(live, kept) {
+		t.Error("the snapshot has a copy")
+	}
+	os.WriteFile(log, late, 0o600)
+	second, _ := snapshotOf(node)
+	os.WriteFile(log, text, 0o600)
+	os.Remove(gone)
+
+	// Going back to the one must not spoil the other.
+	for i, want := range [][]byte{early, late} {
+		begin(t, node, workload.Rollback, []*mirror{first, second}[i])()
+		grown, _ := os.ReadFile(log)
+		deleted, _ := os.ReadFile(gone)
+		if !bytes.Equal(grown, want) || !bytes.Equal(deleted, early) {
+			t.Errorf("rollback %d left files of %d and %d bytes, not %d and %d", i+1, len(grown), len(deleted), len(want), len(early))
+		}
+	}
+}
+
+func TestAMarkedFileThatIsWrittenOverSpoilsTheRollback(t *testing.T) {
+	node, _ := newNode(t)
+	os.Mkdir(filepath.Join(node.DataDir, "db"), 0o700)
+	log := filepath.Join(node.DataDir, "db/log")
+	os.WriteFile(log, make([]byte, worthMarking), 0o600)
+	old, _ := snapshotOf(node)
+	os.WriteFile(log, bytes.Repeat([]byte{1}, worthMarking), 0o600)
+	if _, err := node.begin(workload.Rollback, old); err == nil {
+		t.Error("it passed for the file as it was")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,9 +17,7 @@ const (
 	clockGrain = 100 * time.Millisecond
 	// warmPasses are made while the node runs. Each leaves less for the next.
 	warmPasses = 3
-	// A replica's folder takes seconds to copy, so that begins warmLead seconds early.
-	warmLead = 15
-	// warmingAtOnce is all the replicas that there can be.
+	// warmingAtOnce bounds how many folders are being copied.
 	warmingAtOnce = 5
 	// stopWithin bounds the wait for a process that is in the middle of a write.
 	stopWithin = 2 * time.Second
@@ -75,6 +74,7 @@ type mirror struct {
 type version struct {
 	info fs.FileInfo
 	at   time.Time
+	mark *mark // nil if it was copied
 }
 
 // pass brings the copy up to date.
@@ -110,27 +110,44 @@ func (m *mirror) update(name string, entry fs.DirEntry) error {
 	if have && os.SameFile(last.info, info) && info.ModTime().Before(last.at.Add(-clockGrain)) {
 		return nil
 	}
-	if entry.IsDir() {
-		err = os.MkdirAll(filepath.Join(m.to, name), 0o700)
-	} else {
-		err = copyFile(filepath.Join(m.from, name), filepath.Join(m.to, name))
+	from, to, v := filepath.Join(m.from, name), filepath.Join(m.to, name), version{info: info, at: now}
+	switch {
+	case entry.IsDir():
+		err = os.MkdirAll(to, 0o700)
+	case onlyGrows(name) && info.Size() >= worthMarking:
+		v.mark, err = markFile(from, to, info.Size())
+	default:
+		err = copyFile(from, to, math.MaxInt64)
 	}
 	if err == nil {
-		m.copied[name] = version{info, now}
+		m.copied[name] = v
 	}
 	return err
 }
 
-func copyFile(from, to string) error {
+// restore puts the snapshot in place of the data folder, once the node is dead and that is gone.
+func (m *mirror) restore() error {
+	var errs []error
+	for name, v := range m.copied {
+		if v.mark != nil {
+			errs = append(errs, v.mark.rewind(filepath.Join(m.to, name)))
+		}
+	}
+	return errors.Join(append(errs, os.Rename(m.to, m.from))...)
+}
+
+// copyFile copies at most so many bytes. What was at the destination is left to its other names, if it has any.
+func copyFile(from, to string, most int64) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	os.Remove(to) // if it stays, the next step fails
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(target, source)
+	_, err = io.Copy(target, io.LimitReader(source, most))
 	return errors.Join(err, target.Close())
 }

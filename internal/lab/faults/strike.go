@@ -50,12 +50,12 @@ func (in *Injector) play(ctx context.Context, s *plan.Strike) {
 }
 
 func (in *Injector) deliver(ctx context.Context, s *plan.Strike) (*Fault, error) {
-	var oldData map[*Node]string
+	var oldData map[*Node]*mirror
 	if s.Do == workload.Rollback {
 		oldData = in.snapshots(ctx, s)
 		defer func() {
 			for _, unused := range oldData {
-				go os.RemoveAll(unused) // one that was used has been renamed
+				go os.RemoveAll(unused.to) // one that was used has been renamed
 			}
 		}()
 	}
@@ -130,19 +130,15 @@ func (in *Injector) holdPublishing(ctx context.Context, poll int) (id uint64, er
 
 // snapshots copies, age seconds ahead of a rollback, the data folder of every
 // local node that it may strike.
-func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]string {
-	moment, mirrors := max(0, s.Expected-s.Age), map[*Node]*mirror{}
-	if s.Target.OfLedger() && in.Log.Sleep(ctx, moment-warmLead) {
-		in.warm(mirrors, localOf(in.candidates(s)))
+func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]*mirror {
+	if !in.Log.Sleep(ctx, max(0, s.Expected-s.Age)) {
+		return nil
 	}
-	if in.Log.Sleep(ctx, moment) {
-		in.warm(mirrors, localOf(in.candidates(s)))
-	}
-	copies := map[*Node]string{}
+	mirrors := in.warm(localOf(in.candidates(s)))
 	// One at a time, so that the copying never costs the ledger its quorum.
 	for node, m := range mirrors {
-		if copies[node] = m.to; ctx.Err() != nil {
-			continue
+		if ctx.Err() != nil {
+			break
 		}
 		frozen, err := node.snapshot(m)
 		in.complain(err)
@@ -150,25 +146,25 @@ func (in *Injector) snapshots(ctx context.Context, s *plan.Strike) map[*Node]str
 			in.Log.Add(history.Event{Fault: &history.Fault{Do: workload.Pause, Nodes: []string{node.Name}, From: now - frozen.Seconds(), To: &now}})
 		}
 	}
-	return copies
+	return mirrors
 }
 
-// warm brings the nodes' mirrors nearly up to date, and makes those that are missing.
-func (in *Injector) warm(mirrors map[*Node]*mirror, nodes []*Node) {
+// warm makes mirrors of the nodes that are nearly up to date.
+func (in *Injector) warm(nodes []*Node) map[*Node]*mirror {
+	mirrors := map[*Node]*mirror{}
 	var group errgroup.Group
 	group.SetLimit(warmingAtOnce)
 	for _, node := range nodes {
-		if mirrors[node] == nil {
-			m, err := node.mirror()
-			if in.complain(err); err != nil {
-				continue
-			}
-			mirrors[node] = m
+		m, err := node.mirror()
+		if err != nil {
+			in.complain(err)
+			continue
 		}
-		m := mirrors[node]
+		mirrors[node] = m
 		group.Go(func() error { m.warm(); return nil })
 	}
 	group.Wait()
+	return mirrors
 }
 
 // candidates returns the nodes that a strike may come to choose.
