@@ -5,7 +5,7 @@ AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 STAMP := -X github.com/quorumglass/quorumglass/internal/cli.release=$(shell git describe --tags --always --dirty 2>/dev/null)
 
-.PHONY: pages build release demo test test-timing blackbox lint generate clean
+.PHONY: pages build release demo test test-timing test-attacks blackbox lint generate clean
 
 # The gateway embeds web/built. That is checked in, and a test holds it to its sources.
 pages:
@@ -42,6 +42,10 @@ $(AXE): web/browsertest/package-lock.json
 test-timing:
 	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
 	node web/moduletest/timing.js 30
+
+# The whole of `siege`, with its checks of time, and of `dishonest-replica`. They take 20 minutes, Linux and ten quiet cores.
+test-attacks:
+	HEAVY=1 go test -count=1 -v -timeout 1h -run '^TestWholeAttacks$$' ./$(LAB)
 
 # The outside check of the promises: docs/blackbox.md. It takes 30 minutes, Linux, Node, Chromium and eight quiet cores.
 blackbox: build

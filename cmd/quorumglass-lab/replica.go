@@ -13,8 +13,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
 )
 
-// castDisk is a generous guess at what one cast's network writes.
-const castDisk = 512 << 20
+// castDisk is a generous guess at what one cast's networks write.
+const castDisk = 1 << 30
 
 func replicaCommand() *cobra.Command {
 	var s settings
@@ -34,6 +34,7 @@ func replicaCommand() *cobra.Command {
 	flags.IntVar(&config.Members, "members", trial.Members, "the size of every committee")
 	flags.StringSliceVar(&casts, "casts", nil, fmt.Sprintf("play only these of %q", liar.Casts))
 	flags.StringSliceVar(&config.Only, "acts", nil, "play only these of "+strings.Join(liar.Acts(), ", "))
+	flags.BoolVar(&config.Quick, "quick", false, "leave out the acts that take a network of their own, and minutes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		chosen := slices.DeleteFunc(slices.Clone(liar.Casts), func(c liar.Cast) bool { return casts != nil && !slices.Contains(casts, c.String()) })
 		unknown := func(act string) bool { return !slices.Contains(liar.Acts(), act) }

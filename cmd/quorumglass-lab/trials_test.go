@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // trialsAtOnce share even two cores well: a trial mostly waits for its close.
@@ -30,7 +32,7 @@ func TestTrials(t *testing.T) {
 			start(s.name, nil, s.name, "--profile", "toy")
 		}
 	}
-	start("dishonest-replica", nil, "dishonest-replica", "--profile", "toy", "--members", "5", "--casts", "1 of 3 following,2 of 5 leading")
+	start("dishonest-replica", nil, "dishonest-replica", "--profile", "toy", "--members", "5", "--quick", "--casts", "1 of 3 following,2 of 5 leading")
 	start("a fork", nil, "dishonest-replica", "--profile", "toy", "--members", "3", "--casts", "1 of 3 leading", "--acts", "split")
 	start("whale", nil, "whale", "testdata/whale.json", "--committees", "3")
 	start("rush", nil, "rush", "testdata/rush.json")
@@ -41,6 +43,18 @@ func TestTrials(t *testing.T) {
 	try("threshold", nil, "threshold", "--profile", "toy")
 	try("upgrade", nil, "upgrade", "--profile", "toy")
 	try("flood", nil, "flood", "--profile", "toy")
-	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false")
+	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false", "--parts", "polls,wordless")
 	try("soak", nil, "soak", "--length", "15s", "--polls", "12", "--operators", "20", "--seed", "1")
+}
+
+// TestTrials has no check of time, and leaves out the attacks that take minutes. These have them all, and need ten quiet cores.
+func TestWholeAttacks(t *testing.T) {
+	bugtest.Heavy(t)
+	for _, name := range []string{"siege", "dishonest-replica"} {
+		t.Run(name, func(t *testing.T) {
+			if err := command(t.Context(), t, name, "--bin", product(t), "--dir", t.TempDir()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 )
 
 const (
@@ -36,7 +37,7 @@ func markFile(from, to string, size int64) (*mark, error) {
 	return &mark{size, end}, err
 }
 
-// rewind makes a marked file what it was. One that has grown is copied, since another snapshot may need the rest.
+// rewind makes a marked file what it was. If it has another name, another snapshot may need the rest, so it is copied.
 func (m *mark) rewind(path string) error {
 	end, err := bytesBefore(path, m.size)
 	if err != nil || !bytes.Equal(end, m.end) {
@@ -45,6 +46,9 @@ func (m *mark) rewind(path string) error {
 	info, err := os.Stat(path)
 	if err != nil || info.Size() == m.size {
 		return err
+	}
+	if info.Sys().(*syscall.Stat_t).Nlink == 1 {
+		return os.Truncate(path, m.size)
 	}
 	return copyFile(path, path, m.size)
 }

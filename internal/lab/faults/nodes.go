@@ -76,7 +76,8 @@ func (n *Node) kill(do workload.Action, oldData *mirror) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Rename(n.DataDir, filepath.Join(trash, "data")); err != nil && !errors.Is(err, os.ErrNotExist) {
+	lost := filepath.Join(trash, "data")
+	if err := os.Rename(n.DataDir, lost); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	go os.RemoveAll(trash)
@@ -86,7 +87,7 @@ func (n *Node) kill(do workload.Action, oldData *mirror) error {
 	case oldData == nil:
 		return errors.New("there is no snapshot to go back to")
 	}
-	return oldData.restore()
+	return oldData.restore(lost)
 }
 
 // lastKilled returns when the node was last sent SIGKILL. That is when it stopped

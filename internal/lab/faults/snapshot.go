@@ -125,11 +125,12 @@ func (m *mirror) update(name string, entry fs.DirEntry) error {
 	return err
 }
 
-// restore puts the snapshot in place of the data folder, once the node is dead and that is gone.
-func (m *mirror) restore() error {
+// restore puts the snapshot in place of the data folder, once the node is dead and that has been moved to lost.
+func (m *mirror) restore(lost string) error {
 	var errs []error
 	for name, v := range m.copied {
 		if v.mark != nil {
+			os.Remove(filepath.Join(lost, name)) // if it stays, the file is only copied
 			errs = append(errs, v.mark.rewind(filepath.Join(m.to, name)))
 		}
 	}

@@ -9,9 +9,13 @@ package liar
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
@@ -48,6 +52,10 @@ type Config struct {
 	Members int
 	// Only, if not empty, names the acts to play.
 	Only []string
+	// Quick leaves out the acts that take a network of their own, and a minute or more.
+	Quick bool
+
+	retention time.Duration
 }
 
 // An act is a group of attacks. Its error means that it could not be staged.
@@ -70,6 +78,9 @@ var acts = []act{
 	{"refusals", (*town).refuseFalsely, false},
 	{"seal", (*town).sealEarly, false},
 	{"memory", (*town).takeMemory, false},
+	{"denials", (*town).denyWhatIsThere, false},
+	{"cache", (*town).poisonCaches, false},
+	{"address", (*town).advertiseRubbish, false},
 	{"censorship", (*town).dropBatches, true},
 	{"time", (*town).stampTheFuture, true},
 	{"snapshot", (*town).poisonSnapshot, true},
@@ -79,16 +90,45 @@ var acts = []act{
 	{"last-controls", (*town).lastControls, false},
 }
 
+// soloActs each have a network of their own.
+var soloActs = []act{
+	{"away", (*town).sitOnHeartbeats, false},
+	{"epochs", (*town).claimAnchors, false},
+	{"totals", (*town).inventLargePolls, false},
+	{"shares", (*town).refuseShares, false},
+	{"sweep", (*town).registerASweptKey, false},
+}
+
 // Acts returns the names that Config.Only takes.
 func Acts() (names []string) {
-	for _, a := range acts {
+	for _, a := range slices.Concat(acts, soloActs) {
 		names = append(names, a.name)
 	}
 	return names
 }
 
-// Run plays one cast on a network of its own, and adds what it finds.
+// Run plays one cast, on one network after another, and adds what it finds.
 func Run(ctx context.Context, cast Cast, config Config, findings *trial.Trial) error {
+	err := play(ctx, cast, config, acts, findings)
+	if config.Quick {
+		return err
+	}
+	for _, a := range soloActs {
+		own := config
+		own.Dir, own.retention = filepath.Join(config.Dir, a.name), shortRetention
+		err = errors.Join(err, play(ctx, cast, own, []act{a}, findings))
+	}
+	return err
+}
+
+// play founds a network for those of the acts that are wanted.
+func play(ctx context.Context, cast Cast, config Config, acts []act, findings *trial.Trial) error {
+	acts = slices.DeleteFunc(slices.Clone(acts), func(a act) bool {
+		return (a.leaders && !cast.Leading) || (len(config.Only) > 0 && !slices.Contains(config.Only, a.name))
+	})
+	if len(acts) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t, err := newTown(ctx, cast, config, findings)
@@ -102,21 +142,27 @@ func Run(ctx context.Context, cast Cast, config Config, findings *trial.Trial) e
 	if err := t.openLongPoll(ctx); err != nil {
 		return err
 	}
+	t.playActs(ctx, acts)
+	return ctx.Err()
+}
+
+func (t *town) playActs(ctx context.Context, acts []act) {
+	ctx, lift := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer lift()
+	watching.Go(func() { t.WatchMemory(ctx, t.Nodes(), trial.DocumentedMemory(), lift) })
 	for _, a := range acts {
-		if (a.leaders && !cast.Leading) || (len(config.Only) > 0 && !slices.Contains(config.Only, a.name)) {
-			continue
-		}
 		_, _, err := t.takePlace(ctx)
 		if err == nil {
 			err = a.play(t, ctx)
 		}
 		t.switchboard.herd()
 		if err != nil {
-			findings.Expect(false, "the act "+a.name, "could not be staged: %v", err)
-			return ctx.Err()
+			t.Expect(false, "the act "+a.name, "could not be staged: %v", err)
+			return
 		}
 	}
-	return nil
 }
 
 // lastControls leave no operator fit to serve.

@@ -23,6 +23,8 @@ type lies struct {
 	toPeers atomic.Pointer[func(link, message) bool]
 	// inResponses may change the response to any other request between replicas.
 	inResponses atomic.Pointer[func(link, *http.Response) error]
+	// inWatches may change what an operator's watch is sent.
+	inWatches atomic.Pointer[func(*api.WatchJobsResponse)]
 	// watches has each operator's open watch, by its identity.
 	watches sync.Map
 }
@@ -66,10 +68,10 @@ func (l *lies) intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// announce puts an update into an operator's watch, and reports whether it has one here.
-func (l *lies) announce(operator []byte, update *api.WatchJobsResponse_Update) bool {
+// announce puts updates into an operator's watch, and reports whether it has one here.
+func (l *lies) announce(operator []byte, updates ...*api.WatchJobsResponse_Update) bool {
 	w, open := l.watches.Load(string(operator))
-	return open && w.(*watch).send(&api.WatchJobsResponse{Synced: true, Updates: []*api.WatchJobsResponse_Update{update}}) == nil
+	return open && w.(*watch).send(&api.WatchJobsResponse{Synced: true, Updates: updates}) == nil
 }
 
 type callerKey struct{}
@@ -131,6 +133,9 @@ func (w window) WatchJobs(ctx context.Context, request *api.WatchJobsRequest, st
 		w.lies.watches.Store(string(request.Operator), own)
 	}
 	for truth.Receive() {
+		if lie := w.lies.inWatches.Load(); lie != nil && len(request.Operator) > 0 {
+			(*lie)(truth.Msg())
+		}
 		if err := own.send(truth.Msg()); err != nil {
 			return err
 		}

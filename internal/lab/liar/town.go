@@ -39,6 +39,8 @@ type town struct {
 	switchboard *switchboard
 	masks       []*mask
 	lies        lies
+	// moreFlags are given to any node that starts.
+	moreFlags []string
 
 	// keys has every node's, by its public key. An attack uses only the liars', and
 	// those of one member and one gateway. A control adds what the attack lacked.
@@ -62,7 +64,7 @@ func newTown(ctx context.Context, cast Cast, config Config, findings *trial.Tria
 		Binary: config.Binary, Dir: filepath.Join(config.Dir, strings.ReplaceAll(cast.String(), " ", "-")),
 		Profile: config.Profile, Ledgers: cast.Replicas, Gateways: 2, Stakes: devnet.EqualStakes(config.Members),
 		FoundFlags: []string{"--signers", strconv.Itoa(cast.Signers)},
-		Address:    t.freeAddress, Flags: t.flagsOf,
+		Retention:  config.retention, Address: t.freeAddress, Flags: t.flagsOf,
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +109,7 @@ func (t *town) newClient(ctx context.Context, gateways ...string) (*client.Clien
 }
 
 func (t *town) flagsOf(node *devnet.Node) []string {
-	flags := []string{"--log-format", "json"}
+	flags := append([]string{"--log-format", "json"}, t.moreFlags...)
 	if node.Kind != devnet.Ledger {
 		return append(flags, "--proxy", t.switchboard.proxyFor(node))
 	}

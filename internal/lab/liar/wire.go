@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -57,6 +58,8 @@ var errNoStream = errors.New("there is no stream to that replica")
 type tap struct {
 	mu  sync.Mutex
 	out *io.PipeWriter
+	// used is set once the receiver has been sent a message.
+	used atomic.Bool
 }
 
 // newTap returns the stream as its receiver is to read it. Pass reports whether a
@@ -95,5 +98,6 @@ func (t *tap) send(m message) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	_, err = t.out.Write(frame)
+	t.used.Store(err == nil)
 	return err
 }

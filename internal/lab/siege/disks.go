@@ -2,12 +2,10 @@ package siege
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -40,17 +38,14 @@ type filler struct {
 
 // newFiller's gateway serves until ctx ends.
 func (r *spender) newFiller(ctx context.Context) (*filler, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	gateway, hub, err := ownHub(ctx)
 	if err != nil {
 		return nil, err
 	}
-	public, identity, _ := ed25519.GenerateKey(nil) // it fails only with a reader of ours
-	f := &filler{spender: r, hub: members.New(members.Config{Identity: identity})}
-	go f.hub.Serve(ctx, listener, nil)
-
+	f := &filler{spender: r, hub: hub}
 	spec := r.junk(2 * time.Hour)
 	spec.Threshold, spec.MaxVoters = trial.Threshold, fillerVoters
-	spec.Gateways = []*api.Gateway{{Key: public, Url: "http://" + listener.Addr().String(), Address: listener.Addr().String()}}
+	spec.Gateways = []*api.Gateway{gateway}
 	id, err := r.scene.Client.Request(ctx, r.key, spec)
 	if err == nil {
 		f.poll, err = r.scene.Client.Open(ctx, id)

@@ -2,33 +2,24 @@
 // registered operator and one funded requester use up all that they can, beside honest polls.
 //
 // The attackers keep to a pace, so that they meet the nodes' limits and not the machine's.
+// A [Raid] does not.
 package siege
 
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"maps"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/lab"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/trial"
-	"github.com/quorumglass/quorumglass/internal/lab/usage"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
-	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
-	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
-
-// documented is each kind of node's memory in docs/limits.md. That of a gateway is
-// without its line, which honest voters do not fill here.
-var documented = map[devnet.Kind]uint64{devnet.Ledger: 2 << 30, devnet.Gateway: 2 << 30, devnet.Operator: 1 << 30}
 
 // Options are a siege's size.
 type Options struct {
@@ -80,7 +71,7 @@ func New(options Options) *trial.Trial {
 	t := polls(options)
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		scene.Begin(workload.Kill, trial.Operators(scene, 1, 1)...)
-		operator, err := keyfile.Read(filepath.Join(scene.Network.Operators[0].KeysDir, "identity.key"))
+		operator, err := identityOf(scene.Network.Operators[0])
 		if err != nil {
 			return err
 		}
@@ -141,7 +132,7 @@ func (s *siege) play(ctx context.Context) error {
 		t := target{from: net.IPv4(127, 79, 0, 1), node: node}
 		s.attackers.Go(func() { s.press(ctx, "strangers: ", t, costlyReads(job), insiderPace) })
 	}
-	s.attackers.Go(func() { s.watchMemory(ctx, lift) })
+	s.attackers.Go(func() { s.WatchMemory(ctx, s.scene.Network.Nodes(), trial.DocumentedMemory(), lift) })
 
 	for poll := range s.scene.Plan.Polls {
 		s.scene.Tracker.Await(ctx, poll, api.Stage_STAGE_COMPLETE) // the review says what came of it
@@ -156,21 +147,4 @@ func (s *siege) play(ctx context.Context) error {
 	}
 	s.Expect(stopped > 0, "the attacks reach the limits", "%d were stopped", stopped)
 	return reviewSpending()
-}
-
-// watchMemory lifts the siege if a node passes its memory, before the machine runs out.
-func (s *siege) watchMemory(ctx context.Context, lift func()) {
-	peaks := map[devnet.Kind]uint64{}
-	for sleep.For(ctx, 100*time.Millisecond) == nil {
-		for _, node := range s.scene.Network.Nodes() {
-			peaks[node.Kind] = max(peaks[node.Kind], usage.ResidentSize(node.Pid()))
-			if peaks[node.Kind] > documented[node.Kind] {
-				lift()
-			}
-		}
-	}
-	for _, kind := range slices.Sorted(maps.Keys(documented)) {
-		what := fmt.Sprintf("no %s passes its documented memory", kind)
-		s.Expect(peaks[kind] > 0 && peaks[kind] <= documented[kind], what, "%d of %d MiB", peaks[kind]>>20, documented[kind]>>20)
-	}
 }

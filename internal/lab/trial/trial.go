@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -53,6 +54,14 @@ func (t *Trial) Expect(ok bool, what, format string, args ...any) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.findings = append(t.findings, Finding{ok, what, fmt.Sprintf(format, args...)})
+}
+
+// ExpectNo adds a finding that holds if there was no error, and otherwise shows the beginning of that.
+func (t *Trial) ExpectNo(err error, what, seen string) {
+	if err != nil {
+		seen = fmt.Sprintf("%.300s", strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	t.Expect(err == nil, what, "%s", seen)
 }
 
 // ExpectRefusal adds the finding that an attempt was refused for the given reason.
