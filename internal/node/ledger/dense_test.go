@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -37,7 +38,9 @@ func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
 	c.register(11)
 	var newest atomic.Uint64
 	var synced atomic.Bool
-	go c.client.Watch(c.ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
+	// With the usual keepalive, a starved replica is left as silent before each first message, and starts over.
+	patient := &api.WatchJobsRequest{KeepaliveMs: uint32(maxKeepalive.Milliseconds())}
+	go c.client.Watch(c.ctx, patient, func(response *api.WatchJobsResponse) error {
 		synced.Store(true)
 		for _, update := range response.Updates {
 			newest.Store(max(newest.Load(), update.Job.Id))
@@ -48,14 +51,20 @@ func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
 
 	requestDense(c, 100)
 	honest := c.request(c.spec(c.now().Add(time.Hour))).makeKey().job.Id
-	for deadline := time.Now().Add(20 * time.Second); newest.Load() < honest; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			stream := must(c.client.WatchJobs(hedge.Pin(c.ctx, 0), &api.WatchJobsRequest{AfterRevision: 1}))
-			defer stream.Close()
-			stream.Receive()
-			t.Fatalf("20 s after poll %d got its key, a watch of all polls has not heard of it; resuming gives: %v", honest, stream.Err())
+
+	// A watch that broke resumes like this, and had the same message refused each time.
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, 0), 5*time.Minute)
+	defer cancel()
+	stream := must(c.client.WatchJobs(ctx, &api.WatchJobsRequest{AfterRevision: 1}))
+	for seen := map[uint64]bool{}; uint64(len(seen)) < honest; {
+		if !stream.Receive() {
+			t.Fatalf("a watch that resumes ends after %d polls of %d: %v", len(seen), honest, stream.Err())
+		}
+		for _, update := range stream.Msg().Updates {
+			seen[update.Job.Id] = true
 		}
 	}
+	eventually(t, "the watch that ran throughout hears of the last poll", func() bool { return newest.Load() >= honest })
 }
 
 // The same polls spoil the list from which a member learns what to repair and to hand over.

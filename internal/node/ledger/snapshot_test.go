@@ -186,6 +186,14 @@ func fetchOnlyWhatIsLacking(t *testing.T, serve func(peers http.RoundTripper) ht
 			<-asked
 		}
 		c.start(2)
+		// It takes dozens of turns. One that never got further would fill the channel, and then be given up on.
+		for open := false; !open; {
+			turns := len(asked)
+			eventually(t, "it asks for more, or is open", func() bool {
+				open = c.status(2).GetOpen()
+				return open || len(asked) > turns
+			})
+		}
 		c.settle()
 		if times := len(asked); times < 3 {
 			t.Errorf("it asked for a snapshot %d times", times)

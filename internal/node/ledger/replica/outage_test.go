@@ -23,6 +23,9 @@ import (
 
 func quiet(cfg *Config) { cfg.Logger = slog.New(slog.DiscardHandler) }
 
+// forGood only catches a hang. Copying a log of 170,000 entries takes minutes under the race detector on crowded cores.
+const forGood = 6 * time.Minute
+
 // allServe says why some running replica cannot commit, if one cannot within the limit.
 func (c *cluster) allServe(limit time.Duration) (err error) {
 	deadline := time.Now().Add(limit)
@@ -89,7 +92,7 @@ func TestBugALongOutageNeverEnds(t *testing.T) {
 			for i := range 5 {
 				c.start(i)
 			}
-			if err := c.allServe(45 * time.Second); err != nil {
+			if err := c.allServe(forGood); err != nil {
 				t.Fatal(err)
 			}
 			c.check()
@@ -184,7 +187,7 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 			}
 			c.start(0)
 			c.start(1)
-			err := c.allServe(20 * time.Second)
+			err := c.allServe(forGood)
 			if err == nil {
 				c.check()
 				return
@@ -200,7 +203,7 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 			}
 			c.start(0)
 			c.start(1)
-			if err := c.allServe(20 * time.Second); err != nil {
+			if err := c.allServe(forGood); err != nil {
 				t.Errorf("and after a reset from the other copy, %v", err)
 			}
 		})
