@@ -5,7 +5,7 @@ AXE := web/browsertest/node_modules
 LAB := cmd/quorumglass-lab
 STAMP := -X github.com/quorumglass/quorumglass/internal/cli.release=$(shell git describe --tags --always --dirty 2>/dev/null)
 
-.PHONY: pages build release demo test test-timing test-attacks blackbox lint generate clean
+.PHONY: pages build release demo test test-timing test-trials blackbox lint generate clean
 
 # The gateway embeds web/built. That is checked in, and a test holds it to its sources.
 pages:
@@ -43,9 +43,9 @@ test-timing:
 	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
 	node web/moduletest/timing.js 30
 
-# The whole of `siege`, with its checks of time, and of `dishonest-replica`. They take 20 minutes, Linux and ten quiet cores.
-test-attacks:
-	HEAVY=1 go test -count=1 -v -timeout 1h -run '^TestWholeAttacks$$' ./$(LAB)
+# The trials that `test` plays only in part, or with no check of time. They take 25 minutes, Linux and ten quiet cores.
+test-trials:
+	HEAVY=1 go test -count=1 -v -timeout 1h -run '^TestWholeTrials$$' ./$(LAB)
 
 # The outside check of the promises: docs/blackbox.md. It takes 30 minutes, Linux, Node, Chromium and eight quiet cores.
 blackbox: build

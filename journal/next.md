@@ -10,7 +10,6 @@ The state of the work on version 2. Delete this file when the round ends. All th
 3. **On the final build:** `outages` with real power cuts, which last ran on an older one; and `rush-80` with 1,500-byte packets, whose one run had too few processors to show anything of slow start. Allow 90 s between starting the hosts and time zero.
    `day` has been run once, and a tenth of its record was lost with four machines. Gather each machine's history as soon as it ends.
 4. **A lying replica can still put a seat to sleep** if it has no proof of the key after the key's window. In `hurryFetch`, use that window only while it is open. The call from `finishWork` has no test.
-   And the lab's rollback of seven replicas is often late, so that `mixed-5-of-7` does not count.
 5. After any change to the nodes: 200,000 schedules, the promise checks, a soak, and the comparison with version 1.
 
 ## Smaller things

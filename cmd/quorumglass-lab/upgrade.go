@@ -11,6 +11,7 @@ import (
 func upgradeCommand() *cobra.Command {
 	var r runner
 	var profile, next string
+	var stretch float64
 	cmd := &cobra.Command{
 		Use:   "upgrade",
 		Short: "Upgrade one node at a time, under load, to a later edition of the rules",
@@ -19,6 +20,7 @@ func upgradeCommand() *cobra.Command {
 	r.addFlags(cmd)
 	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
 	cmd.Flags().StringVar(&next, "next", "", "the `binary` with one more edition; by default it is built from the source that this is run in")
+	cmd.Flags().Float64Var(&stretch, "stretch", 1, "multiply the polls' times by this, for a machine on which nodes are slow to restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		old, err := findProduct(r.Binary)
 		if err != nil {
@@ -34,7 +36,7 @@ func upgradeCommand() *cobra.Command {
 				return err
 			}
 		}
-		return r.try(cmd, trial.Upgrade(profile, old, next))
+		return r.try(cmd, trial.Upgrade(profile, old, next, stretch))
 	}
 	return cmd
 }

@@ -49,11 +49,13 @@ func BuildNextEdition(ctx context.Context, dir string) (binary string, err error
 
 // Upgrade follows the runbook to a build with a later edition, while polls start and
 // close all the time. A gateway and an operator come late. Then it takes one replica back to the old build.
-func Upgrade(profile, old, next string) *Trial {
-	const lastClose = 45
+// The polls' times are multiplied by stretch.
+func Upgrade(profile, old, next string, stretch float64) *Trial {
+	between := func(from, to float64) workload.Range { return workload.Range{from * stretch, to * stretch} }
+	lastClose := 45 * stretch
 	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, 600, lastClose)
-	early.Requested, early.Closes = workload.Range{1, 6}, workload.Range{14, 28}
-	late.Requested, late.Closes = workload.Range{6, 26}, workload.Range{34, lastClose}
+	early.Requested, early.Closes = between(1, 6), between(14, 28)
+	late.Requested, late.Closes = between(6, 26), between(34, 45)
 	straddling.Arrival = workload.Even
 	t := New("upgrade", profile, early, late, straddling)
 	t.Workload.Network.Ledgers = 5
@@ -62,11 +64,12 @@ func Upgrade(profile, old, next string) *Trial {
 	t.Flags = func(node *devnet.Node) []string { return []string{"--admin", u.admin(node)} }
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		u.Scene = scene
-		scene.Log.Sleep(ctx, 5)
+		scene.Log.Sleep(ctx, 5*stretch)
 		if err := u.roll(ctx, next); err != nil {
 			return err
 		}
-		t.Expect(scene.Log.Now() < lastClose, "the edition began while polls were open", "at %.1f s", scene.Log.Now())
+		now := scene.Log.Now()
+		t.add(Finding{OK: now < lastClose, What: "the edition began while polls were open", Seen: fmt.Sprintf("at %.1f s", now), OfStaging: true})
 		return u.goBack(ctx, old, next)
 	}
 	t.Review = func(j *check.Judgement) {
