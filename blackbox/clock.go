@@ -45,7 +45,7 @@ func skew(sign int64, restart bool) func(*strike, *node) func() {
 // setClock gives a command a clock that is wrong half of the time.
 func (u *user) setClock(cmd *exec.Cmd) {
 	u.skew = pick[int64](u.rng, 0, 1) * pick[int64](u.rng, -86400, -700, -200, 200, 700, 86400)
-	file := filepath.Join(u.root, "clock")
+	file := filepath.Join(u.root, "clock-of-"+cmd.Args[1])
 	must(0, os.WriteFile(file, append(binary.NativeEndian.AppendUint64(nil, uint64(u.skew)), 0), 0o600))
 	cmd.Env = append(cmd.Env, "BLACKBOX_CLOCK="+file)
 }

@@ -38,8 +38,9 @@ const notKnownYet = 4 // an exit code
 func (u *user) run(name string, args ...string) (says string, code int) {
 	args = slices.Concat(strings.Fields(name), args, []string{"--json"})
 	if u.lasted[name] > 0 && u.rng.IntN(3) > 0 {
+		hangUps := u.mishaps.Load()
 		says, code = u.once(args, time.Duration(u.rng.Int64N(int64(u.lasted[name]))))
-		if code >= 0 && code != notKnownYet {
+		if code >= 0 && code != notKnownYet && u.mishaps.Load() == hangUps {
 			return says, code
 		}
 		u.count("commands cut short")
@@ -47,11 +48,13 @@ func (u *user) run(name string, args ...string) (says string, code int) {
 			u.mishaps.Add(1)
 		}
 	}
-	for range 3 {
-		began := time.Now()
+	for tries := 0; tries < 3; tries++ {
+		began, hangUps := time.Now(), u.mishaps.Load()
 		says, code = u.once(args, 5*time.Minute)
 		u.lasted[name] = time.Since(began)
-		if code != notKnownYet {
+		if code != 0 && u.mishaps.Load() > hangUps { // the mail server has hung up, and "poll invite" goes on from there
+			tries--
+		} else if code != notKnownYet {
 			break
 		}
 	}

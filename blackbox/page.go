@@ -41,7 +41,7 @@ func (w *world) startBrowser() (stop func()) {
 	allocator, stopAll := chromedp.NewExecAllocator(context.Background(), options...)
 	w.browser, _ = chromedp.NewContext(allocator)
 	must(0, chromedp.Do(w.browser))
-	return func() { stopAll(); os.RemoveAll(filepath.Join(w.root, "browser")) }
+	return func() { chromedp.Cancel(w.browser); stopAll(); os.RemoveAll(filepath.Join(w.root, "browser")) }
 }
 
 // openPage opens the voter's link in a profile of its own. The site is an honest gateway, since a voter must trust that for its code.
