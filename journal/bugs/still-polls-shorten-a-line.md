@@ -8,7 +8,7 @@ payment go to whoever comes first. A rule that a line which stands still gets no
 **Fix.** Room and promise are parted. A ballot that other polls keep out of the line waits in a *lobby*. It is served, and holds its poll, like one in line,
 but is not told "in line", so it can be turned out. In a full lobby the poll whose ballots have waited longest gives way, down to half an even share.
 So standing still now loses room. Nobody who was told "in line" is evicted, and only ballots that used to be refused ever enter the lobby.
-Those in line never share a batch with them. Also found: ballots that were answered behind a stuck head of a queue stayed in memory.
+Those in line never share a batch with them. At first the line took its places back from the longest, which a test showed to be the honest poll. Also found: ballots that were answered behind a stuck head of a queue stayed in memory.
 
 **Cost.** The lobby borrows the line's free places, and adds at most an eighth: 140 MB. Its voters have no ticket, and after 0.4 s try a second gateway.
 While their own poll stands still too, as in an outage, it is sure of only half an even share. Whoever is turned out is counted in the release.

@@ -47,29 +47,38 @@ func (l *lane) hasLobbyRoom(now time.Time, b *Ballot) bool {
 	return ls.lobby.ballots < ls.lobbySize() || l.whoGivesWay(now) != nil
 }
 
-// whoGivesWay returns the lane that must make room for this one in a full lobby, if any. Each lane is sure of half
-// an even share. The rest goes to those that have waited least, and among those that are alike, to the shorter.
+// whoGivesWay returns the lane that must make room for this one in a full lobby, if any. What is beyond the sure
+// shares goes to those that have waited least, and among those that are alike, to the shorter.
 func (l *lane) whoGivesWay(now time.Time) *lane {
 	ls := l.lines
-	sure := ls.lobbySize() / (2 * (len(ls.lobby.lanes) + 1))
-	var stillest *lane
-	for _, other := range ls.lobby.lanes {
-		if len(other.lobby) > sure && (stillest == nil || other.lobbySince.Before(stillest.lobbySince)) {
-			stillest = other
-		}
-	}
+	stillest := ls.stillestInLobby()
 	own, since := len(l.lobby), now
 	if own > 0 {
 		since = l.lobbySince
 	}
-	if stillest != nil && since.Sub(stillest.lobbySince) >= slow {
+	if since.Sub(stillest.lobbySince) >= slow {
 		return stillest
 	}
 	longest := ls.longestInLobby()
-	if own < sure || (own+1 < len(longest.lobby) && longest.lobbySince.Sub(since) < slow) {
+	if own < ls.sureOfLobby() || (own+1 < len(longest.lobby) && longest.lobbySince.Sub(since) < slow) {
 		return longest
 	}
 	return nil
+}
+
+// sureOfLobby is half an even share.
+func (ls *Lines) sureOfLobby() int { return ls.lobbySize() / (2 * (len(ls.lobby.lanes) + 1)) }
+
+// stillestInLobby returns the lane that has waited longest, of those that have more than they are sure of.
+// A full lobby always has one.
+func (ls *Lines) stillestInLobby() (stillest *lane) {
+	sure := ls.sureOfLobby()
+	for _, l := range ls.lobby.lanes {
+		if len(l.lobby) > sure && (stillest == nil || l.lobbySince.Before(stillest.lobbySince)) {
+			stillest = l
+		}
+	}
+	return stillest
 }
 
 func (ls *Lines) longestInLobby() *lane {
@@ -86,7 +95,7 @@ func (l *lane) makeLobbyRoom(now time.Time, b *Ballot) {
 	case b.inLobby:
 		loser = l.whoGivesWay(now)
 	case ls.lobbySize() > ls.leastLobby():
-		loser = ls.longestInLobby() // the line takes back a place that it had lent
+		loser = ls.stillestInLobby() // the line takes back a place that it had lent
 	default:
 		return
 	}
@@ -111,10 +120,6 @@ func (l *lane) turnOutNewest() {
 	for _, b := range out {
 		l.turnOut(b)
 	}
-	// These lists are otherwise tidied only as they move, and would keep the ballots in memory.
-	for _, list := range []*[]*Ballot{&l.ballots, &l.queue, &l.copies, &l.asked} {
-		*list = slices.DeleteFunc(*list, (*Ballot).Answered)
-	}
 }
 
 // turnOut leaves a ballot's voter as one who found the line full.
@@ -130,6 +135,8 @@ func (l *lane) turnOut(b *Ballot) {
 		l.came.remove(b.Serial)
 	}
 	l.turnAway(b.Serial)
+	// These lists are otherwise tidied only as they move, and would keep the ballot in memory.
+	l.ballots, l.queue, l.copies, l.asked = without(l.ballots, b), without(l.queue, b), without(l.copies, b), without(l.asked, b)
 }
 
 func (l *lane) lineIsFull() error {
@@ -155,7 +162,14 @@ func (l *lane) countInLobby(b *Ballot, change int) {
 	l.lobbySince = l.lobby[0].arrived
 }
 
+// without takes an item out of a list, if it is there. That is quickest for the last.
 func without[T comparable](list []T, item T) []T {
-	at := slices.Index(list, item)
+	at := len(list) - 1
+	if at < 0 || list[at] != item {
+		at = slices.Index(list, item)
+	}
+	if at < 0 {
+		return list
+	}
 	return slices.Delete(list, at, at+1)
 }

@@ -78,6 +78,25 @@ func TestPollsThatStandStillCostAnotherPollNoVoter(t *testing.T) {
 	}
 }
 
+// The lobby borrows the line's free places, so a third poll's voters take room from it.
+func TestTheLineTakesItsPlacesBackFromPollsThatStandStill(t *testing.T) {
+	b := newBench(t, Config{Capacity: 4096})
+	for id := uint64(10); id < 50; id++ {
+		b.stall(id, 11, time.Hour)
+	}
+	b.until(2 * slow)
+	b.openWide(2, 7, time.Minute)
+	for serial := range uint32(500) {
+		b.admit(2, &Ballot{Serial: serial, Weight: 1})
+	}
+	for serial := range uint32(200) {
+		b.cast(serial)
+	}
+	if l := b.lane(2); l.waiting != 500 || b.InLobby() != b.lobbySize() {
+		t.Errorf("%d of its 500 voters are left, and %d are in a lobby of %d", l.waiting, b.InLobby(), b.lobbySize())
+	}
+}
+
 // crowded has a line of 256 that an organiser has filled, and a poll 2 with one batch in the lobby.
 func crowded(t *testing.T) (*bench, *Batch) {
 	b := newBench(t, Config{Capacity: 256, Workers: 1})
