@@ -13,7 +13,7 @@ import (
 
 func simulateCommand() *cobra.Command {
 	var first, count uint64
-	var trace bool
+	var trace, harsh bool
 	cmd := &cobra.Command{
 		Use:   "simulate",
 		Short: "Run the whole network under seeded faults, in simulated time",
@@ -27,12 +27,16 @@ plays out in the same way. To see why one fails, run it alone with --trace.`,
 			// Runs keep little and throw away much.
 			defer debug.SetGCPercent(debug.SetGCPercent(1600))
 			sum, began := &simulated{out: cmd.OutOrStdout()}, time.Now()
+			draw := sim.Draw
+			if harsh {
+				draw = sim.DrawHarsh
+			}
 			if trace {
-				schedule := sim.Draw(first)
+				schedule := draw(first)
 				fmt.Fprint(sum.out, schedule)
 				sum.add(schedule, sim.Run(schedule, sum.out))
 			} else {
-				sim.Sweep(cmd.Context(), first, count, sum.add)
+				sim.Sweep(cmd.Context(), draw, first, count, sum.add)
 			}
 			fmt.Fprintf(sum.out, "%d schedules in %.0f s, of which %d failed\n", sum.schedules, time.Since(began).Seconds(), sum.failed)
 			fmt.Fprintf(sum.out, "%d polls, %d complete and %d cut short; %d receipts; %d valid ballots lost, %d of them owed; %d events\n",
@@ -46,6 +50,7 @@ plays out in the same way. To see why one fails, run it alone with --trace.`,
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first seed")
 	cmd.Flags().Uint64Var(&count, "count", 1000, "how many seeds")
 	cmd.Flags().BoolVar(&trace, "trace", false, "run one seed, and print all that happens")
+	cmd.Flags().BoolVar(&harsh, "harsh", false, "add long faults, hung disks, lagging replicas, wrong clocks and false answers")
 	cmd.MarkFlagsMutuallyExclusive("count", "trace")
 	return cmd
 }

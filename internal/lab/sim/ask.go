@@ -58,7 +58,7 @@ func (pl *pool) beforeSeal(first int) route {
 	if pl.w.Rush {
 		return route{first: first}
 	}
-	return route{first: first, haste: time.Second}
+	return route{first: first, haste: sealPatience}
 }
 
 func ask[T any](pl *pool, first int, serve request[T], done func(T, error)) (cancel func()) {
@@ -173,7 +173,7 @@ func agreed[T any, K comparable](pl *pool, serve request[T], key func(T) K, done
 			done(value, err)
 		}
 	}
-	quorum := max(pl.w.genesis.Signers, 1)
+	most, quorum := 0, max(pl.w.genesis.Signers, 1)
 	var askAgain func(peer int, pause time.Duration)
 	ask := func(peer int, pause time.Duration) {
 		pinned(pl, peer, serve, func(value T, err error) {
@@ -181,13 +181,13 @@ func agreed[T any, K comparable](pl *pool, serve request[T], key func(T) K, done
 			if err == nil {
 				o.key = key(value)
 			}
-			if !slices.Contains(holders[o], peer) {
+			if !slices.Contains(holders[o], peer) && !o.refusal.Retryable() {
 				holders[o] = append(holders[o], peer)
 			}
-			answered[peer] = true
-			if len(holders[o]) == quorum && !o.refusal.Retryable() {
+			answered[peer], most = true, max(most, len(holders[o]))
+			if most == quorum {
 				end(value, err)
-			} else if len(answered) == len(pl.peers) {
+			} else if most+len(pl.peers)-len(answered) < quorum {
 				end(none, errUnavailable)
 			}
 			askAgain(peer, pause)
@@ -206,7 +206,7 @@ func agreed[T any, K comparable](pl *pool, serve request[T], key func(T) K, done
 		})
 	}
 	for peer := range pl.peers {
-		ask(peer, 250*time.Millisecond)
+		ask(peer, askAgainAfter)
 	}
 	pl.after(30*time.Second, func() { end(none, errUnavailable) })
 }

@@ -24,6 +24,7 @@ func (r *replica) startCosigning() {
 		},
 		Extends: func(earlier, _ cosign.Head) bool { return r.ledger.roots[earlier.N] == earlier.Hash },
 	}, r.disk.floor)
+	r.firstFloor = r.disk.floor
 }
 
 // mark holds a head back while the replica is at the gate.
@@ -39,9 +40,8 @@ func (r *replica) cosign() {
 	}
 	out := r.cosigner.Output()
 	if out.Floor != nil {
-		entry, term := r.status.Committed, r.status.SettledTerm
-		r.sync(func() {
-			r.disk.floor, r.disk.floorEntry, r.disk.floorTerm = *out.Floor, entry, term
+		r.syncFloor(func() {
+			r.disk.floor = *out.Floor
 			r.cosigner.Synced()
 			r.cosign()
 		})
@@ -64,6 +64,15 @@ func (r *replica) cosign() {
 	r.provers = slices.DeleteFunc(r.provers, func(waiting func() bool) bool { return !waiting() })
 	r.notify()
 	r.draw()
+}
+
+// syncFloor notes the last committed entry in the floor. The gate opens on no log that ends before it.
+func (r *replica) syncFloor(then func()) {
+	entry, term := r.status.Committed, r.status.SettledTerm
+	r.syncKeys(r.chore(&r.floorSyncs, func() {
+		r.disk.floorEntry, r.disk.floorTerm = max(r.disk.floorEntry, entry), max(r.disk.floorTerm, term)
+		then()
+	}))
 }
 
 // prove replies once Q replicas have signed for some leaves.

@@ -16,7 +16,7 @@ const rollbackAge = 2.0
 var asLogged = map[Harm]workload.Action{
 	Kill: workload.Kill, PowerCut: workload.Kill, Wipe: workload.Wipe, Rollback: workload.Rollback,
 	Pause: workload.Pause, Cut: workload.Cut, Split: workload.Split, Starve: workload.Slow, SlowLink: workload.Slow,
-	HungDisk: workload.Pause,
+	HungDisk: workload.Pause, HungKeys: workload.Pause, Lag: workload.Pause,
 }
 
 func (w *world) planFault(f Fault) {
@@ -62,6 +62,20 @@ func (w *world) planFault(f Fault) {
 			}
 		})
 	})
+}
+
+// setClocks makes the clocks of gateways and members wrong before they start, and plans the step of a replica's.
+// The history is not told: a wrong clock excuses nothing.
+func (w *world) setClocks() {
+	for _, m := range w.machines {
+		if m.kind != history.Ledger && w.Skew != 0 && w.chance(0.5) {
+			m.skew = w.Skew
+		}
+	}
+	if w.Skew != 0 && len(w.replicas) > 1 {
+		m := w.machines[w.rand.IntN(len(w.replicas))]
+		w.after(w.between(0, 8*time.Second), func() { m.skew = w.Skew })
+	}
 }
 
 // gateTime is how long replicas that can reach each other may take over the recovery gate. While
@@ -125,11 +139,14 @@ func (w *world) harm(m *machine, harm Harm, backups []image) (mend func()) {
 	case SlowLink:
 		m.lag = w.between(10*time.Millisecond, 60*time.Millisecond)
 		return func() { m.lag = 0 }
-	case HungDisk:
-		m.hungDisk = true
-		return func() { m.hungDisk = false }
 	case Starve:
 		return m.starve()
+	case HungDisk:
+		return m.data.begin()
+	case HungKeys:
+		return m.keys.begin()
+	case Lag:
+		return m.applier.begin()
 	}
 	// With no power nothing is reset: the others hear of it only when it is back.
 	m.cut = harm == PowerCut

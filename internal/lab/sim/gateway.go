@@ -50,7 +50,6 @@ type heldPoll struct {
 	early           []time.Time
 	waiting         []func(error)
 	release, report *api.Release
-	ended           bool
 }
 
 func bootGateway(p *process) {
@@ -64,6 +63,7 @@ func bootGateway(p *process) {
 	w.gateways[p.index] = g
 	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}
 	g.trackLedger()
+	g.pool.learnTime(leastPause, g.setClock)
 	g.keepHolds()
 	g.every(heartbeat, g.keepHolds)
 	g.every(checkEvery, func() {
@@ -75,15 +75,20 @@ func bootGateway(p *process) {
 		})
 	})
 	g.pool.watch(nil, g.hear, func([]seat.News) {})
+	for peer := range w.replicas {
+		if len(w.replicas) > 1 {
+			p.scout(peer, g.hearFromScout)
+		}
+	}
 	g.beginToCheat()
 }
 
 func (g *gateway) step(event func(now time.Time)) {
-	event(g.w.time())
+	event(g.pool.now())
 	for _, action := range g.lines.Actions() {
 		g.start(action)
 	}
-	g.alarm.setAt(g.lines.Wake())
+	g.pool.wake(&g.alarm, g.lines.Wake())
 }
 
 func (g *gateway) trackLedger() {
@@ -92,13 +97,38 @@ func (g *gateway) trackLedger() {
 			g.after(checkEvery, g.trackLedger)
 			return
 		}
-		unset := g.unset
-		g.clockSet, g.unset = true, nil
-		for _, do := range unset {
-			do()
-		}
 		g.after(heartbeat, g.trackLedger)
 	})
+}
+
+func (g *gateway) setClock() {
+	unset := g.unset
+	g.clockSet, g.unset = true, nil
+	for _, do := range unset {
+		do()
+	}
+}
+
+// insistOn fetches a poll that a scout has heard of, until it is refused twice.
+func (g *gateway) insistOn(id uint64, refusals int) {
+	p := g.seek(id)
+	if p.record != nil {
+		return
+	}
+	p.waiting = append(p.waiting, func(err error) {
+		if !api.ReasonOf(err).Retryable() {
+			refusals++
+		}
+		if err != nil && refusals < 2 {
+			g.after(checkEvery, func() { g.insistOn(id, refusals) })
+		}
+	})
+}
+
+func (g *gateway) hearFromScout(news seat.News) {
+	if news.Heard.Stage == api.Stage_STAGE_VOTING {
+		g.insistOn(news.Heard.Id, 0)
+	}
 }
 
 func (g *gateway) keepHolds() {
@@ -145,7 +175,7 @@ func (g *gateway) queue(replica int, p *heldPoll) {
 }
 
 func (g *gateway) release(p *heldPoll, turnedAway uint32) {
-	if p.ended || p.release != nil || g.does(HoldsForEver) {
+	if p.record.Stage > api.Stage_STAGE_VOTING || p.release != nil || g.does(HoldsForEver) {
 		return
 	}
 	g.tracef("releases job %d", p.id)
@@ -160,7 +190,7 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 }
 
 func (g *gateway) servingSince(p *heldPoll) time.Time {
-	return seal.ServingSince(p.record, bigBang.Add(g.started), p.since)
+	return seal.ServingSince(p.record, g.pool.timeAt(bigBang.Add(g.started)), p.since)
 }
 
 func (g *gateway) report(p *heldPoll, members []int) {
@@ -224,12 +254,16 @@ func (g *gateway) open(now time.Time, p *heldPoll, record *api.Job) {
 	g.tracef("opens job %d", p.id)
 	p.record, p.since = record, now
 	spec := record.Spec()
+	var early []time.Time
+	for _, arrived := range p.early {
+		early = append(early, g.pool.timeAt(arrived))
+	}
 	g.lines.Open(now, line.Poll{
 		ID: p.id, Members: int(spec.Committee), Threshold: int(spec.Threshold),
 		Closes: time.UnixMilli(spec.ClosesMs), SealsBy: time.UnixMilli(records.SealsBy(spec)), MaxWeight: spec.MaxWeight,
 		KeptUntil: time.UnixMilli(cmp.Or(record.Final.GetTimeMs(), spec.ClosesMs)).Add(g.w.genesis.Retention()),
 		Restarted: seal.Restarted(record, g.servingSince(p).UnixMilli()),
-	}, p.early)
+	}, early)
 	for operator, m := range g.streams {
 		if number := record.MemberNumber(g.w.operators[operator]); number > 0 {
 			g.lines.Member(now, p.id, number, m != nil)
@@ -250,7 +284,6 @@ func (g *gateway) hear(news seat.News) {
 }
 
 func (g *gateway) hearOfEnd(now time.Time, p *heldPoll, record *api.Job) {
-	p.ended = true
 	g.lines.Ended(now, p.id, g.cutOff(p, record.Sealed))
 }
 

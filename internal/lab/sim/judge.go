@@ -17,6 +17,9 @@ import (
 func (w *world) judge() []*check.Poll {
 	w.endHistory()
 	for _, p := range w.polls {
+		if p.refused && p.job != 0 {
+			w.violate("refusals: the request for poll %d was refused, and made", p.Index)
+		}
 		revoked := w.checkBatches(p)
 		w.checkRevoked(p, revoked)
 		w.audit(p)

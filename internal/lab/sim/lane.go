@@ -39,10 +39,10 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 	placed := func(inLine, holds bool) {
 		now, said := g.w.time(), word{inLine: inLine}
 		if holds {
-			said.fresh = now.Sub(arrived) + seal.FreshFor(p.record.Spec(), now)
+			said.fresh = now.Sub(arrived) + seal.FreshFor(p.record.Spec(), g.pool.now())
 		}
 		stoodStill := now.Sub(g.lastBeat) >= seal.LapseAfter || now.Sub(g.resumed) < catchingUp
-		maybeSealed := p.record.Stage > api.Stage_STAGE_VOTING || (stoodStill && now.UnixMilli() >= p.record.Spec().ClosesMs)
+		maybeSealed := p.record.Stage > api.Stage_STAGE_VOTING || (stoodStill && g.pool.now().UnixMilli() >= p.record.Spec().ClosesMs)
 		if !inLine || !maybeSealed {
 			tell(said)
 		}
@@ -62,7 +62,7 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 			reply(nil, err)
 			return
 		}
-		admit(arrived.Before(time.UnixMilli(p.record.Spec().ClosesMs)))
+		admit(g.pool.timeAt(arrived).Before(time.UnixMilli(p.record.Spec().ClosesMs)))
 	})
 }
 

@@ -5,11 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -26,7 +30,7 @@ func (w *world) planLie() {
 	case HoldsAnothersPoll:
 		stranger := w.addMachine(history.Client, "stranger", 0, w.holdAsStranger)
 		stranger.start()
-	case RefusesFalsely, SealsEarly:
+	case RefusesFalsely, AnswersFalsely, SealsEarly:
 		w.liar = w.machines[w.rand.IntN(len(w.replicas))]
 		w.tracef(w.liar.name, "LIAR: it %s", w.Lie)
 	case HoldsForEver, ReleasesFalsely, Replays:
@@ -143,6 +147,8 @@ func (g *gateway) answer(a line.Answer) (*api.LogProof, error) {
 	return nil, a.Err
 }
 
+func (r *replica) does(lie Lie) bool { return r.w.Lie == lie && r.machine == r.w.liar }
+
 var falseReasons = []api.Reason{
 	api.Reason_REASON_TOO_LATE, api.Reason_REASON_ALREADY_VOTED, api.Reason_REASON_NOT_FOUND, api.Reason_REASON_GONE,
 	api.Reason_REASON_OVER_WEIGHT, api.Reason_REASON_REVOKED, api.Reason_REASON_DUPLICATE, api.Reason_REASON_TOO_EARLY,
@@ -151,7 +157,7 @@ var falseReasons = []api.Reason{
 // falseRefusal returns nil, unless this replica lies. It names some of a batch's serials.
 func (r *replica) falseRefusal(batch *rulespb.Batch) error {
 	w := r.w
-	if w.Lie != RefusesFalsely || r.machine != w.liar || w.chance(0.1) {
+	if !r.does(RefusesFalsely) || w.chance(0.1) {
 		return nil
 	}
 	refusal := api.Refuse(falseReasons[w.rand.IntN(len(falseReasons))], "a lie of %s", r.name)
@@ -163,12 +169,50 @@ func (r *replica) falseRefusal(batch *rulespb.Batch) error {
 	return refusal
 }
 
-// shownOf returns the serials whose leaves a replica shows. One that refuses falsely also leaves them all out.
+// shownOf returns the serials whose leaves a replica shows. A liar leaves them all out.
 func (r *replica) shownOf(serials []uint32) []uint32 {
-	if r.w.Lie == RefusesFalsely && r.machine == r.w.liar {
+	if r.does(RefusesFalsely) || r.does(AnswersFalsely) {
 		return nil
 	}
 	return serials
+}
+
+// falseStatus has a liar say that it leads, and that it is another time.
+func (r *replica) falseStatus(s status) status {
+	if r.does(AnswersFalsely) {
+		s.leader, s.serving, s.time = r.index, true, s.time.Add(pick(r.w.rand, -time.Hour, -2*time.Second, 0, 2*time.Second, time.Hour))
+	}
+	return s
+}
+
+// falseNews has a liar hide some news from a watch, and say of other polls that they are further on, with no proof.
+func (r *replica) falseNews(updates []seat.News) []seat.News {
+	if !r.does(AnswersFalsely) {
+		return updates
+	}
+	updates = slices.DeleteFunc(updates, func(news seat.News) bool { return news.Proved == nil && r.w.chance(0.5) })
+	for _, job := range r.ledger.jobs {
+		if !job.Stage.Final() && r.w.chance(0.3) {
+			heard := proto.CloneOf(job)
+			heard.Stage = max(job.Stage, pick(r.w.rand, api.Stage_STAGE_VOTING, api.Stage_STAGE_DECRYPTING, api.Stage_STAGE_COMPLETE))
+			updates = append(updates, seat.News{Heard: heard})
+		}
+	}
+	return updates
+}
+
+// falsePolls has a liar tell a gateway that a poll which does not exist awaits its release.
+func (r *replica) falsePolls(awaited []uint64) []uint64 {
+	if r.does(AnswersFalsely) && r.w.chance(0.2) {
+		return append(awaited, 1000+r.w.rand.Uint64N(3))
+	}
+	return awaited
+}
+
+// drops reports whether a liar says that it has made a member's write, and has not.
+func (r *replica) drops(write *rulespb.Write) bool {
+	_, contributes := records.ContributionJob(write.Write)
+	return r.does(AnswersFalsely) && contributes && r.w.chance(0.5)
 }
 
 // sealEarly proposes seals at the close with all that one replica can sign.
@@ -198,6 +242,6 @@ func (w *world) sealEarly(p *poll) {
 			named.Holds = append(named.Holds, forge(gateway.Key))
 		}
 		command := &rulespb.Command{Kind: &rulespb.Command_Seal{Seal: &rulespb.Seal{Jobs: []*rulespb.Seal_Job{named}}}}
-		r.do(func() { r.propose(command, func(result rules.Result) { r.tracef("forged a seal: %v", result.Err) }) })
+		r.do(func() { r.order(command, func(result rules.Result) { r.tracef("forged a seal: %v", result.Err) }) })
 	}
 }

@@ -24,8 +24,10 @@ type machine struct {
 	// These are what faults do to it.
 	struck, everStruck          bool
 	frozen, starved, cut, split bool
-	hungDisk                    bool
 	lag                         time.Duration
+	skew                        time.Duration // of its wall clock
+	// A replica's writes to its two folders can hang, and so can its applying.
+	data, keys, applier stall
 	// arrivals has when the last message from each machine is due, since none overtakes another.
 	arrivals [maxMachines]time.Duration
 }
@@ -59,6 +61,34 @@ func (m *machine) thaw() {
 	p.due = nil
 	for _, do := range due {
 		p.do(do)
+	}
+}
+
+// A stall keeps work from ending for as long as it is on.
+type stall struct {
+	on      bool
+	waiting []func()
+}
+
+// pass returns a function that calls then, once the stall is over.
+func (s *stall) pass(p *process, then func()) func() {
+	return func() {
+		if s.on {
+			s.waiting = append(s.waiting, func() { p.after(0, then) })
+		} else {
+			then()
+		}
+	}
+}
+
+func (s *stall) begin() (end func()) {
+	s.on = true
+	return func() {
+		waiting := s.waiting
+		*s = stall{}
+		for _, resume := range waiting {
+			resume()
+		}
 	}
 }
 
@@ -104,14 +134,11 @@ func (p *process) compute(cost time.Duration, then func()) {
 	p.after(p.busyUntil-p.w.now, then)
 }
 
-// sync waits for the disk.
-func (p *process) sync(then func()) {
-	if p.hungDisk {
-		p.after(100*time.Millisecond, func() { p.sync(then) })
-		return
-	}
-	p.after(p.w.between(p.w.Disk/2, p.w.Disk), then)
-}
+// sync waits for the data folder's disk, and syncKeys for the keys folder's.
+func (p *process) sync(then func())     { p.after(p.syncTime(), p.data.pass(p, then)) }
+func (p *process) syncKeys(then func()) { p.after(p.syncTime(), p.keys.pass(p, then)) }
+
+func (p *process) syncTime() time.Duration { return p.w.between(p.w.Disk/2, p.w.Disk) }
 
 func (p *process) tracef(format string, args ...any) { p.w.tracef(p.name, format, args...) }
 

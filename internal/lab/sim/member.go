@@ -13,6 +13,9 @@ import (
 
 // This file follows package operator.
 
+// maxRecheck is the longest that a seat sleeps, since its idea of the time may be corrected meanwhile.
+const maxRecheck = 10 * time.Minute
+
 // A member is one process of an operator. It never loses its keys, and its epoch never ends.
 type member struct {
 	*process
@@ -77,10 +80,12 @@ func (s *seating) step(event seat.Event) {
 		return
 	}
 	before := s.core.Proved()
-	for _, action := range s.core.Step(event, s.w.time()) {
+	for _, action := range s.core.Step(event, s.pool.now()) {
 		s.start(action)
 	}
-	s.alarm.setAt(s.core.Wake())
+	if wake := s.core.Wake(); !wake.IsZero() {
+		s.alarm.set(min(wake.Sub(s.pool.now()), maxRecheck))
+	}
 	if before == nil && s.core.Proved() != nil {
 		s.tendLinks()
 	}
@@ -195,7 +200,7 @@ func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
 
 func (m *member) mayCertify(job uint64) error {
 	if s := m.find(job); s != nil {
-		return s.core.MayCertify(m.w.time())
+		return s.core.MayCertify(m.pool.now())
 	}
 	return api.Refuse(api.Reason_REASON_NOT_FOUND, "this operator knows of no seat on that poll")
 }

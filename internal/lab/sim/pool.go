@@ -10,7 +10,8 @@ import (
 const (
 	silence, probeTimeout, reprobeAfter = 250 * time.Millisecond, 600 * time.Millisecond, 500 * time.Millisecond
 	leastPause, longestPause            = 20 * time.Millisecond, time.Second
-	hedgeAfter                          = 5 * time.Second
+	hedgeAfter, sealPatience            = 5 * time.Second, time.Second
+	askAgainAfter, scoutPatience        = 250 * time.Millisecond, 20 * time.Second
 	keepalive, keepaliveSlack           = 2500 * time.Millisecond, time.Second
 )
 
@@ -25,6 +26,7 @@ type pool struct {
 	// listeners are told when a replica becomes suspect or fit, until they return false.
 	listeners []func() bool
 	watched   int
+	timekeeper
 }
 
 type standing struct {
@@ -35,7 +37,9 @@ type standing struct {
 func newPool(p *process, followLeader bool) *pool {
 	n := len(p.w.replicas)
 	home := p.w.rand.IntN(n)
-	return &pool{process: p, peers: make([]standing, n), home: home, leader: home, watched: home, followLeader: followLeader}
+	pl := &pool{process: p, peers: make([]standing, n), home: home, leader: home, watched: home, followLeader: followLeader}
+	pl.startClock()
+	return pl
 }
 
 // order puts the suspects last, and may probe one.
@@ -126,6 +130,7 @@ func (pl *pool) noteStatus(status status, asked time.Duration) {
 	if !status.serving {
 		return
 	}
+	pl.noteTime(pl.read(status, asked))
 	took := pl.w.now - asked
 	if pl.roundTrip > 0 {
 		took = min(took, pl.roundTrip+pl.roundTrip/4+time.Millisecond)

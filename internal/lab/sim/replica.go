@@ -24,7 +24,7 @@ type image struct {
 	applied []core.Entry
 }
 
-// A disk is a replica's. The floor is in its keys folder, which no fault touches.
+// A disk is a replica's. The floor is in its keys folder, which loses nothing.
 type disk struct {
 	image
 	synced image
@@ -83,6 +83,10 @@ type replica struct {
 	provers  []func() (waiting bool)
 	// hurried sends on the calls that a seal may be waiting for.
 	hurried []func()
+	fitness
+	// floorSyncs and blobWrites have a number for each that is under way, oldest first.
+	floorSyncs, blobWrites []uint64
+	chores                 uint64
 
 	listener *holds.Listener
 	backlog  backlog.Gauge
@@ -109,6 +113,7 @@ func bootReplica(p *process) {
 	r.startCosigning()
 	r.startSealing()
 	r.step(nil)
+	r.keepInTouch()
 	for _, peer := range w.replicas {
 		if peer != nil && peer != r && !peer.dead {
 			r.greet(peer)
@@ -128,12 +133,12 @@ func (r *replica) greet(peer *replica) {
 }
 
 func (r *replica) instant() core.Instant {
-	return core.Instant{Mono: r.w.now - r.started, Wall: r.w.time()}
+	return core.Instant{Mono: r.w.now - r.started, Wall: r.w.time().Add(r.skew)}
 }
 
 func (r *replica) now() time.Time { return r.w.time().Add(r.offset) }
-func (r *replica) open() bool     { return r.status.Waiting == "" && r.status.Stuck == "" }
-func (r *replica) serving() bool  { return r.open() && r.status.Leader >= 0 }
+func (r *replica) open() bool     { return r.status.Waiting == "" }
+func (r *replica) serving() bool  { return r.fit() && r.status.Leader >= 0 }
 func (r *replica) leads() bool    { return r.open() && r.status.Leader == r.index }
 
 // tell sends a peer something that a cut loses.
@@ -154,6 +159,9 @@ func (r *replica) tellAll(do func(peer *replica)) {
 
 func (r *replica) step(event func()) {
 	r.node.Advance(r.instant())
+	r.node.SyncingFloor(oldest(r.floorSyncs))
+	r.node.WritingBlobs(oldest(r.blobWrites))
+	r.node.SetAstray(r.astray())
 	if event != nil {
 		event()
 	}
@@ -176,6 +184,24 @@ func (r *replica) step(event func()) {
 	}
 	for _, read := range out.Reads {
 		finish(r.reads, read.ID, unavailable(read.Err))
+	}
+}
+
+func oldest(chores []uint64) uint64 {
+	if len(chores) == 0 {
+		return 0
+	}
+	return chores[0]
+}
+
+// chore notes some work on a disk in a list, until the function that it returns is called.
+func (r *replica) chore(list *[]uint64, then func()) func() {
+	r.chores++
+	number := r.chores
+	*list = append(*list, number)
+	return func() {
+		*list = slices.DeleteFunc(*list, func(other uint64) bool { return other == number })
+		then()
 	}
 }
 
@@ -234,7 +260,7 @@ func (r *replica) apply(applies []core.Apply) {
 		return
 	}
 	applies, r.applies, r.applying = r.applies, nil, true
-	r.compute(costToApply, func() {
+	r.compute(costToApply, r.applier.pass(r.process, func() {
 		var then []func()
 		for _, a := range applies {
 			for _, entry := range a.Entries {
@@ -253,7 +279,7 @@ func (r *replica) apply(applies []core.Apply) {
 			do()
 		}
 		r.notify()
-	})
+	}))
 }
 
 // copyBlobs only asks each peer for its list, since there are no blobs here.
@@ -274,7 +300,7 @@ func (r *replica) copyBlobs(from []int) {
 	r.after(0, func() { end(nil) })
 	r.after(patience, func() { end(errBroken) })
 	for _, peer := range from {
-		list := func(reply func(uint64, error)) { reply(r.w.replicas[peer].node.Boot(), nil) }
+		list := func(reply func(uint64, error)) { r.w.replicas[peer].listBlobs(reply) }
 		call(r.process, r.w.machines[peer], list, func(boot uint64, err error) {
 			boots[peer] = boot
 			end(err)
@@ -282,7 +308,31 @@ func (r *replica) copyBlobs(from []int) {
 	}
 }
 
+// listBlobs waits for the writes of blobs that have hung.
+func (r *replica) listBlobs(reply func(boot uint64, err error)) {
+	list := func() { reply(r.node.Boot(), nil) }
+	if len(r.blobWrites) > 0 {
+		list = r.data.pass(r.process, list)
+	}
+	list()
+}
+
+// propose commits a command, once the replica is fit to.
 func (r *replica) propose(command *rulespb.Command, done func(rules.Result)) {
+	if r.fit() {
+		r.order(command, done)
+		return
+	}
+	r.barrier(func(err error) {
+		if err != nil {
+			done(rules.Result{Err: err})
+			return
+		}
+		r.order(command, done)
+	})
+}
+
+func (r *replica) order(command *rulespb.Command, done func(rules.Result)) {
 	r.step(func() {
 		id, err := r.node.Propose(r.w.commands.encode(command))
 		if err != nil {
@@ -293,7 +343,8 @@ func (r *replica) propose(command *rulespb.Command, done func(rules.Result)) {
 	})
 }
 
-func (r *replica) barrier(done func(error)) {
+// read succeeds once the replica has applied all that was committed before the call.
+func (r *replica) read(done func(error)) {
 	r.step(func() {
 		id, err := r.node.Read()
 		if err != nil {

@@ -30,6 +30,8 @@ type Schedule struct {
 	LeastWindow time.Duration
 	// Rush has gateways take a late answer for a queue, as they do in a rush.
 	Rush bool
+	// Skew, if not zero, is how wrong the clocks are of about half the gateways and members, and from some moment of one replica.
+	Skew time.Duration
 }
 
 // A Fault strikes up to Count machines, and heals. Its times are in seconds.
@@ -55,7 +57,11 @@ const (
 	Split    Harm = "split" // a replica is cut off from its peers, but not from clients
 	Starve   Harm = "starve"
 	SlowLink Harm = "slow link"
-	HungDisk Harm = "hung disk" // a replica's syncs do not end
+
+	// These are for replicas, which go on answering.
+	HungDisk Harm = "hung disk"        // no sync of the log or of a blob ends
+	HungKeys Harm = "hung keys folder" // no sync of the floor ends
+	Lag      Harm = "lag"              // it takes entries, and applies none
 )
 
 // A Target says among which machines a fault picks.
@@ -78,6 +84,7 @@ const (
 	ReleasesFalsely   Lie = "releases falsely"
 	Replays           Lie = "replays and overlaps certificates"
 	RefusesFalsely    Lie = "refuses falsely"
+	AnswersFalsely    Lie = "answers falsely"
 	SealsEarly        Lie = "seals early"
 )
 
@@ -119,6 +126,25 @@ func Draw(seed uint64) *Schedule {
 	disks := (network.Ledgers - 1) / 2
 	for range pick(random, 0, 1, 1, 2, 2, 3, 4, 6) {
 		s.Faults = append(s.Faults, drawFault(random, *network, &disks))
+	}
+	return s
+}
+
+// DrawHarsh returns the schedule that [Draw] does, made worse: with long faults, disks that hang,
+// replicas that lag, wrong clocks, or a replica that answers falsely.
+func DrawHarsh(seed uint64) *Schedule {
+	s, random := Draw(seed), rand.New(rand.NewPCG(seed, 3))
+	if random.IntN(2) == 0 {
+		s.lengthened()
+	}
+	for i, f := range s.Faults {
+		if (f.Whom == Leader || f.Whom == Replicas) && random.IntN(2) == 0 {
+			s.Faults[i].Do = pick(random, HungDisk, HungKeys, Lag)
+		}
+	}
+	s.Skew = pick(random, 0, 0, 0, 0, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
+	if s.Lie == "" && s.Workload.Network.Ledgers > 1 && random.IntN(4) == 0 {
+		s.Lie = AnswersFalsely
 	}
 	return s
 }
@@ -179,6 +205,9 @@ func (s *Schedule) String() string {
 		s.Seed, network.Quorum(), network.Ledgers, network.Gateways, network.Operators, network.RoundTripMs)
 	fmt.Fprintf(&text, "  polls: %d, of %d voters, by %d of %d members, with %v s to decrypt\n",
 		group.Count, group.Ballots.Largest, group.Threshold, group.Committee, group.Windows.Decrypt)
+	if s.Skew != 0 {
+		fmt.Fprintf(&text, "  some clocks are %v ahead\n", s.Skew)
+	}
 	if s.Lie != "" {
 		fmt.Fprintf(&text, "  one party %s\n", s.Lie)
 	}

@@ -21,7 +21,7 @@ func (r *replica) startSealing() {
 	r.after(w.between(0, holds.TickEvery), func() {
 		r.every(holds.TickEvery, func() {
 			r.listen()
-			r.tendStreams()
+			r.notify()
 			r.draw()
 		})
 	})
@@ -88,7 +88,7 @@ func (r *replica) keepHolds(gateway []byte, request *api.KeepHoldsRequest, reply
 		r.listener.Released(job, holds.Key(gateway), said.Release)
 		r.after(0, r.seal)
 	}
-	reply(r.listener.Heard(r.now(), holds.Key(gateway)), nil)
+	reply(r.falsePolls(r.listener.Heard(r.now(), holds.Key(gateway))), nil)
 }
 
 // signed checks a release once for all replicas.

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
@@ -18,15 +19,16 @@ import (
 type status struct {
 	self, leader int
 	serving      bool
+	time         time.Time
 }
 
 func (r *replica) getStatus(reply func(status, error)) {
-	reply(status{r.index, r.status.Leader, r.serving()}, nil)
+	reply(r.falseStatus(status{r.index, r.status.Leader, r.serving(), r.now()}), nil)
 }
 
 // lookUp gives an answer that is sure. Otherwise it catches up, and looks again.
 func lookUp[T any](r *replica, look func() (answer T, sure bool, err error), done func(T, error)) {
-	if answer, sure, err := look(); sure && r.open() {
+	if answer, sure, err := look(); sure && r.fit() {
 		done(answer, err)
 		return
 	}
@@ -132,14 +134,17 @@ func (r *replica) attest(write *rulespb.Write, then func()) {
 		then()
 		return
 	}
-	r.after(2*(r.w.oneWay()+r.lag), func() { r.sync(then) })
+	r.after(2*(r.w.oneWay()+r.lag), func() { r.sync(r.chore(&r.blobWrites, then)) })
 }
 
 func submit(write *rulespb.Write) request[*api.Outcome] {
 	return func(r *replica, reply func(*api.Outcome, error)) {
-		// A requester believes a refusal, so a false one would only be a poll that never began.
-		if lie := r.falseRefusal(nil); lie != nil && write.Write.GetRequest() == nil {
+		if lie := r.falseRefusal(nil); lie != nil {
 			reply(nil, lie)
+			return
+		}
+		if r.drops(write) {
+			reply(new(api.Outcome), nil)
 			return
 		}
 		r.commit(&rulespb.Command{Kind: &rulespb.Command_Write{Write: write}}, func(result rules.Result) {
@@ -147,6 +152,22 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 				result.Outcome, result.Err = rules.AnswerFinal(r.ledger.jobs[archived.Job-1], write, false) // no registrar here revokes
 			}
 			reply(result.Outcome, result.Err)
+		})
+	}
+}
+
+// signed gives only the refusals that a replica would sign, which no copy of the write can outlive.
+func signed(serve request[*api.Outcome]) request[*api.Outcome] {
+	return func(r *replica, reply func(*api.Outcome, error)) {
+		serve(r, func(outcome *api.Outcome, err error) {
+			switch {
+			case err == nil || r.does(RefusesFalsely):
+				reply(outcome, err)
+			case !rules.Lasts(err) || !r.fit():
+				reply(nil, errUnavailable)
+			default:
+				r.syncFloor(func() { reply(nil, err) })
+			}
 		})
 	}
 }
@@ -161,7 +182,7 @@ func awaitNeed(id uint64, stage api.Stage, member int) request[*api.AwaitNeedRes
 				reply(new(api.AwaitNeedResponse), nil)
 			case stage == api.Stage_STAGE_VOTING:
 				missing := backlog.MissingAnchors(job)
-				later := missing > 0 && !r.backlog.AdmitAnchor(id, uint32(member), now, roundTrip, 0)
+				later := (missing == 1 && r.starved) || (missing > 0 && !r.backlog.AdmitAnchor(id, uint32(member), now, roundTrip, 0))
 				reply(&api.AwaitNeedResponse{Missing: uint32(missing), Later: later}, nil)
 			case r.backlog.Stuck(job, now) && !backlog.InTransit(job, now, roundTrip):
 				reply(&api.AwaitNeedResponse{Missing: uint32(backlog.Missing(job))}, nil)

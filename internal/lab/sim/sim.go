@@ -86,6 +86,7 @@ func (w *world) switchOn() {
 	const patience = 10 * time.Second
 	trace := w.trace
 	w.trace = nil
+	w.setClocks()
 	for _, m := range w.machines[:len(w.replicas)] {
 		m.start()
 	}

@@ -21,7 +21,7 @@ func TestSchedules(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var polls, complete, receipts uint64
-	Sweep(ctx, 1, count, func(s *Schedule, result Result) {
+	Sweep(ctx, Draw, 1, count, func(s *Schedule, result Result) {
 		for _, violation := range result.Violations {
 			t.Errorf("seed %d: %s", s.Seed, violation)
 			stop()

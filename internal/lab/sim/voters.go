@@ -12,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/voter"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
 // A poll is one of the plan's, and what has become of it.
@@ -48,13 +49,31 @@ func (w *world) request(pl *pool, p *poll) {
 	quote, _ := w.replicas[0].ledger.rules.Quote(p.spec, w.time())
 	p.quoted = quote.Charge
 	write := w.newWrite(requester, &api.Write{Action: &api.Write_Request{Request: p.spec}})
-	ask(pl, pl.home, submit(write), func(outcome *api.Outcome, err error) {
+	settle(pl, write, func(outcome *api.Outcome, err error) {
 		request.Answered, request.Job = w.seconds(), outcome.GetJob()
 		if err != nil {
 			request.Error, p.refused = err.Error(), true
 		}
 		w.history.Requests = append(w.history.Requests, request)
 		p.unanswered--
+	})
+}
+
+// settle follows a gateway's relaying of a write, and the client that sends it again. A refusal takes Q replicas.
+func settle(pl *pool, write *rulespb.Write, done func(*api.Outcome, error)) {
+	conclude := func(outcome *api.Outcome, err error) {
+		if api.ReasonOf(err).Retryable() {
+			pl.after(askAgainAfter, func() { settle(pl, write, done) })
+			return
+		}
+		done(outcome, err)
+	}
+	ask(pl, pl.home, submit(write), func(outcome *api.Outcome, err error) {
+		if err == nil {
+			done(outcome, nil)
+			return
+		}
+		agreed(pl, signed(submit(write)), (*api.Outcome).GetJob, conclude)
 	})
 }
 

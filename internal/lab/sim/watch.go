@@ -18,6 +18,9 @@ type watch struct {
 	// begun is told what each stream has begun with.
 	begun func([]seat.News)
 
+	// scouts is set if it stays with its home replica.
+	scouts bool
+
 	seen     map[uint64]api.Stage
 	stream   *stream // nil between two
 	attempts int
@@ -43,6 +46,13 @@ func (pl *pool) watch(operator []byte, handle func(seat.News), begun func([]seat
 	wt.connect()
 }
 
+// scout watches one replica for good, on a connection of its own.
+func (p *process) scout(peer int, handle func(seat.News)) {
+	wt := &watch{pool: newPool(p, false), handle: handle, begun: func([]seat.News) {}, scouts: true}
+	wt.home = peer
+	wt.connect()
+}
+
 func (wt *watch) healthChanged() bool {
 	switch s := wt.stream; {
 	case s == nil && slices.ContainsFunc(wt.peers, func(s standing) bool { return !s.suspect && s.heard == wt.w.now }):
@@ -57,7 +67,12 @@ func (wt *watch) connect() {
 	if wt.stream != nil {
 		return
 	}
-	order := wt.order(wt.home)
+	order := []int{wt.home}
+	if wt.scouts {
+		wt.seen = map[uint64]api.Stage{}
+	} else {
+		order = wt.order(wt.home)
+	}
 	peer := order[0]
 	if wt.peers[peer].suspect {
 		peer = order[wt.attempts%len(order)]
@@ -72,7 +87,11 @@ func (wt *watch) connect() {
 func (s *stream) heard() {
 	at := s.w.now
 	s.heardAt = at
-	s.expire(keepalive+keepaliveSlack, func() bool { return s.heardAt == at }, s.leave)
+	patience := keepalive + keepaliveSlack
+	if s.scouts {
+		patience = scoutPatience
+	}
+	s.expire(patience, func() bool { return s.heardAt == at }, s.leave)
 }
 
 func (s *stream) leave() {
@@ -81,6 +100,10 @@ func (s *stream) leave() {
 	}
 	s.stream = nil
 	s.judge(s.peer, false)
+	if s.scouts {
+		s.after(2*heartbeat, s.connect)
+		return
+	}
 	s.backoff = min(2*s.backoff, longestPause)
 	s.after(s.w.between(s.backoff/2, s.backoff), s.connect)
 }
@@ -141,17 +164,10 @@ func (r *replica) notify() {
 		}
 		if updates != nil || r.w.now-s.sentAt >= keepalive {
 			s.sentAt = r.w.now
+			updates = r.falseNews(updates)
 			r.send(s.process, func() { s.receive(updates) })
 		}
 	}
-}
-
-// tendStreams ends the streams of a replica that is out of touch, which would get no news.
-func (r *replica) tendStreams() {
-	if r.status.Refusal != nil && !r.status.Recovering {
-		r.endStreams()
-	}
-	r.notify()
 }
 
 func (r *replica) endStreams() {

@@ -18,18 +18,18 @@ func TestLiarsCannotMoveTheClock(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		anyTime := rapid.Map(rapid.Int64Range(-1<<60, 1<<60), func(n int64) time.Duration { return time.Duration(n) })
 		delay := rapid.Map(rapid.Int64Range(0, int64(oneWay)), func(n int64) time.Duration { return time.Duration(n) })
-		c := &clock{believes: rapid.IntRange(2, 4).Draw(t, "k")}
+		c := &Clock{believes: rapid.IntRange(2, 4).Draw(t, "k")}
 		c.offset = anyTime.Draw(t, "own clock")
 		before, honest := c.offset, rapid.IntRange(0, 7).Draw(t, "honest")
-		var readings []reading
+		var readings []Reading
 		for range honest {
-			readings = append(readings, reading{-delay.Draw(t, "back"), delay.Draw(t, "out")})
+			readings = append(readings, Reading{-delay.Draw(t, "back"), delay.Draw(t, "out")})
 		}
 		for range rapid.IntRange(0, c.believes-1).Draw(t, "liars") {
 			lie := anyTime.Draw(t, "lie")
-			readings = append(readings, reading{lie, lie + delay.Draw(t, "wait")})
+			readings = append(readings, Reading{lie, lie + delay.Draw(t, "wait")})
 		}
-		c.adjust(readings)
+		c.Adjust(readings)
 		if miss := c.offset.Abs(); miss > oneWay && (honest >= c.believes || miss > before.Abs()) {
 			t.Fatalf("the estimate went from %v to %v", before, c.offset)
 		}
