@@ -61,11 +61,23 @@ func (s *State) chargeOutage(ms int64) {
 	}
 	for _, j := range s.agenda {
 		from, until := j.window()
-		if overlap := min(until, s.step.now) - max(from, s.step.now-ms); overlap > 0 {
-			j.lostMs += overlap
-			s.changed.counters = true
+		overlap := min(until, s.step.now) - max(from, s.step.now-ms)
+		if overlap <= 0 {
+			continue
 		}
+		j.lostMs += overlap
+		if s.spoilsDecryption(j, overlap) {
+			j.lostMs = until - from
+		}
+		s.changed.counters = true
 	}
+}
+
+// spoilsDecryption reports whether one outage took most of the time from a job's seal to its deadline. Members
+// can do nothing before the seal, which may come halfway through the window, so all of that is then lost to them.
+func (s *State) spoilsDecryption(j *openJob, outageMs int64) bool {
+	decrypting := s.edition >= SecondEdition && j.record.Stage == api.Stage_STAGE_DECRYPTING
+	return decrypting && 2*outageMs > j.record.DeadlineMs-j.record.Sealed.TimeMs
 }
 
 // chargeSpell books as an outage a time in which the log went on, but callers could not get through.
