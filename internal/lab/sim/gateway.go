@@ -34,6 +34,7 @@ type gateway struct {
 	unsent [][]*api.KeepHoldsRequest_Released
 	// lastBeat is when it last spoke to the replicas, and resumed when it did so after standing still.
 	lastBeat, resumed time.Time
+	contact           line.Contact
 	// ticketed has the polls with ballots that show a ticket.
 	ticketed []uint64
 	// cameInTime has, for the judge, the ballots that this process put in line before their close.
@@ -71,6 +72,7 @@ func bootGateway(p *process) {
 		g.pool.checkNext()
 		g.step(func(now time.Time) {
 			g.lines.Starved(now, g.starved)
+			g.lines.Adrift(!g.contact.Steady(w.time()))
 			g.lines.Tick(now)
 		})
 	})
@@ -160,7 +162,10 @@ func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered
 	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines}
 	g.unsent[to] = nil
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, request, reply) }
-	call(g.process, g.w.machines[to], keep, func(awaited []uint64, _ error) {
+	call(g.process, g.w.machines[to], keep, func(awaited []uint64, err error) {
+		if err == nil {
+			g.contact.Answered(g.w.time())
+		}
 		answered()
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
@@ -181,7 +186,7 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 	g.tracef("releases job %d", p.id)
 	var unreached []int
 	for operator, m := range g.streams {
-		if number := p.record.MemberNumber(g.w.operators[operator]); number > 0 && m == nil {
+		if number := p.record.MemberNumber(g.w.operators[operator]); number > 0 && m == nil && g.contact.Steady(g.w.time()) {
 			unreached = append(unreached, number)
 		}
 	}

@@ -148,7 +148,7 @@ func (g *gateway) start(action line.Action) {
 }
 
 func (g *gateway) nameRefused(v *vote) {
-	if !g.lines.HasEnded(v.poll.job) && seal.NamesVoters(v.poll.spec, g.w.time()) {
+	if !g.lines.HasEnded(v.poll.job) && seal.NamesVoters(v.poll.spec, g.pool.now()) {
 		g.round(func() {}, &api.KeepHoldsRequest_Line{Job: v.poll.job, Refused: []uint32{v.Serial}})
 	}
 }

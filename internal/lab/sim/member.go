@@ -188,7 +188,11 @@ func (s *seating) read(a seat.Action, then func()) {
 }
 
 func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
-	s.compute(cost, func() {
+	compute := s.compute
+	if a.Kind == seat.Anchor {
+		compute = s.computeAside
+	}
+	compute(cost, func() {
 		write := s.w.newWrite(s.key, action)
 		if a.Kind == seat.Deal {
 			write.KeyPart = keyPart

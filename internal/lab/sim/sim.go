@@ -105,6 +105,14 @@ func (w *world) switchOn() {
 // play runs until all faults have healed and all is over, which must come about with nobody's help.
 func (w *world) play() {
 	const patience = 2 * time.Minute
+	w.begin()
+	if !w.runUntil(patience, func() bool { return w.unfinished() == "" }) {
+		w.violate("after %v, %s", patience, w.unfinished())
+	}
+}
+
+// begin plans the polls, the faults and the lie.
+func (w *world) begin() {
 	organiser := newPool(w.public, false)
 	for _, planned := range plan.New(w.history.Run.Workload).Polls {
 		p := w.newPoll(planned)
@@ -115,9 +123,6 @@ func (w *world) play() {
 		w.planFault(f)
 	}
 	w.planLie()
-	if !w.runUntil(patience, func() bool { return w.unfinished() == "" }) {
-		w.violate("after %v, %s", patience, w.unfinished())
-	}
 }
 
 // unfinished names something that is not over yet.

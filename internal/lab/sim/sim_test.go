@@ -7,21 +7,25 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
 
-func TestSchedules(t *testing.T) {
-	count := *schedules
+func TestSchedules(t *testing.T) { sweep(t, Draw, *schedules) }
+
+func TestHarshSchedules(t *testing.T) { sweep(t, DrawHarsh, *schedules/4) }
+
+func sweep(t *testing.T, draw func(uint64) *Schedule, count uint64) {
 	if testing.Short() || raceDetector {
 		count /= 20
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	var polls, complete, receipts uint64
-	Sweep(ctx, Draw, 1, count, func(s *Schedule, result Result) {
+	Sweep(ctx, draw, 1, count, func(s *Schedule, result Result) {
 		for _, violation := range result.Violations {
 			t.Errorf("seed %d: %s", s.Seed, violation)
 			stop()
@@ -40,9 +44,13 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(50) {
 		var traces [2]strings.Builder
-		first, second, untraced := Run(Draw(seed), &traces[0]), Run(Draw(seed), &traces[1]), Run(Draw(seed), nil)
+		draw := Draw
+		if seed >= 40 {
+			draw = DrawHarsh
+		}
+		first, second, untraced := Run(draw(seed), &traces[0]), Run(draw(seed), &traces[1]), Run(draw(seed), nil)
 		if traces[0].Len() == 0 || traces[0].String() != traces[1].String() {
 			t.Errorf("seed %d gave two traces", seed)
 		}
@@ -164,6 +172,47 @@ func TestALoneReplicaCannotTellItsCutFromEverybodysDeath(t *testing.T) {
 	for _, s := range []*Schedule{cut, deaths} {
 		if r := Run(s, nil).Polls[0].Record; r.Failure != "LedgerUnavailable" || len(r.Absent) > 0 {
 			t.Errorf("%vthe poll failed as %s, naming %v", s, r.Failure, r.Absent)
+		}
+	}
+}
+
+// The only gateway is back just before the close, or just after, and the members have yet to dial it.
+func TestAGatewayThatWasAwayBlamesNoMember(t *testing.T) {
+	for seed := range uint64(24) {
+		s := Quiet(seed, 2, 3, 80, 10)
+		s.Workload.Network.Gateways = 1
+		s.Faults = []Fault{{At: 0.2, For: 5.5 + 0.1*float64(seed/3), Do: []Harm{Cut, Kill, Pause}[seed%3], Whom: Gateways, Count: 1}}
+		passes(t, s)
+	}
+}
+
+// The poll is held until halfway through its window, and the ledger is out from just after that.
+func TestAnOutageFromTheSealOnBlamesNoMember(t *testing.T) {
+	for _, harm := range []Harm{Pause, HungKeys} {
+		s := Quiet(1, 2, 3, 40, 10)
+		s.Lie, s.Faults = HoldsForEver, []Fault{{At: 16.07, For: 20, Do: harm, Whom: Replicas, Count: 3}}
+		if harm == HungKeys {
+			s.Faults[0].At = 5.9
+		}
+		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Closed == nil {
+			t.Errorf("%vthe poll ended as %+v", s, r)
+		}
+	}
+}
+
+// Every replica comes back with a disk from before the poll's ballots. Only their floors show it.
+func TestARolledBackLedgerServesNobody(t *testing.T) {
+	for _, size := range sizes {
+		s := Quiet(1, size[0], size[1], 10, 40)
+		s.Faults = []Fault{{At: 5, For: 1, Do: Rollback, Whom: Replicas, Count: size[1]}}
+		w := newWorld(s, nil)
+		w.switchOn()
+		w.begin()
+		w.runFor(5500 * time.Millisecond)
+		if w.runUntil(20*time.Second, func() bool {
+			return slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.dead && r.fit() })
+		}) {
+			t.Errorf("%va replica serves at %.2f s", s, w.seconds())
 		}
 	}
 }

@@ -3,6 +3,8 @@ package line
 import (
 	"slices"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // Report says that voters are in line for a poll that has closed with no ballot counted,
@@ -17,6 +19,26 @@ func (Report) action() {}
 // redial is how long a live member may take to notice that a gateway has restarted, and to open a new stream.
 const redial = 3 * time.Second
 
+// A Contact tells whether a gateway has itself been within reach for long enough to say who is not.
+// Its times are those of the machine's monotonic clock.
+type Contact struct{ since, last time.Time }
+
+// Answered notes a replica's answer to a heartbeat.
+func (c *Contact) Answered(at time.Time) {
+	if at.Sub(c.last) >= seal.LapseAfter {
+		c.since = at
+	}
+	c.last = at
+}
+
+// Steady reports whether every live member has had the time to dial since the gateway started, or was last cut off.
+func (c *Contact) Steady(at time.Time) bool {
+	return at.Sub(c.last) < seal.LapseAfter && at.Sub(c.since) >= redial
+}
+
+// Adrift says whether the gateway's [Contact] is unsteady. No report is made meanwhile.
+func (ls *Lines) Adrift(adrift bool) { ls.adrift = adrift }
+
 // report names the members that have no stream, that have failed, or that have long owed an answer.
 // A starved gateway may have such an answer, unread.
 func (l *lane) report(now time.Time) {
@@ -26,6 +48,9 @@ func (l *lane) report(now time.Time) {
 	due := l.Closes.Add(l.SealsBy.Sub(l.Closes) / 2)
 	if due.Before(l.redialledBy) {
 		due = l.redialledBy
+	}
+	if l.lines.adrift && !now.Before(due) {
+		due = now.Add(pause)
 	}
 	if now.Before(due) {
 		l.wakeAt(now, due)

@@ -50,3 +50,30 @@ func TestARestartedGatewayNamesNobodyWhoHasHadNoTimeToDialIt(t *testing.T) {
 		t.Errorf("once they have had their time: %q", got)
 	}
 }
+
+func TestAGatewayThatWasOutOfReachReportsNobody(t *testing.T) {
+	var contact Contact
+	for at := time.Duration(0); at < 20*time.Second; at += time.Second / 2 {
+		cut := at > 5*time.Second && at < 10*time.Second
+		if !cut {
+			contact.Answered(epoch.Add(at))
+		}
+		want := (at >= redial && at < 6500*time.Millisecond) || at >= 10*time.Second+redial
+		if got := contact.Steady(epoch.Add(at)); got != want {
+			t.Errorf("at %v its contact is steady: %v", at, got)
+		}
+	}
+
+	b := newBench(t, roomy)
+	b.Member(b.now, 1, 1, false)
+	b.Member(b.now, 1, 2, false)
+	b.cast(1)
+	b.Adrift(true)
+	b.until(67 * time.Second)
+	early := b.drain()
+	b.Adrift(false)
+	b.until(68 * time.Second)
+	if late := b.drain(); slices.Contains(early, "report [1 2]") || !slices.Contains(late, "report [1 2]") {
+		t.Errorf("%q while it was adrift, and then %q", early, late)
+	}
+}
