@@ -166,7 +166,9 @@ func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat
 	if s.running[a.ID] == nil {
 		return
 	}
-	s.running[a.ID] = askBy(s.pool, s.routeOf(a), serve, func(answer T, err error) {
+	by := s.routeOf(a)
+	by.hasty = a.Kind == seat.Share || a.Kind == seat.Publish
+	s.running[a.ID] = askBy(s.pool, by, serve, func(answer T, err error) {
 		if err != nil {
 			s.tracef("fails to %v for job %d: %v", a.Kind, s.job, err)
 		}

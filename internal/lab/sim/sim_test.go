@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
 var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
@@ -213,6 +214,18 @@ func TestARolledBackLedgerServesNobody(t *testing.T) {
 			return slices.ContainsFunc(w.replicas, func(r *replica) bool { return !r.dead && r.fit() })
 		}) {
 			t.Errorf("%va replica serves at %.2f s", s, w.seconds())
+		}
+	}
+}
+
+// The members send their shares to the leader, which passes its probes and stores none of them.
+func TestSharesGetPastALeaderWhoseDiskHasJustHung(t *testing.T) {
+	for seed := range uint64(10) {
+		s := Quiet(seed, 3, 5, 80, 10)
+		s.Workload.Polls[0].Windows.Decrypt, s.Workload.Polls[0].Arrival = 5, workload.Opening
+		s.Faults = []Fault{{At: 6.05, For: 20, Do: HungDisk, Whom: Leader, Count: 1}}
+		if p := passes(t, s).Polls[0]; tallyWait(p) > 4 {
+			t.Errorf("%vthe tally took %.2f s", s, tallyWait(p))
 		}
 	}
 }

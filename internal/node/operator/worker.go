@@ -220,7 +220,7 @@ func (w *worker) publish(ctx context.Context, task seat.Action) error {
 		return err
 	}
 	w.metrics.publishes.Inc()
-	_, err = w.write(ctx, &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: w.id, Counts: counts}}}, nil)
+	_, err = w.write(w.ledger.BeforeSeal(ctx), &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: w.id, Counts: counts}}}, nil)
 	return err
 }
 
