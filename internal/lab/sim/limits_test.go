@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
@@ -132,10 +133,7 @@ var tallyAfterOutage = limit{"the tally, from the last replica's return", 0.8, 2
 
 // In a few of these, two gateways race to have the same ballots counted, and batches clash again and again.
 func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("it takes ten seconds")
-	}
-	t.Parallel()
+	bugtest.Heavy(t)
 	const roundTrip = 0.08
 	for seed := range uint64(400) {
 		s := Quiet(seed, 5, 7, 1000*roundTrip, 40)

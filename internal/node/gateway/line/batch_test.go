@@ -38,3 +38,26 @@ func TestBugAStepBackOfTheClockHangsTheGateway(t *testing.T) {
 		t.Fatal("the lines have not returned after 5 s; their driver calls them with the gateway's one lock held")
 	}
 }
+
+// closedWith returns a closed poll's batch of so many ballots, which has been submitted.
+func (b *bench) closedWith(ballots int) *Batch {
+	b.until(time.Minute - 500*time.Millisecond)
+	batch := b.busy(ballots)
+	b.until(time.Minute)
+	b.drain()
+	return batch
+}
+
+func TestAfterTheCloseBallotsThatClashDoNotHoldUpTheRest(t *testing.T) {
+	b := newBench(t, Config{Capacity: 100, Workers: 2})
+	b.Submitted(b.now, b.closedWith(7), nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4))
+	b.expect("look up [1 2 3 4 5 6 7]", "prepare [5 6 7]", "prepare [1 2 3 4]")
+
+	// A liar gets no further.
+	rest := b.batches[len(b.batches)-2]
+	b.certify(rest)
+	b.expect("submit [5 6 7] less [] try 0")
+	b.Submitted(b.now, rest, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 5, 6))
+	b.until(time.Minute + pause)
+	b.expect("submit [5 6 7] less [] try 1")
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
 func (b *bench) castWithTicket(serial uint32) *Ballot {
@@ -33,6 +34,17 @@ func TestATicketIsHonouredAfterTheRelease(t *testing.T) {
 	if b.castWithTicket(1).InLine() {
 		t.Error("a ballot whose proof fails can keep the poll waiting")
 	}
+}
+
+// It was once told that it was late, if the seal was proved to the gateway before its revocation was.
+func TestATicketForASpentPassIsNotCalledLate(t *testing.T) {
+	b := newBench(t, roomy)
+	b.until(61 * time.Second)
+	b.lane(1).spent.add(1)
+	b.castWithTicket(1)
+	b.drain()
+	b.LookedUp(b.now, 1, &evidence.Fates{Ended: true}, nil)
+	b.expect("1 NotCounted")
 }
 
 func TestAnUploadIsWaitedForButNotForEver(t *testing.T) {
