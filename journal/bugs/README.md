@@ -3,6 +3,7 @@
 One file for each: how it showed, what caused it, the fix and its cost, and the test that shows it.
 Those that are still open are in [the README](../../README.md#known-issues).
 
+- [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
 - [A share could leave while its answer was not on the disk](answer-found-and-not-written.md)
 - [A replica that knew its log was not the network's went on answering](astray-replica-answers.md)
@@ -65,6 +66,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [While one replica's blobs hung, no other could restart](hung-blobs-keep-a-peer-out.md)
 - [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
 - [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
+- [A leader whose disk had just hung held shares for 5 s](hung-leader-holds-shares.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
 - [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
@@ -133,6 +135,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
+- [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
@@ -199,6 +202,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
+- [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)
 - [A tiny workbook took gigabytes](tiny-workbook.md)

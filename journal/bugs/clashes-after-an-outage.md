@@ -2,12 +2,16 @@
 
 **Showed.** In the simulation's total outage at 80 ms round trips, the tally passed its limit of 2.4 s in 6 of 400 draws, by up to 0.11 s, and the last receipt its limit of 1.5 s in 13.
 
-**Cause.** Voters who wait out an outage are in line at two gateways, whose batches then race. A refusal that names clashes is acted on only if it names more than the gateway knows of. That was
-measured when the refusal came, not when the batch left. So one that a look-up had overtaken was taken for a lie: the batch paused, forgot the hint, and clashed again.
-Besides, the look-up that had been waiting since the outage named only the first few ballots, and no other followed it for a second.
+**Cause.** Voters who wait out an outage are in line at two gateways, whose batches then race. A refusal that names clashes was acted on only if it named more than the gateway knew of when it came.
+So one that a look-up had overtaken was taken for a lie: the batch paused, forgot the hint, and clashed again. A batch that was made anew took the named ballots along, and clashed too.
+And the look-up that had been waiting since the outage named only the first few ballots, with no other for a second.
 
-**Fix.** A refusal is compared with what was attached. Once a poll has closed, a clash prompts a look-up, and so does a look-up that found ballots counted and left out some of a batch.
+**Fix.** A refusal is compared with what was attached. The rest applies only after the close, and not while the gateway holds batches back. A clash prompts a look-up, and so does the answer to one
+that was long under way. Ballots that a replica has named share no new batch with others. If it names most of a batch, the others go on at once, which a liar can bring about once for each ballot.
 
-**Cost.** One more look-up for each of those, one at a time for each poll, and none while the gateway holds batches back. Not measured with real processes.
+**Cost.** More look-ups, one at a time for each poll, and at most one more certificate for a ballot. Not measured with real processes.
 
-**Test.** `go test ./internal/lab/sim -run TestLimitsAfterATotalOutageInManyDraws`, and `go test ./internal/node/gateway/line -run TestAClashThatIsProved`.
+**What is left.** With the simulation's replicas now [proving their logs](astray-replica-answers.md) after a restart, as real ones do, the first batch comes about 0.13 s later than it did. Even so the tally is within its
+limit in all of 1,000 draws, at 2.35 s or less. The last receipt passes its own in 2 of them, by up to 0.03 s.
+
+**Test.** `HEAVY=1 go test ./internal/lab/sim -run InManyDraws`, and `go test ./internal/node/gateway/line -run 'TestAClashThatIsProved|TestAfterTheCloseBallotsThatClash'`.

@@ -39,19 +39,13 @@ func TestBugAStepBackOfTheClockHangsTheGateway(t *testing.T) {
 	}
 }
 
-// closedWith returns a closed poll's batch of so many ballots, which has been submitted.
-func (b *bench) closedWith(ballots int) *Batch {
-	b.until(time.Minute - 500*time.Millisecond)
-	batch := b.busy(ballots)
-	b.until(time.Minute)
-	b.drain()
-	return batch
-}
-
 func TestAfterTheCloseBallotsThatClashDoNotHoldUpTheRest(t *testing.T) {
 	b := newBench(t, Config{Capacity: 100, Workers: 2})
-	b.Submitted(b.now, b.closedWith(7), nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4))
-	b.expect("look up [1 2 3 4 5 6 7]", "prepare [5 6 7]", "prepare [1 2 3 4]")
+	batch := b.busy(7)
+	b.until(time.Minute)
+	b.drain()
+	b.Submitted(b.now, batch, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4))
+	b.expect("prepare [5 6 7]", "prepare [1 2 3 4]")
 
 	// A liar gets no further.
 	rest := b.batches[len(b.batches)-2]
