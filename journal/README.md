@@ -86,6 +86,7 @@ before this repository and is not in it.
 | Testing | |
 |---|---|
 | [simulation](simulation.md) | the whole network under one seed: what it found, its limits on time, and releasing early |
+| [simulating-the-fixes](simulating-the-fixes.md) | for each serious bug of version 2, whether the simulation has its fix and draws its fault |
 | [lab-checker](lab-checker.md) | a checker that sees only a history |
 | [lab-faults-and-load](lab-faults-and-load.md) | faults without root, and load that does not spoil the figures |
 | [adversary](adversary.md) | attacking the system from the lab |

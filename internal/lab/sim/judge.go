@@ -10,6 +10,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
@@ -21,6 +22,7 @@ func (w *world) judge() []*check.Poll {
 			w.violate("refusals: the request for poll %d was refused, and made", p.Index)
 		}
 		revoked := w.checkBatches(p)
+		w.checkWeights(p)
 		w.checkRevoked(p, revoked)
 		w.audit(p)
 		if job, err := w.replicas[0].ledger.job(p.job); err == nil && job.Sealed != nil {
@@ -89,6 +91,35 @@ func (w *world) checkRevoked(p *poll, revoked []uint32) {
 			w.violate("revoking: voter %d of poll %d was told %q", cast.Serial, p.Index, cast.Refusal+cast.Receipt)
 		}
 	}
+}
+
+// checkWeights demands that no ballot is refused as too heavy which the poll still has room for, or
+// has counted. It tells the checker that those which did not fit must not count.
+func (w *world) checkWeights(p *poll) {
+	for i := range w.history.Casts {
+		cast := &w.history.Casts[i]
+		switch {
+		case cast.Poll != p.Index:
+		case w.doesNotFit(p.votes[cast.Number]):
+			cast.Kind = plan.Ineligible
+		case cast.Refusal == "OverWeight":
+			w.violate("weights: voter %d of poll %d was wrongly refused as OverWeight", cast.Serial, p.Index)
+		}
+	}
+}
+
+// doesNotFit reports whether a ballot has not been counted, and weighs more than its poll has room for.
+func (w *world) doesNotFit(v *vote) bool {
+	room := v.poll.spec.MaxWeight
+	for _, event := range eventsAt(w.log, v.poll.leaves) {
+		for _, entry := range records.Counted(event.GetBatch()) {
+			if bfv.Digest(entry.BallotDigest) == v.Digest {
+				return false
+			}
+			room -= entry.Weight
+		}
+	}
+	return w.OverIssued && v.Weight > room
 }
 
 // audit stands in for the real one, which needs real proofs. The committed total must
@@ -176,7 +207,7 @@ func (w *world) checkAnswer(g *gateway, a line.Answer) {
 	}
 	for _, event := range eventsAt(w.log, v.poll.leaves) {
 		holds := event.GetSealed().GetHolds()
-		if len(holds) > 0 && holds[g.index].Release != nil && !w.revoked(v.vote) {
+		if len(holds) > 0 && holds[g.index].Release != nil && !w.revoked(v.vote) && !w.doesNotFit(v.vote) {
 			w.violate("sealing: poll %d has the release of %s, where voter %d was in line", v.poll.Index, g.name, v.Serial)
 		}
 	}

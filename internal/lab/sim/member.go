@@ -167,7 +167,9 @@ func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat
 		return
 	}
 	by := s.routeOf(a)
-	by.hasty = a.Kind == seat.Share || a.Kind == seat.Publish
+	if a.Kind == seat.Share || a.Kind == seat.Publish {
+		by.haste = s.pool.beforeSeal(by.first).haste
+	}
 	s.running[a.ID] = askBy(s.pool, by, serve, func(answer T, err error) {
 		if err != nil {
 			s.tracef("fails to %v for job %d: %v", a.Kind, s.job, err)

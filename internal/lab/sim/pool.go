@@ -11,6 +11,7 @@ const (
 	silence, probeTimeout, reprobeAfter = 250 * time.Millisecond, 600 * time.Millisecond, 500 * time.Millisecond
 	leastPause, longestPause            = 20 * time.Millisecond, time.Second
 	hedgeAfter, sealPatience            = 5 * time.Second, time.Second
+	leastDoubt, longestDoubt            = 250 * time.Millisecond, 30 * time.Second
 	askAgainAfter, scoutPatience        = 250 * time.Millisecond, 20 * time.Second
 	keepalive, keepaliveSlack           = 2500 * time.Millisecond, time.Second
 )
@@ -110,6 +111,29 @@ func (pl *pool) probe(peer int) {
 		pl.noteStatus(status, began)
 		pl.judge(peer, err == nil && status.serving)
 	})
+}
+
+// anyPasses probes some replicas in turn, until one answers in time that it serves.
+func (pl *pool) anyPasses(peers []int, done func(bool)) {
+	if len(peers) == 0 {
+		done(false)
+		return
+	}
+	judged := false
+	judge := func(passes bool) {
+		if judged {
+			return
+		}
+		judged = true
+		pl.judge(peers[0], passes)
+		if passes {
+			done(true)
+		} else {
+			pl.anyPasses(peers[1:], done)
+		}
+	}
+	pl.after(probeTimeout, func() { judge(false) })
+	pinned(pl, peers[0], (*replica).getStatus, func(status status, _ error) { judge(status.serving) })
 }
 
 // expire waits in steps, so that a time in which the process was frozen counts for little.

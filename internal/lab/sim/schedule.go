@@ -30,6 +30,8 @@ type Schedule struct {
 	LeastWindow time.Duration
 	// Rush has gateways take a late answer for a queue, as they do in a rush.
 	Rush bool
+	// OverIssued gives a poll room for only two thirds of its voters' weight.
+	OverIssued bool
 	// Skew, if not zero, is how wrong the clocks are of about half the gateways and members, and from some moment of one replica.
 	Skew time.Duration
 }
@@ -131,7 +133,7 @@ func Draw(seed uint64) *Schedule {
 }
 
 // DrawHarsh returns the schedule that [Draw] does, made worse: with long faults, disks that hang,
-// replicas that lag, wrong clocks, or a replica that answers falsely.
+// replicas that lag, wrong clocks, a replica that answers falsely, or too much weight.
 func DrawHarsh(seed uint64) *Schedule {
 	s, random := Draw(seed), rand.New(rand.NewPCG(seed, 3))
 	if random.IntN(2) == 0 {
@@ -145,6 +147,9 @@ func DrawHarsh(seed uint64) *Schedule {
 	s.Skew = pick(random, 0, 0, 0, 0, -time.Hour, -3*time.Second, 3*time.Second, time.Hour)
 	if s.Lie == "" && s.Workload.Network.Ledgers > 1 && random.IntN(4) == 0 {
 		s.Lie = AnswersFalsely
+	}
+	if random.IntN(4) == 0 {
+		s.OverIssued, s.Workload.Polls[0].Weights = true, workload.Weights{Largest: 12, Zipf: 0.5}
 	}
 	return s
 }
@@ -205,6 +210,9 @@ func (s *Schedule) String() string {
 		s.Seed, network.Quorum(), network.Ledgers, network.Gateways, network.Operators, network.RoundTripMs)
 	fmt.Fprintf(&text, "  polls: %d, of %d voters, by %d of %d members, with %v s to decrypt\n",
 		group.Count, group.Ballots.Largest, group.Threshold, group.Committee, group.Windows.Decrypt)
+	if s.OverIssued {
+		fmt.Fprintln(&text, "  the passes weigh more than a poll holds")
+	}
 	if s.Skew != 0 {
 		fmt.Fprintf(&text, "  some clocks are %v ahead\n", s.Skew)
 	}

@@ -224,8 +224,8 @@ func TestSharesGetPastALeaderWhoseDiskHasJustHung(t *testing.T) {
 		s := Quiet(seed, 3, 5, 80, 10)
 		s.Workload.Polls[0].Windows.Decrypt, s.Workload.Polls[0].Arrival = 5, workload.Opening
 		s.Faults = []Fault{{At: 6.05, For: 20, Do: HungDisk, Whom: Leader, Count: 1}}
-		if p := passes(t, s).Polls[0]; tallyWait(p) > 4 {
-			t.Errorf("%vthe tally took %.2f s", s, tallyWait(p))
+		if p := passes(t, s).Polls[0]; tallyWait(p)-sealWait(p) > 3.2 {
+			t.Errorf("%vthe tally took %.2f s from the seal", s, tallyWait(p)-sealWait(p))
 		}
 	}
 }

@@ -126,10 +126,10 @@ type vote struct {
 func (p *poll) newVote(number int, s plan.Submission) *vote {
 	elements := make([]field.Element, profile.Degree()+options)
 	elements[0] = field.Element(number + 1) // so that no two are alike
-	elements[profile.Degree()+s.Answer[0]] = field.Q / (p.params.MaxWeight + 1)
+	elements[profile.Degree()+s.Answer[0]] = p.Weight(s.Serial) * (field.Q / (p.params.MaxWeight + 1))
 	v := &vote{poll: p, kind: s.Kind, ciphertext: field.AppendPacked(nil, elements)}
 	v.Entry = ballot.Entry{
-		Serial: uint32(s.Serial), Weight: 1,
+		Serial: uint32(s.Serial), Weight: p.Weight(s.Serial),
 		Digest: bfv.Digest(hashOf("ballot", p.Index, number)), CiphertextDigest: bfv.CiphertextDigest(v.ciphertext),
 	}
 	return v

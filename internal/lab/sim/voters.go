@@ -31,13 +31,16 @@ type poll struct {
 }
 
 func (w *world) newPoll(planned *plan.Poll) *poll {
-	group := planned.Group
+	group, maxWeight := planned.Group, planned.TotalWeight(planned.Serials())
+	if w.OverIssued {
+		maxWeight = max(planned.TotalWeight(planned.Voters)*2/3, planned.Weight(0), uint64(planned.Serials()))
+	}
 	spec := &api.JobSpec{
 		Title:     fmt.Sprint("poll ", planned.Index),
 		Questions: []*api.Question{{Text: "Which?", Options: []string{"a", "b", "c"}, Min: 1, Max: 1}},
 		Committee: uint32(group.Committee), Threshold: uint32(group.Threshold),
 		Registrar: registrar, Fee: fee,
-		MaxVoters: uint32(planned.Serials()), MaxWeight: uint64(planned.Serials()), MinBallots: uint32(group.MinBallots),
+		MaxVoters: uint32(planned.Serials()), MaxWeight: maxWeight, MinBallots: uint32(group.MinBallots),
 		ClosesMs:       w.clock.Time(planned.Closes).UnixMilli(),
 		KeygenWindowMs: int64(1000 * group.Windows.KeyGen), DecryptWindowMs: int64(1000 * group.Windows.Decrypt),
 	}

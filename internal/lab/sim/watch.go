@@ -58,7 +58,7 @@ func (wt *watch) healthChanged() bool {
 	case s == nil && slices.ContainsFunc(wt.peers, func(s standing) bool { return !s.suspect && s.heard == wt.w.now }):
 		wt.connect()
 	case s != nil && !s.wasSuspect && wt.peers[s.peer].suspect:
-		s.leave()
+		s.doubt(wt.w.now, func() bool { return wt.peers[s.peer].suspect })
 	}
 	return true
 }
@@ -91,7 +91,27 @@ func (s *stream) heard() {
 	if s.scouts {
 		patience = scoutPatience
 	}
-	s.expire(patience, func() bool { return s.heardAt == at }, s.leave)
+	silent := func() bool { return s.heardAt == at }
+	s.expire(patience, silent, func() { s.doubt(s.w.now, silent) })
+}
+
+// doubt follows ledgerclient's stay: a member leaves a replica only for one that passes a probe.
+func (s *stream) doubt(began time.Duration, lasts func() bool) {
+	if s.stream != s || !lasts() {
+		return
+	}
+	if s.operator == nil || len(s.peers) == 1 || s.w.now-began > longestDoubt {
+		s.leave()
+		return
+	}
+	others := slices.DeleteFunc(s.order(s.home), func(peer int) bool { return peer == s.peer })
+	s.anyPasses(others, func(passes bool) {
+		if passes && lasts() {
+			s.leave()
+			return
+		}
+		s.after(min(leastDoubt+s.w.now-began, surveyPatience), func() { s.doubt(began, lasts) })
+	})
 }
 
 func (s *stream) leave() {
