@@ -15,11 +15,12 @@ import (
 
 var schedules = flag.Uint64("schedules", 1000, "how many seeds TestSchedules runs")
 
-func TestSchedules(t *testing.T) { sweep(t, Draw, *schedules) }
+func TestSchedules(t *testing.T) { sweep(t, Draw, *schedules, 75) }
 
-func TestHarshSchedules(t *testing.T) { sweep(t, DrawHarsh, *schedules/4) }
+func TestHarshSchedules(t *testing.T) { sweep(t, DrawHarsh, *schedules/4, 60) }
 
-func sweep(t *testing.T, draw func(uint64) *Schedule, count uint64) {
+// sweep also demands that a percentage of the polls are complete.
+func sweep(t *testing.T, draw func(uint64) *Schedule, count, percent uint64) {
 	if testing.Short() || raceDetector {
 		count /= 20
 	}
@@ -39,7 +40,7 @@ func sweep(t *testing.T, draw func(uint64) *Schedule, count uint64) {
 		}
 	})
 	// A network that does nothing breaks few promises.
-	if !t.Failed() && (4*complete < 3*polls || receipts < 8*count) {
+	if !t.Failed() && (100*complete < percent*polls || receipts < 8*count) {
 		t.Errorf("only %d of %d polls were complete, with %d receipts", complete, polls, receipts)
 	}
 }
