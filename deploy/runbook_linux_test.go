@@ -33,6 +33,11 @@ const (
 	pace      = 600 * time.Millisecond
 	voters    = 6
 	voteEvery = 500 * time.Millisecond
+	// No poll starts while a key, a receipt or a tally has been awaited for longer than this. A machine
+	// that falls behind would otherwise be given ever more work, and never catch up.
+	keepingUp = 3 * time.Second
+	// replacing is how much longer than that a blank replica may take before the polls wait for it too.
+	replacing = 10 * time.Second
 	// The closes only catch a hang.
 	openUnderLoad = 30 * time.Second
 	openForOutage = time.Minute
@@ -67,11 +72,16 @@ func TestRunbook(t *testing.T) {
 		m.awaitReady()
 		s.clock.sleep(pace)
 	}
+	began := s.clock.now()
+	replaced := p.waitFrom(time.Now().Add(replacing))
 	s.replaceReplica(0)
+	replaced()
+	// Three replicas at once will have to go through the same log.
+	outlastsOutage := max(openForOutage, 4*(s.clock.now()-began))
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
-	straddling, err := p.open(openForOutage)
+	straddling, err := p.open(outlastsOutage)
 	check(t, err)
 	check(t, p.vote(straddling, 0, voters/2))
 	s.totalOutage()
@@ -168,6 +178,8 @@ type public struct {
 	observer *client.Observer
 	key      ed25519.PrivateKey
 
+	overdue atomic.Int64 // how many waits have outlasted keepingUp
+
 	mu      sync.Mutex
 	tallied []uint64
 	closing chan struct{} // closed with the first tally
@@ -183,7 +195,7 @@ func (s *site) newPublic() *public {
 	for _, m := range s.gateways {
 		config.Gateways = append(config.Gateways, m.url())
 	}
-	ctx, cancel := context.WithTimeout(s.t.Context(), 15*time.Minute)
+	ctx, cancel := context.WithTimeout(s.t.Context(), 25*time.Minute)
 	s.t.Cleanup(cancel)
 	p := &public{t: s.t, ctx: ctx, clock: s.clock, client: must(client.New(config)), closing: make(chan struct{})}
 	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
@@ -202,7 +214,11 @@ func (p *public) load() (stop func()) {
 					p.t.Error(err)
 				}
 			})
-			if p.clock.sleep(pace); stopped.Load() {
+			p.clock.sleep(pace)
+			for p.overdue.Load() > 0 {
+				time.Sleep(tick)
+			}
+			if stopped.Load() {
 				return
 			}
 		}
@@ -213,6 +229,16 @@ func (p *public) load() (stop func()) {
 	})
 	p.t.Cleanup(stop)
 	return stop
+}
+
+// waitFrom times a wait for the network, which begins at some time, until done is called.
+func (p *public) waitFrom(begins time.Time) (done func()) {
+	timer := time.AfterFunc(time.Until(begins)+keepingUp, func() { p.overdue.Add(1) })
+	return func() {
+		if !timer.Stop() {
+			p.overdue.Add(-1)
+		}
+	}
 }
 
 func (p *public) run() error {
@@ -247,6 +273,7 @@ func (p *public) askForTooMuch() {
 
 // open requests a poll that lasts for some time.
 func (p *public) open(lasts time.Duration) (*client.Poll, error) {
+	defer p.waitFrom(time.Now())()
 	id, err := p.client.Request(p.ctx, p.key, p.spec(lasts))
 	if err != nil {
 		return nil, fmt.Errorf("requesting a poll: %w", err)
@@ -276,6 +303,7 @@ func (p *public) vote(poll *client.Poll, from, to uint32) error {
 	var casting errgroup.Group
 	for serial := from; serial < to; serial++ {
 		casting.Go(func() error {
+			defer p.waitFrom(time.Now())()
 			ballot := must(poll.Make(p.client.Issue(p.key, id, serial, 1<<serial), []client.Answer{{int(serial % 2)}}))
 			if _, err := p.client.Cast(p.ctx, ballot.Data); err != nil {
 				return fmt.Errorf("poll %d, serial %d: %w", id, serial, err)
@@ -289,6 +317,7 @@ func (p *public) vote(poll *client.Poll, from, to uint32) error {
 
 func (p *public) tally(poll *client.Poll) error {
 	id := poll.Job.GetId()
+	defer p.waitFrom(time.UnixMilli(poll.Job.Spec().GetClosesMs()))()
 	result, err := p.observer.Await(p.ctx, id)
 	if err != nil {
 		return fmt.Errorf("poll %d: %w", id, err)

@@ -194,12 +194,15 @@ func (m *machine) admin(page string) string {
 	return string(body)
 }
 
+// hung is far more than a blank replica needs to replay the log, even with a tenth of a core.
+const hung = 5 * time.Minute
+
 func (m *machine) awaitReady() { m.awaitReadiness("^ready\n") }
 
 func (m *machine) awaitReadiness(pattern string) {
 	m.t.Helper()
 	want := regexp.MustCompile(pattern)
-	for deadline := m.clock.now() + time.Minute; ; time.Sleep(50 * time.Millisecond) {
+	for deadline := m.clock.now() + hung; ; time.Sleep(50 * time.Millisecond) {
 		if got := m.admin("/readyz"); want.MatchString(got) {
 			return
 		} else if m.clock.now() > deadline {
