@@ -237,6 +237,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The checker's and the simulation's excuses](review-excuses.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Review of the operator's fixes](review-operator.md)
+- [What the ledger must do, and the test that shows each](review-ledger-demands.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)

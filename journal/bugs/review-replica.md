@@ -14,7 +14,7 @@
 
 **Left.** Each costs only time, or ends with the bar.
 - A write in hand at a replica whose log hangs waits 5 s for its refusal, and may hold a seal up for as long. [Gateways now go round it](hung-leader-holds-batches.md), unless the ledger is loaded.
-- A liar can space savepoints out to 34 minutes, and after a reset that lost entries can stop the others with an old checkpoint. The spacing breaks no promise, so it has no test: SECURITY.md says that one liar can stop the network until it is barred, and no log is dropped meanwhile.
+- A liar could space savepoints out to 34 minutes, which [has been mended](liar-spaces-out-savepoints.md). After a reset that lost entries it can stop the others with an old checkpoint, until it is barred.
 
 **Changed tests.** All are as strict, or stricter.
 - `TestAReplicaSignsNothingOffItsFloor`, `tear`, `TestBugOneFlippedBitLowersTheFloor` and the election storm's ask for more. `TestALiarFillsNoMemory` follows the new bound.
