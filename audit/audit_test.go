@@ -316,6 +316,8 @@ func TestAudit(t *testing.T) {
 	t.Run("receipt", f.testReceipt)
 	t.Run("fork", f.testAReceiptOfAnotherHistoryNamesItsSigners)
 	t.Run("every ending", f.testEveryEnding)
+	t.Run("members out of reach", f.testMembersOutOfReach)
+	t.Run("every field", f.testEveryField)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members

@@ -69,6 +69,10 @@ var byTheDocuments = []tampering{
 		g.declareOutage(0)
 		g.job.Final.Counts = []uint64{0, 1000}
 	}, faults(audit.BrokenRule), true},
+	{"a group's weight with no ballot", func(g *forgery) {
+		g.end(api.Failure_FAILURE_TOO_FEW_BALLOTS, stop{3, false}, nil)
+		g.job.Final.Turnout.GroupWeights = []uint64{5}
+	}, faults(audit.BallotAltered), false},
 	{"a failure of no known kind", func(g *forgery) { g.fail(99) }, faults(audit.BrokenRule), true},
 	{"more ballots than voters", func(g *forgery) {
 		g.job.Closed.Turnout.Ballots = g.job.Spec().MaxVoters + 1

@@ -1,7 +1,9 @@
 package audit_test
 
 import (
+	"crypto/ed25519"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
 
@@ -156,5 +159,49 @@ func (f *fixture) testEveryEnding(t *testing.T) {
 				want(fmt.Sprint(ending.failure.Name(), ending.stop, " with ", name), g, audit.Faulty)
 			}
 		}
+	}
+}
+
+// testMembersOutOfReach has the only gateway say which members it could not reach, in a poll that got no ballots.
+func (f *fixture) testMembersOutOfReach(t *testing.T) {
+	const unreachable, tooFew = api.Failure_FAILURE_COMMITTEE_UNREACHABLE, api.Failure_FAILURE_TOO_FEW_BALLOTS
+	network := seal.NewNetwork(f.network.Genesis)
+	gateway := must(keyfile.Read(filepath.Join(f.network.Gateways[0].KeysDir, "identity.key")))
+	report := func(key ed25519.PrivateKey, members ...int) func(*forgery) {
+		return func(g *forgery) { g.job.Sealed.Holds[0].Report = network.Report(key, g.job, members...) }
+	}
+	release := func(g *forgery) {
+		g.job.Sealed.Holds[0] = &api.Hold{Release: network.Release(gateway, g.job, 0, time.UnixMilli(0), 1, 2)}
+		g.job.Sealed.CutShort = false
+	}
+	for _, test := range []struct {
+		name    string
+		failure api.Failure
+		absent  []uint32
+		say     func(*forgery)
+		want    []audit.Fault
+	}{
+		{"a report", unreachable, []uint32{1, 2}, report(gateway, 1, 2), nil},
+		{"a release", unreachable, []uint32{1, 2}, release, nil},
+		{"a report that leaves a threshold", tooFew, nil, report(gateway, 1), nil},
+		{"a report by another", unreachable, []uint32{1, 2}, report(f.network.Treasury, 1, 2), faults(audit.WrongSeal)},
+		{"a report that was added to", unreachable, []uint32{1, 2}, func(g *forgery) {
+			report(gateway, 1)(g)
+			g.job.Sealed.Holds[0].Report.Unreached |= 2
+		}, faults(audit.WrongSeal)},
+		{"a report passed off as a release", unreachable, []uint32{1, 2}, func(g *forgery) {
+			g.job.Sealed.Holds[0], g.job.Sealed.CutShort = &api.Hold{Release: network.Report(gateway, g.job, 1, 2)}, false
+		}, faults(audit.WrongSeal)},
+		{"others blamed", unreachable, []uint32{1, 3}, report(gateway, 1, 2), faults(audit.BrokenRule)},
+		{"too few blamed", unreachable, []uint32{1}, report(gateway, 1), faults(audit.BrokenRule)},
+		{"the voters blamed", tooFew, nil, report(gateway, 1, 2), faults(audit.BrokenRule)},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			g := f.forge()
+			g.end(test.failure, stop{3, false}, test.absent)
+			test.say(g)
+			g.resign()
+			tampering{want: test.want, quick: test.want != nil}.check(t, g)
+		})
 	}
 }

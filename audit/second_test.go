@@ -89,6 +89,9 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 		if strings.Contains(d.tests[i], "/every_ending/") && ours.Verdict == "faulty" {
 			agreed = second.Verdict == "faulty" // most of these are wrong in several ways
 		}
+		if strings.Contains(d.tests[i], "/every_field/") && (ours.Verdict == "faulty" || ours.Verdict == "unreadable") {
+			agreed = second.Verdict == ours.Verdict
+		}
 		if name == "no field may be left out" {
 			// Half a record breaks every check, in whichever way a verifier first meets it.
 			agreed = second.Verdict == "faulty" || second.Verdict == "unreadable"

@@ -29,5 +29,5 @@ The manual has the [known misses](../docs/promises.md#known-misses) and the [lim
 - The simulation's drivers are copies of the real ones, and do not follow them by themselves. It has no snapshots, weights, groups or sizes of messages.
 - The siege has no stalled polls, refused writes or false proofs, which only tests try. It times no audit and no honest watch.
 - The soak and the rogues do not use the new kinds of question.
-- The JavaScript verifier takes 18 ms a ballot and cannot audit a live poll in full. Neither verifier works out the charges again, or has a test of a gateway's report in a seal.
+- The JavaScript verifier takes 18 ms a ballot and cannot audit a live poll in full. Neither verifier works out the charges again.
 - No native speaker has checked the translations, and the page has not met a real phone or a screen reader.

@@ -213,6 +213,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
 - [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
+- [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
+- [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)

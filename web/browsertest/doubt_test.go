@@ -114,6 +114,24 @@ func TestBugOneGatewayStopsEveryVoterOfAPollWithNull(t *testing.T) {
 	}
 }
 
+// The two gateways refuse for different reasons, and the log can prove neither.
+func TestThePageSaysWhenARefusalIsOneGatewaysWord(t *testing.T) {
+	inBrowser(t)
+	b, n := startBrowser(t), startNetwork(t, "toy", 5, 2)
+	poll := n.open(t, townMeeting(time.Hour))
+	order := gatewayOrder(n, poll, 0)
+	reasons := map[string]string{order[0]: "OverWeight", order[1]: "Ineligible"}
+	page := meddledBooth(t, b, order[1], n.pass(poll, 0), func(gateway, call string, w http.ResponseWriter) bool {
+		return call == "cast" && sayRefusal(w, reasons[gateway])
+	})
+	page.answer()
+	page.encrypt()
+	page.cast()
+	_, text := awaitEnd(page, time.Minute)
+	wantAll(t, text, "There is no sure answer yet", "One of the network’s computers says: “This ")
+	wantAll(t, page.stored(), "ballot")
+}
+
 // One gateway of two lies, and the phone has no signal for ten seconds just after that.
 func TestBugOneRefusalAndALostSignalMakeThePageGiveUp(t *testing.T) {
 	inBrowser(t)

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/net/client"
@@ -69,5 +71,23 @@ func TestBugTheConsolesReportNeverGetsTheWarningOfVotersLeftInLine(t *testing.T)
 	o.must(err)
 	if len(audited.ShutOut.Unknown) > 0 || audited.ShutOut.LeftInLine != result.ShutOut.LeftInLine {
 		t.Errorf("the archive has %+v, and the network %+v", audited.ShutOut, result.ShutOut)
+	}
+}
+
+func TestAnArchiveIsTriedAgainAfterAClockThatWasFast(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.config.Render = func(*client.Result) (map[string][]byte, error) { return nil, nil }
+	o.open()
+	o.stop()
+	p, err := getPoll(o.db, o.id)
+	o.must(err)
+	p.job.Stage, p.job.Final = api.Stage_STAGE_COMPLETE, &api.Final{TimeMs: time.Now().UnixMilli()}
+	p.HasResult, p.Archive.TriedMs = true, time.Now().AddDate(1, 0, 0).UnixMilli()
+	o.keep(t.Context(), p)
+	p, err = getPoll(o.db, o.id)
+	o.must(err)
+	if since := time.Since(time.UnixMilli(p.Archive.TriedMs)); since < 0 || since > time.Hour {
+		t.Errorf("it was not tried: %+v", p.Archive)
 	}
 }

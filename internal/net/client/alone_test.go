@@ -31,6 +31,22 @@ func (w *world) amend(t *testing.T, number uint64, settings genesis.Settings) *a
 	return must(w.rawLedger().GetSettings(t.Context(), &api.GetSettingsRequest{Challenge: make([]byte, records.ChallengeSize)}))
 }
 
+// The log proves only the latest amendment, so that an earlier number was one's own takes two gateways.
+func TestOneGatewayCannotSayThatAnOvertakenAmendmentWasMade(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Gateways: 1})
+	made, rival := w.Genesis.Settings, w.Genesis.Settings
+	made.DrawCharge, rival.DrawCharge = 7, 8
+	w.amend(t, 1, made)
+	w.amend(t, 2, w.Genesis.Settings)
+	liar := w.urlOfLiar(t, invents("Submit", &api.SubmitResponse{Outcome: new(api.Outcome)}))
+	for range 5 { // either may be asked first
+		if w.via(liar, w.honest).Amend(t.Context(), devnettest.Amendment(t, w.Network, 1, rival)) == nil {
+			t.Fatal("it is said to have been made")
+		}
+	}
+}
+
 func TestPollsAreMadeWhileOneOfTwoGatewaysFails(t *testing.T) {
 	t.Parallel()
 	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3), Priced: true})

@@ -135,8 +135,9 @@ export function failed(poll) {
 
 export function refused(error, poll) {
   const key = `refused.${wordsFor(error.reason)}`;
+  const shown = error.isLoneWord ? "loneWord" : key;
   show("refused", () => [
-    { above: poll && eyebrow(titleOf(poll)), heading: say(key), lead: say(`${key}.text`) },
+    { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
     !isFinal(error) && h("button.primary", { onclick: () => location.reload() }, say("tryAgain")),
     poll && ["TooLate", "NotCounted"].includes(error.reason) && pollLink(poll.id, "seePoll"),
