@@ -84,6 +84,14 @@ var byTheDocuments = []tampering{
 	{"a gateway that began again", func(g *forgery) { g.release(0, g.job.Keyed.TimeMs+10_001) }, nil, false},
 	{"no gateway, and so not cut short", func(g *forgery) { g.job.Requested.Gateways, g.job.Sealed.Holds = nil, nil }, faults(audit.WrongCommittee), true},
 	{"a lapse", func(g *forgery) { g.lapse(1500, 0, 1) }, nil, false},
+	{"a note", func(g *forgery) { g.note(g.gatewayKey()) }, nil, false},
+	{"a note by another", func(g *forgery) { g.note(g.network.Treasury) }, faults(audit.Unsigned), true},
+	{"a note that was lowered", func(g *forgery) { g.note(g.gatewayKey()).Ballots = 0 }, faults(audit.Unsigned), true},
+	{"a note of no gateway", func(g *forgery) { g.note(g.gatewayKey()).Gateway = 1 }, faults(audit.Unsigned), true},
+	{"a note twice", func(g *forgery) {
+		g.note(g.gatewayKey())
+		g.note(g.gatewayKey())
+	}, faults(audit.NotInLog), true},
 	{"a lapse that is too short", func(g *forgery) { g.lapse(1499, 0, 1) }, faults(audit.WrongSeal), true},
 	{"a lapse on too few replicas' word", func(g *forgery) { g.lapse(1500, 0) }, faults(audit.WrongSeal), true},
 	{"a lapse on one replica's word twice", func(g *forgery) { g.lapse(1500, 1, 1) }, faults(audit.WrongSeal), true},
@@ -100,6 +108,23 @@ func (g *forgery) lastDeadline() int64 { return g.job.Spec().ClosesMs + g.job.Sp
 
 func (g *forgery) replicaKey(index int) ed25519.PrivateKey {
 	return must(keyfile.Read(filepath.Join(g.network.Ledgers[index].KeysDir, "identity.key")))
+}
+
+func (g *forgery) gatewayKey() ed25519.PrivateKey {
+	return must(keyfile.Read(filepath.Join(g.network.Gateways[0].KeysDir, "identity.key")))
+}
+
+// note has the only gateway lapse, and an author then count its line.
+func (g *forgery) note(author ed25519.PrivateKey) *api.LeftInLine {
+	g.lapse(1500, 0, 1)
+	left := &api.LeftInLine{Ballots: 3}
+	write := &api.Write{Action: &api.Write_CountLine{CountLine: &api.CountLine{Job: g.id, Ballots: left.Ballots}}}
+	signed := must(records.SignWrite(author, g.network.Genesis.ID(), time.Now(), write))
+	g.notes = append(g.notes, &api.Event{
+		Kind:   &api.Event_LeftInLine{LeftInLine: left},
+		Signed: []*api.Signed{records.Abridge(keyfile.Public(author), write, signed.Signature)},
+	})
+	return left
 }
 
 // fail has the ledger fail the poll at its last deadline.
@@ -132,7 +157,7 @@ func (g *forgery) release(turnedAway uint32, servingSinceMs int64) {
 	message := slices.Concat([]byte("quorumglass/v2/release\n"), network[:], g.job.Requested.Digest)
 	message = binary.BigEndian.AppendUint64(message, uint64(turnedAway))
 	message = binary.BigEndian.AppendUint64(message, uint64(servingSinceMs))
-	signature := ed25519.Sign(must(keyfile.Read(filepath.Join(g.network.Gateways[0].KeysDir, "identity.key"))), message)
+	signature := ed25519.Sign(g.gatewayKey(), message)
 	g.job.Sealed.Holds[0] = &api.Hold{Release: &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSinceMs, Signature: signature}}
 }
 

@@ -3,7 +3,6 @@ package audit_test
 import (
 	"crypto/ed25519"
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -166,7 +165,7 @@ func (f *fixture) testEveryEnding(t *testing.T) {
 func (f *fixture) testMembersOutOfReach(t *testing.T) {
 	const unreachable, tooFew = api.Failure_FAILURE_COMMITTEE_UNREACHABLE, api.Failure_FAILURE_TOO_FEW_BALLOTS
 	network := seal.NewNetwork(f.network.Genesis)
-	gateway := must(keyfile.Read(filepath.Join(f.network.Gateways[0].KeysDir, "identity.key")))
+	gateway := f.forge().gatewayKey()
 	report := func(key ed25519.PrivateKey, members ...int) func(*forgery) {
 		return func(g *forgery) { g.job.Sealed.Holds[0].Report = network.Report(key, g.job, members...) }
 	}

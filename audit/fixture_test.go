@@ -109,6 +109,8 @@ type forgery struct {
 	batches []*api.Batch
 	// revoked, if set, is logged before the batches, and its proof goes with each batch that skips.
 	revoked *api.Event
+	// notes are logged after the end.
+	notes []*api.Event
 	// request and ending, if set, replace the writes that are behind the first leaf and behind Final.
 	request, ending []*api.Signed
 }
@@ -204,10 +206,13 @@ func (g *forgery) resign() {
 		&api.Event{Kind: &api.Event_Payment{Payment: g.job.Payment}},
 	)
 	g.keepSignatures(events)
-	whole := g.sign(events)
+	whole := g.sign(append(events, g.notes...))
+	if len(g.notes) > 0 {
+		g.writeJSON("notes.json", &api.LogProof{Checkpoint: whole.Checkpoint, Leaves: whole.Leaves[len(events):]})
+	}
 	milestones := &api.LogProof{Checkpoint: whole.Checkpoint}
 	g.job.Leaves = nil
-	for i, leaf := range whole.Leaves {
+	for i, leaf := range whole.Leaves[:len(events)] {
 		if batch := events[i].GetBatch(); batch != nil {
 			proof := &api.LogProof{Checkpoint: whole.Checkpoint, Leaves: whole.Leaves[i : i+1]}
 			g.writeJSON(batchFile(int(batch.Number), "proof.json"), proof)

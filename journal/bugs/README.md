@@ -236,6 +236,8 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)
+- [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
+- [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [The checker's and the simulation's excuses](review-excuses.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Review of the operator's fixes](review-operator.md)

@@ -10,7 +10,7 @@ launching, one of two gateways paused or down, and the hints. By hand: this vers
 [no dialog](one-gateway-hid-add-a-voter.md) and [a wrong message](one-gateway-down-blamed-on-the-user.md). [A key with no folder](key-with-no-folder.md).
 [The founding's seed](founding-seed-left-behind.md).
 
-**Open.** Two running copies that replace links, or launch one draft, at the same moment. Each has a test that is expected to fail.
+**Mended since.** Two running copies that [replace links](two-replacements-at-once.md), or [launch one draft](two-launches-at-once.md), at the same moment.
 
 **Sound.** `poll cancel` can be repeated. By reading, so can `operator leave` and `settings submit`, and only the demo has a faucet. The earlier
 suspicions are mended: `--address`, a waiting reminder's hold on the desk, a revocation resumed with a wrong clock, and an archive given up for one.
