@@ -133,6 +133,13 @@ func (w *world) rollSize(job int64) int {
 	return int(cmp.Or(r.Job.GetRoll().GetSize(), r.Job.GetRequested().GetSpec().GetRollSize()))
 }
 
+func (w *world) awaitKey(job int64) {
+	var r api.GetJobResponse
+	for until := now() + 90_000; r.Job.GetStage() < api.Stage_STAGE_VOTING && now() < until; nap(100) {
+		w.persist("GetJob", 3000, &api.GetJobRequest{Id: uint64(job)}, &r)
+	}
+}
+
 // errand creates a poll with the command, adds voters, replaces passes and mails them, and then cancels it.
 func (u *user) errand(e *Errand) {
 	u.dir = must(os.MkdirTemp(u.root, "errand"))
@@ -161,6 +168,7 @@ func (u *user) errand(e *Errand) {
 			ok, e.Replaced = step("poll issue", id, "--replace", e.Voters[i/2]), e.Replaced+1
 		}
 		if ok && i%4 == 3 {
+			u.awaitKey(e.Job)
 			ok = step("poll invite", id, "--smtp-host", "127.0.0.1", "--smtp-port", fmt.Sprint(u.mailPort), "--sender", "polls@example.org", "--per-minute", "1200")
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"mime/quotedprintable"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/emersion/go-smtp"
@@ -49,9 +50,13 @@ func (d *delivery) Data(r io.Reader) error {
 		return nil
 	}
 	job, serial := termsOf(string(link[1]))
-	d.record(func() { d.mailed[job] = append(d.mailed[job], Pass{serial, d.to}) })
+	var isRepeat bool
+	d.record(func() {
+		isRepeat = slices.Contains(d.mailed[job], Pass{serial, d.to})
+		d.mailed[job] = append(d.mailed[job], Pass{serial, d.to})
+	})
 	d.count("invitations")
-	if rand.IntN(25) == 0 {
+	if !isRepeat && rand.IntN(25) == 0 { // a second hang-up would put the message off for minutes
 		d.mishaps.Add(1)
 		d.conn.Close()
 	}
