@@ -198,6 +198,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
+- [Any number of draws could take the same room](draws-take-the-same-room.md)
 - [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)

@@ -54,19 +54,21 @@ func NewPacer(look func() View) *Pacer {
 // for: it would make no key at all, and lose the polls that have one. There an overdue
 // job waits on, until its deadline if need be. It then fails undrawn, and blames nobody.
 func (p *Pacer) Wait(ctx context.Context, job *api.Job, now time.Time) (done func()) {
-	admitted := await(ctx, p.turn, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() })
+	slices := int64(job.Spec().GetThreshold() * job.Spec().GetCommittee())
+	takeRoom := sync.OnceFunc(func() { p.drawing.Add(slices) })
+	admitted := await(ctx, p.turn, latestDraw(job).Sub(now), func() bool { return p.overdue.Load() == 0 && p.hasRoom() }, takeRoom)
 	if !admitted && drawSpan(job) > shortSpan {
 		p.overdue.Add(1)
-		await(ctx, p.overdueTurn, time.UnixMilli(job.DeadlineMs).Sub(p.look().Now), func() bool { return p.hasRoom() || !p.strained() })
+		await(ctx, p.overdueTurn, time.UnixMilli(job.DeadlineMs).Sub(p.look().Now), func() bool { return p.hasRoom() || !p.strained() }, takeRoom)
 		p.overdue.Add(-1)
 	}
-	slices := int64(job.Spec().GetThreshold() * job.Spec().GetCommittee())
-	p.drawing.Add(slices)
+	takeRoom()
 	return func() { p.drawing.Add(-slices) }
 }
 
 // await reports whether the caller got its turn, and then saw ready hold, within the limit.
-func await(ctx context.Context, turn *semaphore.Weighted, limit time.Duration, ready func() bool) bool {
+// If so it calls take before the next has its turn, or any number could see the same room.
+func await(ctx context.Context, turn *semaphore.Weighted, limit time.Duration, ready func() bool, take func()) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if turn.Acquire(ctx, 1) != nil {
@@ -78,6 +80,7 @@ func await(ctx context.Context, turn *semaphore.Weighted, limit time.Duration, r
 			return false
 		}
 	}
+	take()
 	return true
 }
 

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quorumglass/quorumglass/api"
 )
 
@@ -182,5 +184,13 @@ func TestAPacedRushIsNotTakenForAStalledOne(t *testing.T) {
 		if gauge.Stuck(open[0], now) {
 			t.Fatalf("spares are called after %v", elapsed)
 		}
+	}
+}
+
+func TestRoomIsTakenBeforeTheTurnPasses(t *testing.T) {
+	turn, held := semaphore.NewWeighted(1), false
+	await(t.Context(), turn, time.Minute, func() bool { return true }, func() { held = !turn.TryAcquire(1) })
+	if !held {
+		t.Error("the next draw could have seen the same room")
 	}
 }
