@@ -9,5 +9,6 @@ be over it. The runbook founds a network with both capacities, and says how to c
 
 **Cost.** It needs the second edition. With 5,000 ballots a second, a poll of 50,000 needs 10 s between its close and its seal, and at most 30 such polls can close together however long their
 windows are. The reckoning is a model, and has not been measured against a run: voters who all come at a poll's opening make more batches than it counts.
+The runbook at first allowed five batches a second for each poll of a `rush` that had passed. By the rules' reckoning its 300 polls make about 710, so even half of that sold more than had been tried. It now says two.
 
-**Test.** `go test ./internal/protocol/rules -run 'TestANetworkSellsNoMoreBatches|TestTheFirstEditionKnowsNoCapacity'`.
+**Test.** `TestRunbook` in `deploy` asks a network so founded for too many ballots and too many batches, and pays nothing. `go test ./internal/protocol/rules -run 'TestANetworkSellsNoMoreBatches|TestTheFirstEditionKnowsNoCapacity'`.

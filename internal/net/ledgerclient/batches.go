@@ -12,14 +12,18 @@ import (
 // that it is busy. Its queue comes and goes, so its last word alone would not do.
 const spreadFor = 256
 
+// mostBatches bounds those under way. One late probe sends them all to a second replica
+// as well, and thousands of copies would make its probes late in turn.
+const mostBatches = 512
+
 // sealPatience is well within the least time from a poll's close to its seal.
 const sealPatience = time.Second
 
 // BeforeSeal is for a call that a seal, or the decryption after it, may be waiting for. A replica whose disk hangs passes its
 // probes for seconds and answers no such call, so another is soon asked too. That is not done
-// in a rush or while the leader is busy, when a late answer most likely stands in a queue.
+// in a rush, among many batches or while the leader is busy, when a late answer most likely stands in a queue.
 func (c *Client) BeforeSeal(ctx context.Context) context.Context {
-	if c.rush.Load() || c.batchesSent.Load() < c.spreadUntil.Load() {
+	if c.rush.Load() || len(c.batches) > mostBatches/8 || c.batchesSent.Load() < c.spreadUntil.Load() {
 		return ctx
 	}
 	return hedge.Hasten(ctx, sealPatience)
@@ -30,6 +34,12 @@ func (c *Client) BeforeSeal(ctx context.Context) context.Context {
 // while the leader is busy all the replicas take turns. Later tries always do, since
 // any of them may lie.
 func (c *Client) SendBatch(ctx context.Context, request *api.SubmitBatchRequest, try int) (*api.SubmitBatchResponse, error) {
+	select {
+	case c.batches <- struct{}{}:
+		defer func() { <-c.batches }()
+	case <-ctx.Done():
+		return nil, api.Refuse(api.Reason_REASON_UNAVAILABLE, "the batch was still waiting behind %d others", mostBatches)
+	}
 	number := c.batchesSent.Add(1)
 	switch {
 	case try > 0:

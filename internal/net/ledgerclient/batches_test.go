@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -134,4 +135,28 @@ func TestABatchIsNotSentTwiceToALoadedLedger(t *testing.T) {
 			t.Errorf("with %+v, the batch took %v", load, took)
 		}
 	}
+}
+
+// A slowTaker takes a second over each batch, however many it has.
+type slowTaker struct{ fake }
+
+func (*slowTaker) SubmitBatch(context.Context, *api.SubmitBatchRequest) (*api.SubmitBatchResponse, error) {
+	time.Sleep(time.Second)
+	return new(api.SubmitBatchResponse), nil
+}
+
+func TestOnlySoManyBatchesAreUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, handler := apiconnect.NewLedgerServiceHandler(new(slowTaker))
+		c := (&Client{direct: true}).connect(network, []hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: inMemory{handler}}}}, 5*time.Second)
+		began := time.Now()
+		var calls sync.WaitGroup
+		for range mostBatches + 1 {
+			calls.Go(func() { c.SendBatch(t.Context(), new(api.SubmitBatchRequest), 0) })
+		}
+		calls.Wait()
+		if took := time.Since(began); took != 2*time.Second {
+			t.Errorf("they took %v", took)
+		}
+	})
 }

@@ -12,12 +12,27 @@ import (
 // A rate is not enough for that: it learns what a request costs only afterwards.
 type Lane struct {
 	mu      sync.Mutex
-	free    int
+	width   int
+	free    int // below zero while more are inside than it now has room for
 	waiting turns
 }
 
 // NewLane returns a lane for so many requests at once.
-func NewLane(width int) *Lane { return &Lane{free: width} }
+func NewLane(width int) *Lane { return &Lane{width: width, free: width} }
+
+// Resize changes how many requests may be in the lane at once.
+func (l *Lane) Resize(width int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.free, l.width = l.free+width-l.width, width
+	l.callNext()
+}
+
+// Enter waits for the turn of ctx's caller, in a lane that belongs to no allowance.
+// Unless it fails, leave must be called.
+func (l *Lane) Enter(ctx context.Context) (leave func(), err error) {
+	return l.leave, l.enter(ctx, CallerOf(ctx), "")
+}
 
 // InTurn runs work in the lane of ctx's request, if it has one. It refuses instead if the
 // caller has meanwhile overdrawn its rate. Work must not call it again.
@@ -74,9 +89,12 @@ func (l *Lane) join(caller Caller, path string) chan struct{} {
 func (l *Lane) leave() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting.order.Len() == 0 {
-		l.free++
-		return
+	l.free++
+	l.callNext()
+}
+
+func (l *Lane) callNext() {
+	for ; l.free > 0 && l.waiting.order.Len() > 0; l.free-- {
+		close(l.waiting.pop().(chan struct{}))
 	}
-	close(l.waiting.pop().(chan struct{}))
 }

@@ -63,8 +63,11 @@ func (m *Meter) Run(ctx context.Context) {
 func (m *Meter) Note(wait time.Duration) {
 	m.average.Add(int64(min(wait, longest)-m.Lag()) / smoothing)
 	if m.Starved() && m.Crowd != nil && m.Crowd() >= swampedCrowd {
-		m.lingering.Store(int64(swampedLingers / interval))
+		m.NoteSwamped()
 	} else if m.Swamped() {
 		m.lingering.Add(-1)
 	}
 }
+
+// NoteSwamped is for a process that keeps its lag low by keeping a crowd waiting for seconds.
+func (m *Meter) NoteSwamped() { m.lingering.Store(int64(swampedLingers / interval)) }

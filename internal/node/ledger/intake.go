@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/net/limit"
+)
+
+// The queue at the door bounds only what is ready to run. A batch that has been proposed is
+// not, so thousands could be on their way to the log at once. Each would then take seconds, be
+// sent to the leader again, and stand before every heartbeat and every other write. So a
+// replica works on no more batches than it has taken in the last second. The rest wait, and cost nothing.
+
+const (
+	// leastIntake is how many it may always work on.
+	leastIntake = 128
+	intakeSpan  = time.Second
+	// A replica whose batches wait for overdueAfter is swamped. Their senders must hear
+	// that before they lose patience, and send them to the other replicas too.
+	overdueAfter = 2 * time.Second
+)
+
+// An intake is safe for concurrent use.
+type intake struct {
+	lane    *limit.Lane
+	overdue func()
+	waiting atomic.Int64
+
+	mu sync.Mutex
+	// taken has the times of the last span's batches, and since is when they began to come without a pause.
+	taken []time.Time
+	since time.Time
+}
+
+func newIntake(overdue func()) *intake {
+	return &intake{lane: limit.NewLane(leastIntake), overdue: overdue}
+}
+
+// enter waits for a batch's turn. Unless it fails, leave must be told whether the batch was taken.
+func (in *intake) enter(ctx context.Context) (leave func(taken bool), err error) {
+	came := time.Now()
+	in.resize(false)
+	in.waiting.Add(1)
+	leaveLane, err := in.lane.Enter(ctx)
+	in.waiting.Add(-1)
+	if err != nil {
+		return nil, err
+	}
+	waited := time.Since(came)
+	return func(taken bool) {
+		// Only a wait while others were being taken shows a queue. One through an outage does not.
+		if takingFor := in.resize(taken); min(waited, takingFor) >= overdueAfter {
+			in.overdue()
+		}
+		leaveLane()
+	}, nil
+}
+
+// Waiting counts the batches that have yet to have their turn.
+func (in *intake) Waiting() int { return int(in.waiting.Load()) }
+
+// resize fits the lane to the last span, and returns for how long batches have been taken without a pause.
+func (in *intake) resize(oneMore bool) (takingFor time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	now := time.Now()
+	for len(in.taken) > 0 && now.Sub(in.taken[0]) >= intakeSpan {
+		in.taken = in.taken[1:]
+	}
+	if len(in.taken) == 0 {
+		in.since = now
+	}
+	if oneMore {
+		in.taken = append(in.taken, now)
+	}
+	in.lane.Resize(max(leastIntake, len(in.taken)))
+	return now.Sub(in.since)
+}
