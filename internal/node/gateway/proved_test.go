@@ -9,10 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
@@ -161,5 +164,35 @@ func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
 	_, err := relay{gateway: g}.GetBlobs(t.Context(), &api.GetBlobsRequest{Hashes: [][]byte{{2}}})
 	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Were the proof never taken, every such write would go to every replica, and nothing else would show it.
+func TestTheLogProvesTheOutcomesOfAGatewaysWrites(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Stakes: devnet.EqualStakes(2)})
+	_, identity, _ := ed25519.GenerateKey(nil)
+	g, err := newGateway(t.Context(), Config{Genesis: network.Genesis, Identity: identity, Metrics: prometheus.NewRegistry()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	spec := &api.JobSpec{
+		Questions: []*api.Question{{Text: "Soup?", Options: []string{"no", "yes"}, Min: 1, Max: 1}},
+		Committee: 2, Threshold: 2, Registrar: g.key, MaxVoters: 10, MaxWeight: 10, MinBallots: 1, Fee: 100,
+		ClosesMs: time.Now().Add(time.Hour).UnixMilli(), KeygenWindowMs: 60_000, DecryptWindowMs: 60_000,
+	}
+	for _, w := range []*api.Write{{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: g.key, Amount: 5}}}, {Action: &api.Write_Request{Request: spec}}} {
+		made, _ := records.SignWrite(network.Treasury, g.network.ID, time.Now().Add(5*time.Minute), w)
+		other, _ := records.SignWrite(network.Treasury, g.network.ID, time.Now().Add(6*time.Minute), w)
+		response, err := g.relayWrite(t.Context(), &api.SubmitRequest{Write: made})
+		if err != nil {
+			t.Fatal(err)
+		}
+		for signed, want := range map[*api.SignedWrite]bool{made: true, other: false} {
+			opened, _ := records.OpenWrite(signed, g.network.ID)
+			if got := g.isLogged(t.Context(), opened, signed, response.Outcome); got != want {
+				t.Errorf("%T: proved is %v, want %v", w.Action, got, want)
+			}
+		}
 	}
 }
