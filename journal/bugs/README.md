@@ -183,6 +183,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [On a slow link a result never arrived](result-on-a-slow-link.md)
 - [An operator that kept raising its stake stopped others from handing over](rising-stake-stops-hand-overs.md)
 - [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
+- [A saved ballot with a ticket could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)

@@ -56,6 +56,17 @@ func (c *Client) Gateways(ctx context.Context, id uint64) ([]string, error) {
 	return slices.Clone(r.urls), err
 }
 
+// learnRoute asks as a new voter does, which a gateway answers from its own copy while the ledger is out.
+func (c *Client) learnRoute(ctx context.Context, id uint64) error {
+	if _, known := c.routes.of(id); known || c.castViaGateways {
+		return nil
+	}
+	_, err := read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
+		return c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+	})
+	return err
+}
+
 func (c *Client) route(ctx context.Context, id uint64) (route, error) {
 	r, known := c.routes.of(id)
 	switch {
