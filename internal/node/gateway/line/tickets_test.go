@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
@@ -81,4 +82,21 @@ func TestAVotersLateBallotsKeepNoTicketOut(t *testing.T) {
 	if !b.castWithTicket(1).InLine() {
 		t.Error("it is not in line")
 	}
+}
+
+// Each process lives for 0.9 s, and is heard by the replicas, so its hold never lapses. Nobody is in line.
+func TestBugAGatewayThatKeepsRestartingHoldsTheSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const closes, life = time.Minute, 900 * time.Millisecond
+	for started := closes - life; started < closes+4*time.Second; started += life {
+		b := &bench{T: t, Lines: New(roomy), now: epoch.Add(started)}
+		b.Open(b.now, Poll{ID: 1, Members: 3, Threshold: 2, Closes: epoch.Add(closes), SealsBy: epoch.Add(2 * closes), Restarted: true}, nil)
+		b.until(started + life)
+		if started >= closes && len(b.drain()) > 0 {
+			return
+		}
+	}
+	t.Error("the seal is due, and no process has released the poll")
 }
