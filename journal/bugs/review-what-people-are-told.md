@@ -31,6 +31,8 @@ In Chromium, with its own throttling, the page's ballot was counted in 17 s at 6
 `HEAVY=1 go test ./audit -run 'TestAudit$'` gave both verifiers 1,224 archives: the written cases, and each field of the milestones and of a batch changed in turn, for four endings.
 They differed on one, which is mended. New written cases have a gateway's report in a seal, members out of reach, and gateways' notes.
 The module's `lacksMilestone` agrees with Go on every ending: `go test ./web/moduletest -run TestMilestones`.
+With one lying replica of five, and the gateway's own fix, the outside check's ten audits all passed:
+`go run ./blackbox -bin bin -replicas 5 -signers 4 -rounds 2 -load 40 -operators 14 -lying-replica -errands -faults none`.
 
 Both pass what [the list of checks](../../docs/archives.md) does not have, and only Q replicas together could forge: the charge, the final size of the roll and its revoked count, times that break no
 deadline, and the weight and batches of a poll that had no key. The shared archives have no poll with groups.
@@ -47,5 +49,6 @@ deadline, and the weight and batches of a poll that had no key. The shared archi
 
 ## The pages
 
-No sentence of the voting page had changed since version 2.0. The three that now have are in all six languages. `go test ./web/browsertest` passed in Chromium, but for `TestDemo` and the check by axe, which were skipped.
-That has the tests of a voter who asks late, of a liar's refusal, and of the headline. Lost keys, balances and writes that are sent again were seen only by their tests.
+No sentence of the voting page had changed since version 2.0. The three that now have are in all six languages. `go test ./web/browsertest` ran twice in Chromium, without `TestDemo` and the check by axe.
+`TestOutages/InLineAtTheClose` failed in one, on a machine with a load of over 200: its poll closes after a fixed minute, the test took three, and the page said that the poll had closed.
+It passed in the other, and once alone. The rest passed. They include the tests of a voter who asks late, of a liar's refusal, and of the headline. Lost keys, balances and writes that are sent again were seen only by their tests.
