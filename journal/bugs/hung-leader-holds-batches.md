@@ -15,4 +15,4 @@ with `Unavailable`. A committed entry is durable on a majority, so disks that ar
 
 **Test.** `go test ./internal/net/ledgerclient -run 'HungLeader|LoadedLedger'`, `go test ./internal/lab/sim -run LeaderWhoseDiskHangs`, and `go test ./internal/node/ledger/... -run 'TestBugInARushABatch|IsOutpaced'`.
 `TestBugInARushABatchWaitsOutAHungLeader` had a fake replica, which would have passed it by fiat. It now hangs a real one's disk, and the simulation has its limit on time.
-The outside check had six violations in 18 polls without the first fix (overdue seals), and none in one run with it.
+The outside check had six violations in 18 polls without the first fix (overdue seals), and none in one run with it, or in one with both.

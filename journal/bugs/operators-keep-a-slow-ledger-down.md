@@ -14,3 +14,5 @@ A swamped replica answers for its status at once, and a late answer is still hea
 
 **Test.** `TestHandshakesWaitTheirTurnButForAPeers` in `internal/net/transport`, and `TestAStandingWatchLeaves…` in `internal/net/ledgerclient`.
 In one more run on those cores the operators joined in 66 s, there was no election, and 69 polls got keys; three cores cannot make 300 in time. The machine's speed varied between the two.
+`HEAVY=1 go test ./internal/node/ledger -run SlowLedgerDown -replica-cores 2` slows the replicas for 15 s beside 1,000 operators. All was calm again after 2.6 s, against 31 s, in one run each.
+With 1,300 on those cores it took 47 s before, and 54 s with all of the fix but some of the fewer wakings: so many, if they share the replicas' processors, can still keep them down for most of a minute.
