@@ -14,5 +14,6 @@ with `Unavailable`. A committed entry is durable on a majority, so disks that ar
 **Cost.** One more copy of a call that takes over 1 s when there is no sign of load, and of each batch that goes to an outpaced replica. Other writes wait 5 s as before.
 
 **Test.** `go test ./internal/net/ledgerclient -run 'HungLeader|LoadedLedger'`, `go test ./internal/lab/sim -run LeaderWhoseDiskHangs`, and `go test ./internal/node/ledger/... -run 'TestBugInARushABatch|IsOutpaced'`.
-`TestBugInARushABatchWaitsOutAHungLeader` had a fake replica, which would have passed it by fiat. It now hangs a real one's disk, and the simulation has its limit on time.
+`TestBugInARushABatchWaitsOutAHungLeader` had a fake replica, which would have passed it by fiat. It now hangs a real one's disk, and the core's test has the limit on time.
+The simulation's test passes without the second fix too, so it guards only the outcome.
 The outside check had six violations in 18 polls without the first fix (overdue seals), and none in one run with it, or in one with both.

@@ -16,7 +16,7 @@ import (
 )
 
 // In a rush a gateway waits for the replica that it has asked, so that must send it on.
-// The simulation holds this to a limit on time.
+// How soon it does is for the test of the core.
 func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)
