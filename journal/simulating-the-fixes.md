@@ -5,7 +5,7 @@ This is the check of that, for the 43 most serious bugs of version 2.0, by someb
 
 **The copies had fallen behind.** A replica served as soon as it was through the gate, and never told its core of the floor's syncs or of blobs. A gateway took one replica's word for the time, and for a poll's end when it came to
 release. A requester believed one refusal, so the liar had been kept from giving it any. All that is level now, as are the scouts and a member's loyalty to its replica. With the new faults, the schedules then found four bugs:
-[a gateway that blamed live members](bugs/absent-gateway-blames-members.md), [an outage that did](bugs/outage-from-the-seal-on.md), [shares held by a hung leader](bugs/hung-leader-holds-shares.md) and [a ticket forgotten](bugs/ticket-for-a-spent-pass.md).
+[a gateway that blamed live members](bugs/absent-gateway-blames-members.md), [an outage that did](bugs/outage-from-the-seal-on.md), [members' work held by a hung disk](bugs/hung-leader-holds-shares.md) and [a ticket forgotten](bugs/ticket-for-a-spent-pass.md).
 
 *Core* means that the simulation runs the fixed code itself, and *copy* that its driver has the same fix. *Harsh* faults are drawn with `--harsh`.
 

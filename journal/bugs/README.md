@@ -67,7 +67,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [While one replica's blobs hung, no other could restart](hung-blobs-keep-a-peer-out.md)
 - [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
 - [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
-- [A leader whose disk had just hung held shares for 5 s](hung-leader-holds-shares.md)
+- [A replica whose disk had just hung held dealings and shares for 5 s](hung-leader-holds-shares.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
 - [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)

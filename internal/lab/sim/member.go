@@ -152,13 +152,17 @@ func (s *seating) share(a seat.Action) {
 }
 
 func (s *seating) routeOf(a seat.Action) route {
+	by := route{first: s.pool.home}
+	if a.Kind.Hasty() {
+		by = s.pool.beforeSeal(s.pool.home)
+	}
 	switch {
 	case a.Try > 0:
-		return route{first: (s.pool.home + a.Try) % len(s.pool.peers), insist: true}
+		by.first, by.insist = (s.pool.home+a.Try)%len(s.pool.peers), true
 	case a.ToLeader:
-		return route{first: s.pool.leader}
+		by.first = s.pool.leader
 	}
-	return route{first: s.pool.home}
+	return by
 }
 
 // perform ends a task with a call to the ledger, unless it has been cancelled.
@@ -166,11 +170,7 @@ func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat
 	if s.running[a.ID] == nil {
 		return
 	}
-	by := s.routeOf(a)
-	if a.Kind == seat.Share || a.Kind == seat.Publish {
-		by.haste = s.pool.beforeSeal(by.first).haste
-	}
-	s.running[a.ID] = askBy(s.pool, by, serve, func(answer T, err error) {
+	s.running[a.ID] = askBy(s.pool, s.routeOf(a), serve, func(answer T, err error) {
 		if err != nil {
 			s.tracef("fails to %v for job %d: %v", a.Kind, s.job, err)
 		}
@@ -182,7 +182,11 @@ func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat
 
 // read stands in for fetching the committee's keys, or the member's slice.
 func (s *seating) read(a seat.Action, then func()) {
-	s.running[a.ID] = askBy(s.pool, s.routeOf(a), getJob(s.job, a.Job.Stage), func(_ seat.News, err error) {
+	serve := getJob(s.job, a.Job.Stage)
+	if a.Kind == seat.Deal {
+		serve = getKeys
+	}
+	s.running[a.ID] = askBy(s.pool, s.routeOf(a), serve, func(_ seat.News, err error) {
 		if err != nil {
 			s.step(seat.Done{ID: a.ID, Err: err})
 			return

@@ -81,7 +81,7 @@ type replica struct {
 	heldMark *cosign.Head
 	cosigned uint64
 	provers  []func() (waiting bool)
-	// hurried sends on the calls that a seal may be waiting for.
+	// hurried sends on the calls that a seal or a deadline may be waiting for.
 	hurried []func()
 	fitness
 	// floorSyncs and blobWrites have a number for each that is under way, oldest first.

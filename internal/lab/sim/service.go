@@ -68,6 +68,11 @@ func getJob(id uint64, atLeast api.Stage) request[seat.News] {
 	}
 }
 
+// getKeys is sure of its answer, since the members' keys were registered long ago.
+func getKeys(r *replica, reply func(seat.News, error)) {
+	lookUp(r, func() (seat.News, bool, error) { return seat.News{}, true, r.falseRefusal(nil) }, reply)
+}
+
 func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 	return func(r *replica, reply func(*evidence.Fates, error)) {
 		r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
@@ -142,6 +147,9 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 		if lie := r.falseRefusal(nil); lie != nil {
 			reply(nil, lie)
 			return
+		}
+		if _, contributes := records.ContributionJob(write.Write); contributes || write.Write.GetPublish() != nil {
+			r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
 		}
 		if r.drops(write) {
 			reply(new(api.Outcome), nil)

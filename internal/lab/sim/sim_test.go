@@ -230,3 +230,13 @@ func TestSharesGetPastALeaderWhoseDiskHasJustHung(t *testing.T) {
 		}
 	}
 }
+
+// The members whose dealings go to that replica are too many to do without.
+func TestDealingsGetPastAReplicaWhoseDiskHasJustHung(t *testing.T) {
+	for seed := range uint64(30) {
+		s := Quiet(seed, 2, 3, 40, 2)
+		s.Workload.Polls[0].Threshold, s.Workload.Polls[0].Windows.KeyGen = 4, 5
+		s.Faults = []Fault{{At: 0.3, For: 8, Do: HungDisk, Whom: Replicas, Count: 1}}
+		passes(t, s)
+	}
+}

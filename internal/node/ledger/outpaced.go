@@ -32,7 +32,7 @@ func (n *node) awaitOutpaced(ctx context.Context, want bool) {
 	}
 }
 
-// unlessOutpaced serves a call that a seal may be waiting for. If this replica falls behind,
+// unlessOutpaced serves a call that a seal or a deadline may be waiting for. If this replica falls behind,
 // it sends the caller on. A batch may be counted all the same, as after any Unavailable.
 func unlessOutpaced[Request, Response any](ctx context.Context, n *node, serve func(context.Context, Request) (*Response, error), request Request) (*Response, error) {
 	keeping := *n.keepingPace.Load()

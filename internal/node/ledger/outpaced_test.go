@@ -15,12 +15,10 @@ import (
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 )
 
-// In a rush a gateway waits for the replica that it has asked, so that must send it on.
-// How soon it does is for the test of the core.
-func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
-	t.Parallel()
+// newHangingCluster has three replicas and three operators. A replica's syncs hang while its flag is set.
+func newHangingCluster(t *testing.T) (*cluster, *[3]atomic.Bool) {
 	c := newCluster(t, 3, nil)
-	var hung [3]atomic.Bool
+	hung := new([3]atomic.Bool)
 	for i, r := range c.replicas {
 		r.stop()
 		r.adjust = func(cfg *replica.Config) {
@@ -36,6 +34,14 @@ func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
 		c.start(i)
 	}
 	c.register(3)
+	return c, hung
+}
+
+// In a rush a gateway waits for the replica that it has asked, so that must send it on.
+// How soon it does is for the test of the core.
+func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
+	t.Parallel()
+	c, hung := newHangingCluster(t)
 	p := c.request(c.spec(time.Now().Add(time.Hour))).makeKey()
 	batch, leader := p.batch(p.encrypt(1, 0, 0, 0).Bytes(), 0), c.settle()
 
@@ -56,4 +62,21 @@ func TestBugInARushABatchWaitsOutAHungLeader(t *testing.T) {
 	if counted := p.fetchKey().job.Turnout.Ballots; counted != 1 {
 		t.Errorf("%d ballots were counted", counted)
 	}
+}
+
+func TestAReplicaWhoseDiskHasJustHungSendsADealingOn(t *testing.T) {
+	t.Parallel()
+	c, hung := newHangingCluster(t)
+	p := c.request(c.spec(time.Now().Add(time.Hour)))
+	dealing, leader := p.dealBy(1), c.settle()
+
+	hung[leader].Store(true)
+	defer hung[leader].Store(false)
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, leader), time.Minute)
+	defer cancel()
+	_, err := c.client.Submit(ctx, dealing)
+	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !strings.Contains(err.Error(), "fallen behind the others") {
+		t.Errorf("the hung leader's answer was %v", err)
+	}
+	must(c.client.Submit(c.at(leader), dealing))
 }

@@ -150,7 +150,7 @@ func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
 	}
 	hash := sha256.Sum256(share.Proof)
 	give := &api.GiveShare{Job: w.id, Value: share.Value, ProofHash: hash[:], AnchorHash: anchor}
-	_, err = w.write(w.ledger.BeforeSeal(ctx), &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
 	return err
 }
 

@@ -76,6 +76,9 @@ func (w *worker) do(ctx context.Context, task seat.Action) seat.Done {
 	case task.ToLeader:
 		ctx = w.ledger.AtLeader(ctx, w.id)
 	}
+	if task.Kind.Hasty() {
+		ctx = w.ledger.BeforeSeal(ctx)
+	}
 	done := seat.Done{ID: task.ID}
 	switch task.Kind {
 	case seat.Fetch:
@@ -220,7 +223,7 @@ func (w *worker) publish(ctx context.Context, task seat.Action) error {
 		return err
 	}
 	w.metrics.publishes.Inc()
-	_, err = w.write(w.ledger.BeforeSeal(ctx), &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: w.id, Counts: counts}}}, nil)
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_Publish{Publish: &api.Publish{Job: w.id, Counts: counts}}}, nil)
 	return err
 }
 
