@@ -109,11 +109,16 @@ func Acts() (names []string) {
 
 // Run plays one cast, on one network after another, and adds what it finds.
 func Run(ctx context.Context, cast Cast, config Config, findings *trial.Trial) error {
-	err := play(ctx, cast, config, acts, findings)
+	together, solo := slices.Clone(acts), soloActs
 	if config.Quick {
-		return err
+		solo = nil
 	}
-	for _, a := range soloActs {
+	if cast.canFork() { // then the split stops the honest replicas, which the last controls need
+		at := slices.IndexFunc(acts, func(a act) bool { return a.name == "split" })
+		together, solo = slices.Delete(together, at, at+1), slices.Concat(acts[at:at+1], solo)
+	}
+	err := play(ctx, cast, config, together, findings)
+	for _, a := range solo {
 		own := config
 		own.Dir, own.retention = filepath.Join(config.Dir, a.name), shortRetention
 		err = errors.Join(err, play(ctx, cast, own, []act{a}, findings))

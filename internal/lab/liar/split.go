@@ -157,7 +157,10 @@ func (s *split) expectNamed(ctx context.Context, id uint64) error {
 	if err != nil {
 		return err
 	}
-	named := slices.ContainsFunc(report.Findings, func(f audit.Finding) bool { return strings.HasSuffix(f.Detail, "both are signed by replica 1") })
+	// Checkpoints of one size show the fork by themselves. Otherwise the receipt does.
+	named := slices.ContainsFunc(report.Findings, func(f audit.Finding) bool {
+		return strings.HasSuffix(f.Detail, "both are signed by replica 1") || strings.HasSuffix(f.Detail, "both histories are signed by replica 1")
+	})
 	s.Expect(report.Verdict == audit.Faulty && named, "  the audit, given that receipt, names the liar", "%v", report.Findings)
 	return nil
 }

@@ -86,7 +86,7 @@ func (f *fort) watchFromTheStart(ctx context.Context, polls int) error {
 }
 
 // fillLine has polls that need all their members, stops the one that is its own, and leaves
-// ballots in line until the gateway takes no more. Nobody may be evicted, so they stay.
+// ballots in line until the gateway takes no more.
 func (f *fort) fillLine(ctx context.Context) error {
 	const polls, half = 170, 1 << 14
 	all := len(f.Operators)
@@ -104,14 +104,17 @@ func (f *fort) fillLine(ctx context.Context) error {
 	if err := f.jam(ctx, link, stalled); err != nil {
 		return err
 	}
-	var left int64
-	for _, poll := range stalled {
-		left += f.takePlaces(ctx, link, poll)
-		if left > 2*half {
-			return errors.New("the ballots do not stay in line")
-		}
+	var left atomic.Int64
+	take := func(polls []*client.Poll, atOnce int) {
+		each(len(polls), atOnce, func(i int) error {
+			left.Add(f.takePlaces(ctx, link, polls[i]))
+			return nil
+		})
 	}
-	f.Expect(left >= half, "polls that stand still take all the places that they can", "%d polls had %d ballots put in line", polls, left)
+	// The first two get thousands of places, and leave the others a few each.
+	take(stalled[:2], 1)
+	take(stalled[2:], 16)
+	f.Expect(left.Load() >= half, "polls that stand still take all the places that they can", "%d polls had %d ballots put in line", polls, left.Load())
 
 	voting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -142,7 +145,7 @@ func (f *fort) takePlaces(ctx context.Context, link *http.Client, poll *client.P
 	blank := make([]byte, poll.Crypto().Job.Params().CiphertextSize())
 	var sent, placed atomic.Int64
 	each(senders, senders, func(int) (err error) {
-		for number := sent.Add(1); err == nil; number = sent.Add(1) {
+		for number := sent.Add(1); err == nil && number < int64(poll.Job.Spec().MaxVoters-jammed); number = sent.Add(1) {
 			pass := f.client.Issue(f.Treasury, poll.Job.Id, uint32(jammed+number), 1)
 			data := ballot.Seal(pass, blank, []byte{0})
 			if number%soundEvery == 0 && number < soundUpTo {
@@ -159,8 +162,9 @@ func (f *fort) takePlaces(ctx context.Context, link *http.Client, poll *client.P
 }
 
 // leaveInLine hangs up at a gateway's first answer, and reports whether that was "in line".
+// One that is kept waiting for a place gives up.
 func (f *fort) leaveInLine(ctx context.Context, link *http.Client, data []byte) (inLine bool) {
-	ctx, hangUp := context.WithTimeout(ctx, patience)
+	ctx, hangUp := context.WithTimeout(ctx, 3*time.Second)
 	defer hangUp()
 	rpc.Cast(ctx, link, f.GatewayURLs()[0], data, false, func(place rpc.Place) {
 		inLine = place == rpc.InLine
