@@ -57,16 +57,17 @@ test("the policy does what Go's does", () => {
   for (const { name, poll = 0, serial = 0, order, roundTrip = 0, upload = 0, turns } of stories) {
     assert.deepEqual(orderOf(poll, serial, 4096, order.length), order, name);
     const policy = new Policy(order, { roundTrip, upload });
-    for (const { at = 0, event, gateway = 0, reason, send = [], copies = [], wake = 0, verdict, lone = false } of turns) {
+    for (const { at = 0, event, gateway = 0, reason, send = [], copies = [], knocks = [], wake = 0, verdict, lone = false } of turns) {
       if (event === "receipt") break;
       if (event) policy[event](gateway, at, reason);
-      const { isDone, refusal, sends = [], wake: wakes = Infinity } = policy.step(at);
+      const { isDone, refusal, sends = [], knocks: knocked = [], wake: wakes = Infinity } = policy.step(at);
       const numbers = (list) => list.map((sent) => sent.gateway);
       assert.deepEqual(
         { send: numbers(sends), copies: numbers(sends.filter(({ isCopy }) => isCopy)), wake: wakes < Infinity ? wakes : 0, verdict: isDone && (refusal?.reason ?? "FalseAnswer") },
         { send, copies, wake, verdict },
         `${name}, at ${at}`,
       );
+      assert.deepEqual(knocked, knocks, `${name}, at ${at}`);
       assert.equal(refusal?.isLone ?? false, lone, name);
     }
   }

@@ -33,6 +33,7 @@ type seating struct {
 	alarm    alarm
 	running  map[int]func() // cancels each task's call
 	prepared bool
+	made     *api.GiveShare // its share, until that is refused
 }
 
 func bootMember(p *process) {
@@ -141,6 +142,10 @@ func (s *seating) perform(a seat.Action) {
 
 func (s *seating) share(a seat.Action) {
 	s.w.checkProved(s.name, "gives a share", a.Job, a.Job.Closed != nil)
+	if s.made != nil {
+		s.write(a, 0, &api.Write{Action: &api.Write_GiveShare{GiveShare: s.made}})
+		return
+	}
 	give := &api.GiveShare{Job: s.job, Value: zeroShare, ProofHash: hashOf("share", s.w.rand.Uint64())}
 	write := &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}
 	if a.Anchor == nil || !s.prepared {
@@ -174,6 +179,9 @@ func perform[T any](s *seating, a seat.Action, serve request[T], fill func(*seat
 		if err != nil {
 			s.tracef("fails to %v for job %d: %v", a.Kind, s.job, err)
 		}
+		if err != nil && a.Kind == seat.Share && !api.ReasonOf(err).Retryable() {
+			s.made = nil
+		}
 		done := seat.Done{ID: a.ID, Err: err}
 		fill(&done, answer)
 		s.step(done)
@@ -205,6 +213,7 @@ func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
 		if a.Kind == seat.Deal {
 			write.KeyPart = keyPart
 		}
+		s.made = action.GetGiveShare()
 		s.tracef("sends its %v for job %d, try %d", a.Kind, s.job, a.Try)
 		perform(s, a, submit(write), func(*seat.Done, *api.Outcome) {})
 	})

@@ -151,8 +151,19 @@ func (c *casting) step() {
 		for _, send := range step.Sends {
 			c.send(send)
 		}
+		for _, gateway := range step.Knocks {
+			c.knock(gateway)
+		}
 		c.alarm.setAt(step.Wake)
 	}
+}
+
+func (c *casting) knock(gateway int) {
+	answer := func(reply func(struct{}, error)) { reply(struct{}{}, nil) }
+	call(c.w.public, c.w.gateways[gateway].machine, answer, func(struct{}, error) {
+		c.policy.Knocked(gateway)
+		c.step()
+	})
 }
 
 func (c *casting) end() {

@@ -19,8 +19,8 @@ const (
 	// receiptWait is how long a ballot is in line at only one gateway, on a perfect link. On any
 	// other it is longestAlone at most, since a seal waits only so long for its ticket.
 	receiptWait, longestAlone = time.Second, 1400 * time.Millisecond
-	// renewAfter is how long "in line" is believed before the gateway is asked to
-	// say it again: one that lost its power closes no connection.
+	// renewAfter is how long "in line" is believed, unless the gateway says it
+	// again: one that lost its power closes no connection.
 	renewAfter = 10 * time.Second
 	// widenEvery adds one more gateway, in case those that say "in line" all lie.
 	widenEvery = 30 * time.Second
@@ -44,13 +44,16 @@ type Policy struct {
 	link     Link
 	race     hedge.Race
 	attempts []attempt // by gateway
+	knocks   []knock   // likewise
 
 	// wasInLine is set once a gateway has said so, and ticketAt is when the others should then see its ticket.
 	wasInLine bool
 	ticketAt  time.Time
 	// secondAt is when the ballot should have a second place, once it has one.
 	secondAt time.Time
-	refusals []Refusal
+	// patientUntil is set when a gateway that had the ballot says that the poll has ended.
+	patientUntil time.Time
+	refusals     []Refusal
 	// hopeAt is when there was last a reason to doubt a refusal, or the first one came.
 	hopeAt time.Time
 }
@@ -74,6 +77,8 @@ type attempt struct {
 // A Step is what the voter must do now.
 type Step struct {
 	Sends []Send
+	// Knocks has the gateways to make a small request of. Call [Policy.Knocked] when that ends, in whatever way.
+	Knocks []int
 	// Wake is when to call Step again, if nothing has happened by then.
 	Wake time.Time
 	// Done means that there will be no receipt. Refusal then says why, unless
@@ -104,6 +109,7 @@ func New(order []int, link Link) *Policy {
 	p := &Policy{
 		link:     Link{min(link.RoundTrip, longestDelay), min(link.Upload, longestDelay)},
 		attempts: make([]attempt, gateways),
+		knocks:   make([]knock, gateways),
 		race: hedge.Race{
 			LeastPause:   leastPause,
 			LongestPause: (longestRound / time.Duration(gateways)).Truncate(time.Millisecond),
@@ -174,6 +180,13 @@ func (p *Policy) place(gateway int, now time.Time, alone time.Duration) {
 	p.secondAt = cmp.Or(p.secondAt, now.Add(alone))
 }
 
+// Renewed notes that a gateway has said again that the ballot has its place.
+func (p *Policy) Renewed(gateway int, now time.Time) {
+	if a := &p.attempts[gateway]; a.placed && a.expires.Before(now.Add(renewAfter)) {
+		a.expires = now.Add(renewAfter)
+	}
+}
+
 // Broke notes that an attempt ended with no word from the gateway itself.
 func (p *Policy) Broke(gateway int, now time.Time) {
 	p.end(gateway, now)
@@ -188,6 +201,9 @@ func (p *Policy) Refused(gateway int, reason api.Reason, now time.Time) {
 	if reason.Retryable() {
 		p.Broke(gateway, now)
 		return
+	}
+	if p.attempts[gateway].placed && gist(reason) == api.Reason_REASON_TOO_LATE {
+		p.patientUntil = now.Add(p.silenceLimit())
 	}
 	p.end(gateway, now)
 	p.race.Drop(gateway)
@@ -227,11 +243,14 @@ func (p *Policy) Step(now time.Time) (step Step) {
 	p.race.Want, step.Wake = p.places(now)
 	for {
 		p.race.Patience = p.patience()
-		gateway, ok := p.race.Next(now)
+		gateway, ok := p.race.NextOf(now, p.mayTry)
 		if !ok {
 			break
 		}
 		step.Sends = append(step.Sends, p.send(gateway, now))
+	}
+	if p.race.Short(now) {
+		step.Knocks = p.knock()
 	}
 	step.Wake = hedge.Sooner(now, step.Wake, p.race.Wake(now))
 	for _, a := range p.attempts {
@@ -271,6 +290,11 @@ func (p *Policy) silenceLimit() time.Duration {
 func (p *Policy) places(now time.Time) (places int, rises time.Time) {
 	if p.secondAt.IsZero() || now.Before(p.secondAt) {
 		return 1, p.secondAt
+	}
+	if now.Before(p.patientUntil) {
+		// The other that has the ballot is about to say the same. A third would read
+		// thousands of uploads for nothing, just when its polls are being tallied.
+		return 1, p.patientUntil
 	}
 	more := now.Sub(p.secondAt) / widenEvery
 	return 2 + int(more), p.secondAt.Add((more + 1) * widenEvery)

@@ -24,6 +24,11 @@ var (
 	slowThenSilent = always(word{after: 1600, event: "inLine"})
 	slowlyLate     = always(word{after: 1000, event: "late"})
 	lateAtFirst    = until(2000, slowlyLate, healthy)
+	// busy takes 3 s over any word, and then keeps the ballot in line until the seal, at 25 s.
+	busy = func(sent int) []word {
+		return []word{{after: 3000, event: "inLine"}, {after: 10_000, event: "renewed"}, {after: 17_000, event: "renewed"},
+			{25_000 - sent + sent/10, "refused", api.Reason_REASON_NOT_COUNTED}}
+	}
 	// on3G says "in line" after an upload of 2.8 s.
 	on3G = always(word{after: 2800, event: "inLine"}, word{after: 3500, event: "receipt"})
 )
@@ -69,6 +74,9 @@ var stories = []struct {
 	{"late at three, of which two stay so", []conduct{slowThenSilent, slowlyLate, slowlyLate, lateAtFirst}, 0, 0, "Receipt", 4900, 7},
 	{"falsely said to be late", []conduct{saysLate, healthy}, 0, 0, "Receipt", 310, 2},
 	{"one says late for ever, and two refuse", []conduct{saysLate, tooLate, tooLate}, 0, 0, "TooLate", 4020, 3},
+	{"all are busy", []conduct{busy, busy, busy, busy}, 0, 0, "NotCounted", 25_040, 2},
+	{"two are busy, and the last is not", []conduct{busy, busy, busy, healthy}, 0, 0, "Receipt", 1110, 3},
+	{"one ends it falsely, and the other falls silent", []conduct{notCounted, swallows, healthy}, 0, 0, "Receipt", 7300, 3},
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},
 }
 

@@ -73,6 +73,7 @@ type turn struct {
 
 	Send    []int  `json:"send,omitempty"`
 	Copies  []int  `json:"copies,omitempty"`
+	Knocks  []int  `json:"knocks,omitempty"`
 	Wake    int    `json:"wake,omitempty"`
 	Verdict string `json:"verdict,omitempty"`
 	Lone    bool   `json:"lone,omitempty"`
@@ -111,6 +112,13 @@ func (v *vector) play(conducts []conduct) {
 				coming = append(coming, due{w, t.At + w.after, send.Gateway})
 			}
 		}
+		t.Knocks = step.Knocks
+		for _, gateway := range step.Knocks {
+			// It takes as long as the first word on a ballot would.
+			if words := conducts[slices.Index(v.Order, gateway)](t.At); len(words) > 0 {
+				coming = append(coming, due{word{event: "knocked"}, t.At + words[0].after, gateway})
+			}
+		}
 		t.Wake = int(step.Wake.UnixMilli())
 		if t.Wake <= t.At {
 			panic("the policy would sleep for ever, or spin")
@@ -133,6 +141,10 @@ func tell(p *Policy, w word, gateway, now int) turn {
 		p.InLine(gateway, at(now))
 	case "late":
 		p.Late(gateway, at(now))
+	case "renewed":
+		p.Renewed(gateway, at(now))
+	case "knocked":
+		p.Knocked(gateway)
 	case "broke":
 		p.Broke(gateway, at(now))
 	case "lied":

@@ -139,7 +139,9 @@ func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
 	go func() { recorded <- w.keysFolder.timed(record) }()
 	runtime.Gosched() // on one processor, the disk must start before the proof does
 
-	share, anchor, err := w.makeShare(ctx, task, total)
+	if w.share == nil {
+		w.share, err = w.makeShare(ctx, task, total)
+	}
 	if err := <-recorded; errors.Is(err, keyring.ErrOtherTotal) {
 		return fmt.Errorf("%w: %v", seat.ErrAnswered, err)
 	} else if err != nil {
@@ -148,10 +150,21 @@ func (w *worker) giveShare(ctx context.Context, task seat.Action) error {
 	if err != nil {
 		return err
 	}
-	hash := sha256.Sum256(share.Proof)
-	give := &api.GiveShare{Job: w.id, Value: share.Value, ProofHash: hash[:], AnchorHash: anchor}
-	_, err = w.write(ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, share.Proof)
+	hash := sha256.Sum256(w.share.Proof)
+	give := &api.GiveShare{Job: w.id, Value: w.share.Value, ProofHash: hash[:], AnchorHash: w.share.anchor}
+	_, err = w.write(ctx, &api.Write{Action: &api.Write_GiveShare{GiveShare: give}}, w.share.Proof)
+	if err != nil && !api.ReasonOf(err).Retryable() && ctx.Err() == nil {
+		w.share, w.shareRefused = nil, true
+	}
 	return err
+}
+
+// A madeShare is kept until it is refused. One that has only been slow to reach
+// the log is sent again as it is: to make another would slow all the rest.
+type madeShare struct {
+	bfv.Share
+	// anchor is the hash of the anchor that it rests on, if any.
+	anchor []byte
 }
 
 // provedTotal returns the ciphertext that has the digest in the job's proved record.
@@ -178,17 +191,18 @@ func (w *worker) provedTotal(ctx context.Context, job *api.Job) (*bfv.Ciphertext
 	return bfv.ParseCiphertext(w.network.Profile, w.crypto.Params().Slots, *total)
 }
 
-// makeShare returns a share and the hash of the anchor that it rests on, if any.
-func (w *worker) makeShare(ctx context.Context, task seat.Action, total *bfv.Ciphertext) (share bfv.Share, anchor []byte, err error) {
+func (w *worker) makeShare(ctx context.Context, task seat.Action, total *bfv.Ciphertext) (*madeShare, error) {
+	made := &madeShare{anchor: task.Anchor}
 	finish := func(prover *bfv.ShareProver, err error) error {
 		if err == nil {
-			share, err = prover.Finish(total, task.Job.Closed.Withheld)
+			made.Share, err = prover.Finish(total, task.Job.Closed.Withheld)
 		}
 		return err
 	}
-	// A plain share rests on no replica's word, so it is the one to try again with.
+	// A plain share rests on no replica's word, so it is the one to make after a refusal.
 	place, prover := w.placeIn(task.Job), w.prover
-	anchored := task.Anchor != nil && (task.Try == 0 || w.keys.Pinned(place) == nil)
+	anchored := task.Anchor != nil && (!w.shareRefused || w.keys.Pinned(place) == nil)
+	var err error
 	switch {
 	case anchored && prover != nil:
 		err = w.compute(ctx, task, "share", func() error {
@@ -204,9 +218,12 @@ func (w *worker) makeShare(ctx context.Context, task seat.Action, total *bfv.Cip
 		err = w.withSlice(ctx, task, "share", func(keyDigest bfv.Digest, secret *bfv.OperatorSecret, slice []byte) error {
 			return finish(w.crypto.PrepareShare(keyDigest, task.Member, secret, slice))
 		})
-		return share, nil, err
+		made.anchor = nil
 	}
-	return share, task.Anchor, err
+	if err != nil {
+		return nil, err
+	}
+	return made, nil
 }
 
 // forget erases all that is left of a job that is proved final.

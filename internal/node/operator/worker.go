@@ -32,6 +32,9 @@ type worker struct {
 	opening *bfv.Opening     // between making an anchor and preparing its share
 	prover  *bfv.ShareProver // of a share that rests on the anchor
 	unhold  func()           // set while the seat has a place in prepared
+
+	share        *madeShare
+	shareRefused bool
 }
 
 // take returns what is worth keeping of some news, and notes the total that came with it.

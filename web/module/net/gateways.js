@@ -76,7 +76,7 @@ export async function call(gateway, method, request = {}, { signal, link, onByte
 }
 
 /** Sends a ballot once, and returns the bytes of the gateway's CastResponse. onInLine is given the ticket, if there is one, and whether the word is stale. */
-export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, onLate, signal }) {
+export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, onLate, onRenewed, signal }) {
   try {
     const query = [...(isCopy ? ["copy"] : []), ...tickets.map((ticket) => `ticket=${encodeURIComponent(ticket)}`)].join("&");
     const sent = performance.now();
@@ -84,10 +84,15 @@ export async function sendBallot(gateway, ballot, { isCopy, tickets, onInLine, o
     if (!response.ok) throw await refusalIn(response);
     if (response.status === 202) onInLine(ticketIn(response), isStale(response, performance.now() - sent));
     if (response.status === 203) onLate();
-    return await bodyOf(response, largestVerdict);
+    return await bodyOf(response, largestVerdict, onRenewed);
   } catch (error) {
     throw asRefusal(error, gateway);
   }
+}
+
+/** Resolves when a gateway has answered a request that costs it next to nothing, or has failed to. */
+export async function knock(gateway, signal) {
+  await fetch(`${gateway}/cast`, { method: "HEAD", credentials: "omit", cache: "no-store", signal }).catch(() => {});
 }
 
 /** One that is too long would have the next gateway refuse the request. */

@@ -10,7 +10,7 @@ const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];
 const leastPatienceMs = 400;
 /** How long a ballot is in line at only one gateway: on a perfect link, and at most, since a seal waits only so long for its ticket. */
 const [receiptWaitMs, longestAloneMs] = [1000, 1400];
-/** How long "in line" is believed: a gateway that lost its power closes no connection. */
+/** How long "in line" is believed, unless it is said again: a gateway that lost its power closes no connection. */
 const renewAfterMs = 10_000;
 /** Adds one more gateway, in case those that say "in line" all lie. */
 const widenEveryMs = 30_000;
@@ -56,6 +56,10 @@ export class Policy {
   #ticketAt;
   /** When the ballot should have a second place, once it has one. */
   #secondAt;
+  /** Set when a gateway that had the ballot says that the poll has ended. The other that has it is about to say the same. */
+  #patientUntil = -Infinity;
+  /** By gateway: "knocking", and then "knocked". */
+  #knocks = [];
   #refusals = [];
   /** When there was last a reason to doubt a refusal, or the first one came. */
   #hope;
@@ -116,6 +120,29 @@ export class Policy {
     this.#secondAt ??= now + aloneMs;
   }
 
+  /** The gateway has said again that the ballot has its place. */
+  renewed(gateway, now) {
+    const attempt = this.#attempts[gateway];
+    if (attempt.isPlaced) attempt.expires = Math.max(attempt.expires, now + renewAfterMs);
+  }
+
+  /** A knock has ended, in whatever way. */
+  knocked(gateway) {
+    this.#knocks[gateway] = "knocked";
+  }
+
+  /** While one of two gateways is silent, a third is tried only once it has answered a knock. All may be busy, and uploads would keep them so. */
+  #mayTry(gateway) {
+    const firsts = this.#attempts.filter(({ isOpen, number }) => isOpen && number === 1);
+    return this.#knocks[gateway] === "knocked" || firsts.length < 2 || !firsts.some(isUploading);
+  }
+
+  #knock() {
+    const waiting = [...this.#attempts.keys()].filter((gateway) => this.#attempts[gateway].number === 0 && !this.#knocks[gateway] && !this.#mayTry(gateway));
+    waiting.forEach((gateway) => (this.#knocks[gateway] = "knocking"));
+    return waiting;
+  }
+
   /** The attempt ended with no word from the gateway itself. */
   broke(gateway, now) {
     this.#end(gateway, now);
@@ -125,6 +152,7 @@ export class Policy {
   refused(gateway, now, reason) {
     if (isRetryable(reason) || this.#refusals.length === 0) this.#hope = now;
     if (isRetryable(reason)) return this.broke(gateway, now);
+    if (this.#attempts[gateway].isPlaced && gistOf(reason) === "TooLate") this.#patientUntil = now + this.#silence();
     this.#end(gateway, now);
     this.#race.drop(gateway);
     this.#refusals.push({ gateway, reason });
@@ -141,7 +169,7 @@ export class Policy {
   }
 
   /**
-   * Returns {sends: [{gateway, isCopy}], wake}. A send ends any earlier attempt at that gateway.
+   * Returns {sends: [{gateway, isCopy}], knocks: [gateway], wake}. A send ends any earlier attempt at that gateway.
    * Or it gives up, and returns {isDone, refusal: {gateway, reason, isLone}}, with no refusal if all have lied.
    */
   step(now) {
@@ -161,13 +189,14 @@ export class Policy {
     }
     const { places, rises } = this.#places(now);
     for (;;) {
-      const gateway = this.#race.next(now, places, this.#patience());
+      const gateway = this.#race.next(now, places, this.#patience(), (untried) => this.#mayTry(untried));
       if (gateway === undefined) break;
       sends.push(this.#send(gateway, now));
     }
+    const knocks = this.#race.countedOn(now) < places ? this.#knock() : [];
     const expiries = this.#attempts.filter(({ isOpen }) => isOpen).map((attempt) => this.#expiry(attempt));
     const givesUp = this.#refusals.length > 0 ? this.#hope + this.#silence() : Infinity;
-    return { sends, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
+    return { sends, knocks, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
   }
 
   #expired(now) {
@@ -200,6 +229,7 @@ export class Policy {
   #places(now) {
     const second = this.#secondAt ?? Infinity;
     if (now < second) return { places: 1, rises: second };
+    if (now < this.#patientUntil) return { places: 1, rises: this.#patientUntil };
     const more = Math.floor((now - second) / widenEveryMs);
     return { places: 2 + more, rises: second + (more + 1) * widenEveryMs };
   }

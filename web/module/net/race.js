@@ -23,11 +23,11 @@ export class Race {
     this.#longestPause = Math.floor(longestRoundMs / peers.length);
   }
 
-  /** Returns a peer that must be asked now, if there is one, and counts on it for a while. */
-  next(now, wanted, patience) {
+  /** Returns a peer that must be asked now, if there is one, and counts on it for a while. An untried one must be ready. */
+  next(now, wanted, patience, isReady = () => true) {
     if (this.countedOn(now) >= wanted) return undefined;
-    const first = (state) => this.#queue.find((runner) => runner.state === state);
-    const runner = first("untried") ?? (now >= this.#retryAt ? first("failed") : undefined);
+    const untried = this.#queue.find(({ peer, state }) => state === "untried" && isReady(peer));
+    const runner = untried ?? this.#queue.find(({ state }) => state === "failed" && now >= this.#retryAt);
     if (runner) this.asked(runner.peer, now + patience);
     return runner?.peer;
   }

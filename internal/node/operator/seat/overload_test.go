@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/operator/seat"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
@@ -98,9 +97,6 @@ func TestBugPollsSealedTogetherAreDecryptedIfProcessorsSuffice(t *testing.T) {
 
 // The promise is kept if a threshold of members are each live for 5 s after the seal.
 func TestBugAMemberThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	job := record(api.Stage_STAGE_DECRYPTING)
 	job.Requested.Spec.DecryptWindowMs = time.Minute.Milliseconds()
 	sealed := time.UnixMilli(records.SealsBy(job.Spec()))

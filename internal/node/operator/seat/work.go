@@ -80,7 +80,7 @@ func (s *Seat) keyLingers() bool {
 }
 
 func (s *Seat) whilePublishing() Kind {
-	delay := time.Duration(publishingRank(s.heard.GetShares(), s.member)) * s.scaled(s.config.BackupDelay)
+	delay := time.Duration(publishingRank(s.heard.GetShares(), s.member)) * s.backupDelay()
 	if !s.reached(s.round.began.Add(delay)) {
 		return 0
 	}
