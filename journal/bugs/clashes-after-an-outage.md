@@ -12,6 +12,6 @@ that was long under way. Ballots that a replica has named share no new batch wit
 **Cost.** More look-ups, one at a time for each poll, and at most one more certificate for a ballot. Not measured with real processes.
 
 **What is left.** With the simulation's replicas now [proving their logs](astray-replica-answers.md) after a restart, as real ones do, the first batch comes about 0.13 s later than it did. Even so the tally is within its
-limit in all of 1,000 draws, at 2.35 s or less. The last receipt passes its own in 2 of them, by up to 0.03 s.
+limit in all of 1,000 draws, at 2.35 s or less. The last receipt passes its own in 3 of them, by up to 0.02 s.
 
 **Test.** `HEAVY=1 go test ./internal/lab/sim -run InManyDraws`, and `go test ./internal/node/gateway/line -run 'TestAClashThatIsProved|TestAfterTheCloseBallotsThatClash'`.
