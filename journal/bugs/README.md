@@ -80,11 +80,13 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A key that came back was destroyed, though a poll needed it](key-that-comes-back.md)
 - [A poll with next to no key window was taken, and blamed live members](key-window-of-100-ms.md)
 - [A key from a pipe, or in a folder that cannot be written, could no longer pay](key-with-no-folder.md)
+- [The lab rolled replicas back late, so `mixed-5-of-7` had no valid run](lab-rolls-back-late.md)
 - [A signer that lagged stopped all checkpoints, while deadlines ran](lagging-signer.md)
 - [A ballot that was late at several gateways was uploaded again to all of them](late-ballot-uploaded-everywhere.md)
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
+- [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
@@ -160,6 +162,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
 - [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
+- [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
 - [A node that a signal ended stayed stopped](units-and-signals.md)
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)
