@@ -2619,7 +2619,10 @@ type KeepHoldsRequest_Released struct {
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	Release *Release               `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
 	// Set if that is only a report, as in a Hold, and the gateway still holds the job.
-	Report        bool `protobuf:"varint,3,opt,name=report,proto3" json:"report,omitempty"`
+	Report bool `protobuf:"varint,3,opt,name=report,proto3" json:"report,omitempty"`
+	// When this process first had the job, if an earlier one may have had a line
+	// for it. The release then waits for that line's voters.
+	RestartedMs   int64 `protobuf:"varint,4,opt,name=restarted_ms,json=restartedMs,proto3" json:"restarted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2673,6 +2676,13 @@ func (x *KeepHoldsRequest_Released) GetReport() bool {
 		return x.Report
 	}
 	return false
+}
+
+func (x *KeepHoldsRequest_Released) GetRestartedMs() int64 {
+	if x != nil {
+		return x.RestartedMs
+	}
+	return 0
 }
 
 // What has changed in the line of a poll that is near its close. If a gateway
@@ -2816,16 +2826,17 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\x8e\x03\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xb2\x03\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
 	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
 	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x12\x1a\n" +
 	"\bticketed\x18\x03 \x03(\x04R\bticketed\x12;\n" +
-	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x1ag\n" +
+	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x1a\x8a\x01\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\bR\x06report\x1aJ\n" +
+	"\x06report\x18\x03 \x01(\bR\x06report\x12!\n" +
+	"\frestarted_ms\x18\x04 \x01(\x03R\vrestartedMs\x1aJ\n" +
 	"\x04Line\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06joined\x18\x02 \x03(\rR\x06joined\x12\x18\n" +

@@ -176,7 +176,11 @@ func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered
 }
 
 func (g *gateway) queue(replica int, p *heldPoll) {
-	g.unsent[replica] = append(g.unsent[replica], &api.KeepHoldsRequest_Released{Job: p.id, Release: cmp.Or(p.release, p.report), Report: p.release == nil})
+	said := &api.KeepHoldsRequest_Released{Job: p.id, Release: cmp.Or(p.release, p.report), Report: p.release == nil}
+	if seal.Restarted(p.record, p.release.GetServingSinceMs()) {
+		said.RestartedMs = p.since.UnixMilli()
+	}
+	g.unsent[replica] = append(g.unsent[replica], said)
 }
 
 func (g *gateway) release(p *heldPoll, turnedAway uint32) {

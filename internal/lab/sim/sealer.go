@@ -86,6 +86,7 @@ func (r *replica) keepHolds(gateway []byte, request *api.KeepHoldsRequest, reply
 			return
 		}
 		r.listener.Released(job, holds.Key(gateway), said.Release)
+		r.listener.Restarted(job.Id, holds.Key(gateway), said.RestartedMs)
 		r.after(0, r.seal)
 	}
 	reply(r.falsePolls(r.listener.Heard(r.now(), holds.Key(gateway))), nil)

@@ -1,16 +1,9 @@
 package sim
 
-import (
-	"testing"
+import "testing"
 
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
-)
-
-// A gateway that has restarted holds the poll past its close, and is then paused.
+// A gateway that has restarted at the close is paused while the seal waits for its voters.
 func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	for seed := range uint64(20) {
 		s := Quiet(seed, 5, 7, 40, 2)
 		s.Workload.Polls[0].MinBallots = 5

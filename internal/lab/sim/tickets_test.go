@@ -87,6 +87,30 @@ func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing
 	}
 }
 
+// flapping has a gateway restart every 0.9 s, from just before the close until long after.
+func flapping(seed uint64, gateways int) *Schedule {
+	s := Quiet(seed, 2, 3, float64(seed%3*40), 20)
+	s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = gateways, workload.Surge, 30
+	for at := 5.5 + float64(seed)/20; at < 16; at += 0.9 {
+		s.Faults = append(s.Faults, Fault{At: at, For: 0.1, Do: Kill, Whom: FirstGateway, Count: 1})
+	}
+	return s
+}
+
+func TestAGatewayThatKeepsRestartingCostsNoVoterAndLittleTime(t *testing.T) {
+	for seed := range uint64(20) {
+		s := flapping(seed, 2)
+		wantAllInLineCounted(t, s)
+		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+6 {
+			t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
+		}
+		// The only gateway has nobody to serve its voters with, until it has stopped restarting.
+		s = flapping(seed, 1)
+		s.Faults = append(s.Faults, Fault{At: 5, For: 11, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators})
+		wantAllInLineCounted(t, s)
+	}
+}
+
 // releasingFalsely has the voters' first gateway release the poll early, while the committee is out across the close.
 func releasingFalsely(seed uint64) *Schedule {
 	s := Quiet(seed, 2, 3, 10, 20)

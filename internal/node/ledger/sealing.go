@@ -147,6 +147,7 @@ func (s *sealer) findMissing() {
 func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Released) error {
 	var voting []*api.Job
 	var words []*api.Hold
+	restarted := map[uint64]int64{}
 	var claims []signature.Claim
 	named := map[uint64]bool{}
 	for _, r := range released {
@@ -164,6 +165,7 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 		if !s.wants(record.Id, gateway, r.Report) {
 			continue // so a true one is checked only once
 		}
+		restarted[record.Id] = r.RestartedMs
 		word, claim := s.wordOf(gateway, record, r)
 		voting, words, claims = append(voting, record), append(words, word), append(claims, claim)
 	}
@@ -184,6 +186,7 @@ func (s *sealer) release(gateway []byte, released []*api.KeepHoldsRequest_Releas
 			s.listener.Reported(record, holds.Key(gateway), words[i].Report)
 		} else {
 			s.listener.Released(record, holds.Key(gateway), words[i].Release)
+			s.listener.Restarted(record.Id, holds.Key(gateway), restarted[record.Id])
 		}
 	}
 	sleep.Wake(s.news)

@@ -1,21 +1,13 @@
 package line
 
-import (
-	"time"
-
-	"github.com/quorumglass/quorumglass/internal/protocol/seal"
-)
+import "time"
 
 // A ballot that comes after the close is still put in line if it has a ticket, which is some
 // gateway's word that it had it in time. It does not delay the release, since that gateway
 // holds the poll for it. If that one has failed, the replicas heed the action Ticketed instead.
 
-const (
-	// longestUpload is how long after the close a ballot that is still on its way is waited for.
-	longestUpload = time.Minute
-	// retrying is ample for a voter whose connection has broken to reach some gateway.
-	retrying = time.Second
-)
+// longestUpload is how long after the close a ballot that is still on its way is waited for.
+const longestUpload = time.Minute
 
 // Ticketed says whether a closed poll has ballots with tickets, in line or on their way. It comes at each change.
 type Ticketed struct {
@@ -33,8 +25,6 @@ type tickets struct {
 	// ballot whose proof fails could keep a poll waiting for as long as it was sent again.
 	honoured    serialSet
 	anyTicketed bool
-	// holdUntil is set in a gateway that has restarted.
-	holdUntil time.Time
 }
 
 // Expect notes that an upload has begun with a ticket that holds, or with -1 that it is over.
@@ -42,20 +32,6 @@ func (ls *Lines) Expect(now time.Time, poll uint64, change int) {
 	l := ls.lane(poll)
 	l.expected += change
 	ls.advance(now, l)
-}
-
-// holdAfterRestart returns until when a poll is held for the voters who were in line at
-// this gateway's earlier process. Their connections broke with it, so they set out at once.
-func (p Poll) holdAfterRestart(now time.Time) time.Time {
-	wait := seal.TicketWait(p.SealsBy.Sub(p.Closes))
-	until := now.Add(wait - retrying)
-	if latest := p.Closes.Add(wait); until.After(latest) {
-		until = latest
-	}
-	if least := now.Add(min(retrying, p.SealsBy.Sub(now)/2)); until.Before(least) {
-		until = least
-	}
-	return until
 }
 
 // honours reports whether a ballot that is not itself in time gets a place by its ticket.
@@ -94,6 +70,6 @@ func (l *lane) tellOfTickets(now time.Time) {
 }
 
 // mayRelease reports whether everybody who came to this gateway in time has been served.
-func (l *lane) mayRelease(now time.Time) bool {
-	return l.closed && l.holding == l.byTicket && !now.Before(l.holdUntil)
+func (l *lane) mayRelease() bool {
+	return l.closed && l.holding == l.byTicket
 }

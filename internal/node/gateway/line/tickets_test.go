@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 )
 
@@ -57,22 +56,6 @@ func TestAnUploadIsWaitedForButNotForEver(t *testing.T) {
 	b.expect("tickets false")
 }
 
-func TestARestartedGatewayWaitsForItsVoters(t *testing.T) {
-	for started, releases := range map[time.Duration]time.Duration{
-		50 * time.Second: 60 * time.Second,
-		60 * time.Second: 62400 * time.Millisecond,
-		65 * time.Second: 66 * time.Second,
-	} {
-		b := &bench{T: t, Lines: New(roomy), now: epoch.Add(started)}
-		closes := epoch.Add(time.Minute)
-		b.Open(b.now, Poll{ID: 1, Members: 3, Threshold: 2, Closes: closes, SealsBy: closes.Add(10 * time.Second), Restarted: true}, nil)
-		b.until(releases - time.Millisecond)
-		b.expect()
-		b.until(releases)
-		b.expect("release 1 turning away 0")
-	}
-}
-
 func TestAVotersLateBallotsKeepNoTicketOut(t *testing.T) {
 	b := newBench(t, roomy)
 	b.until(61 * time.Second)
@@ -86,9 +69,6 @@ func TestAVotersLateBallotsKeepNoTicketOut(t *testing.T) {
 
 // Each process lives for 0.9 s, and is heard by the replicas, so its hold never lapses. Nobody is in line.
 func TestBugAGatewayThatKeepsRestartingHoldsTheSeal(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	const closes, life = time.Minute, 900 * time.Millisecond
 	for started := closes - life; started < closes+4*time.Second; started += life {
 		b := &bench{T: t, Lines: New(roomy), now: epoch.Add(started)}

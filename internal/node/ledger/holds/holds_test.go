@@ -311,6 +311,46 @@ func TestARestartedGatewaysVoterIsWaitedFor(t *testing.T) {
 	expect(t, r.run(time.Minute), "25s 1 [held released]")
 }
 
+// restart has the second gateway begin again now, and release the poll.
+func (t *trio) restart() {
+	for _, l := range t.listeners {
+		l.Released(t.job, b, &api.Release{ServingSinceMs: t.now.UnixMilli()})
+		l.Restarted(t.job.Id, b, t.now.UnixMilli())
+	}
+}
+
+func TestARestartedGatewayWaitsForItsVoters(t *testing.T) {
+	for started, sealed := range map[time.Duration]string{time.Second: "10s", 10 * time.Second: "12.4s", 12 * time.Second: "13.4s", 15 * time.Second: "16s"} {
+		r := newTrio()
+		r.record()
+		r.run(started)
+		r.restart()
+		expect(t, r.run(time.Minute), sealed+" 1 [held released]")
+	}
+}
+
+// Each process lives for 0.9 s, and a voter is back in line at every other one.
+func TestAGatewayThatKeepsRestartingHoldsTheSealOnlyForItsVoters(t *testing.T) {
+	for voterUntil, want := range map[time.Duration]string{0: "12.4s", 20 * time.Second: "21.6s"} {
+		r := newTrio()
+		r.record()
+		r.run(10 * time.Second)
+		sealed := "nothing"
+		for at := 10 * time.Second; sealed == "nothing"; at += TickEvery {
+			var ticketed []uint64
+			if at < voterUntil && (at-10*time.Second)%(1800*time.Millisecond) == 0 {
+				ticketed = []uint64{r.job.Id}
+			}
+			r.restart()
+			for _, l := range r.listeners {
+				l.Ticketed(r.now, b, ticketed)
+			}
+			sealed = r.run(at + TickEvery)
+		}
+		expect(t, sealed, want+" 1 [held released]")
+	}
+}
+
 func TestNamedVotersDelayNoPollWhoseGatewaysAreWell(t *testing.T) {
 	r := withAVoterMissing()
 	r.release(b, 0, 1, 2)

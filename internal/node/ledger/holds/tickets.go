@@ -37,7 +37,7 @@ func (l *Listener) Ticketed(now time.Time, gateway Key, polls []uint64) {
 		p.ticketed[gateway] = now
 	}
 	for _, p := range l.closedAt(now, gateway) {
-		if at, listed := p.ticketed[gateway]; listed && now.Sub(at) >= overtaking {
+		if at, listed := p.ticketed[gateway]; listed && now.Sub(at) >= p.listingLasts(gateway) {
 			delete(p.ticketed, gateway)
 		}
 	}
@@ -59,7 +59,6 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 	failed, early := false, false
 	for i, hold := range holds {
 		lapsed, gateway := hold.Lapses != nil, Key(p.record.Requested.Gateways[i].Key)
-		// One that has restarted waits by itself, before it releases.
 		failed = failed || lapsed || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
 		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
 	}
