@@ -139,26 +139,39 @@ func (g *gateway) keepHolds() {
 	}
 	g.lastBeat = g.w.time()
 	for replica := range g.unsent {
-		g.callHolds(replica, nil, func() {})
+		g.callHolds(replica, nil, func(error) {})
 	}
 }
 
-// round tells the replicas of a change in a line. Unlike the gateway's own, it gathers no others.
-func (g *gateway) round(told func(), lines ...*api.KeepHoldsRequest_Line) {
-	told = sync.OnceFunc(told)
-	g.after(longestRound, told)
-	awaited := len(g.unsent)
+// round tells the replicas of a change in a line, and then told whether all have answered.
+// Unlike the gateway's own, it gathers no others.
+func (g *gateway) round(told func(all bool), lines ...*api.KeepHoldsRequest_Line) {
+	awaited, answers := len(g.unsent), 0
+	end := sync.OnceFunc(func() { told(answers == len(g.unsent)) })
+	g.after(longestRound, end)
 	for replica := range g.unsent {
-		g.callHolds(replica, lines, func() {
+		g.callHolds(replica, lines, func(err error) {
 			awaited--
+			if err == nil {
+				answers++
+			}
 			if awaited == 0 {
-				told()
+				end()
 			}
 		})
 	}
 }
 
-func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered func()) {
+// tellFellows has the other gateways name a voter.
+func (g *gateway) tellFellows(joined *api.KeepHoldsRequest_Line) {
+	for _, fellow := range g.w.gateways {
+		if fellow != g {
+			g.send(fellow.process, func() { fellow.round(func(bool) {}, joined) })
+		}
+	}
+}
+
+func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered func(error)) {
 	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines}
 	g.unsent[to] = nil
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, request, reply) }
@@ -166,7 +179,7 @@ func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered
 		if err == nil {
 			g.contact.Answered(g.w.time())
 		}
-		answered()
+		answered(err)
 		for _, id := range awaited {
 			if p := g.seek(id); p.release != nil || p.report != nil {
 				g.queue(to, p)

@@ -85,7 +85,13 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 	placeOf(b).replies = append(placeOf(b).replies, reply)
 	switch {
 	case timely && b.InLine() && seal.NamesVoters(v.poll.spec, now):
-		g.round(func() { placed(true, true) }, &api.KeepHoldsRequest_Line{Job: v.poll.job, Joined: []uint32{v.Serial}})
+		joined := &api.KeepHoldsRequest_Line{Job: v.poll.job, Joined: []uint32{v.Serial}}
+		g.round(func(all bool) {
+			if !all {
+				g.tellFellows(joined)
+			}
+			placed(true, true)
+		}, joined)
 	case b.InLine() || (!timely && b.Late()):
 		placed(b.InLine(), b.InLine() && !b.ByTicket())
 	}
@@ -136,7 +142,7 @@ func (g *gateway) start(action line.Action) {
 		g.ticketed = slices.DeleteFunc(g.ticketed, func(id uint64) bool { return id == a.Poll })
 		if a.Any {
 			g.ticketed = append(g.ticketed, a.Poll)
-			g.round(func() {})
+			g.round(func(bool) {})
 		}
 	case line.Report:
 		g.report(g.poll(a.Poll), a.Members)
@@ -149,7 +155,7 @@ func (g *gateway) start(action line.Action) {
 
 func (g *gateway) nameRefused(v *vote) {
 	if !g.lines.HasEnded(v.poll.job) && seal.NamesVoters(v.poll.spec, g.pool.now()) {
-		g.round(func() {}, &api.KeepHoldsRequest_Line{Job: v.poll.job, Refused: []uint32{v.Serial}})
+		g.round(func(bool) {}, &api.KeepHoldsRequest_Line{Job: v.poll.job, Refused: []uint32{v.Serial}})
 	}
 }
 

@@ -182,8 +182,7 @@ type parcel struct {
 }
 
 func apart(a, b *machine) bool {
-	peers := a.kind == history.Ledger && b.kind == history.Ledger
-	return a.cut || b.cut || (peers && (a.split || b.split))
+	return a.cut || b.cut || (a.split && b.kind == history.Ledger) || (b.split && a.kind == history.Ledger)
 }
 
 func (w *world) oneWay() time.Duration {

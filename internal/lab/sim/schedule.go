@@ -56,7 +56,7 @@ const (
 	Rollback Harm = "rollback"
 	Pause    Harm = "pause"
 	Cut      Harm = "cut"
-	Split    Harm = "split" // a replica is cut off from its peers, but not from clients
+	Split    Harm = "split" // it is cut off from the replicas, and from nobody else
 	Starve   Harm = "starve"
 	SlowLink Harm = "slow link"
 

@@ -74,6 +74,17 @@ func TestOneGatewaysFailureLosesNoSlowVoter(t *testing.T) {
 	}
 }
 
+// It goes on giving tickets until the close, and no replica hears of them from it.
+func TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter(t *testing.T) {
+	for seed := range uint64(24) {
+		size := sizes[int(seed)%len(sizes)]
+		s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
+		s.Detour, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = 8*time.Second, workload.Surge, 600
+		s.Faults = []Fault{{At: []float64{3, 5, 5.6, 5.9}[seed/6], For: 30, Do: Split, Whom: FirstGateway, Count: 1}}
+		wantAllInLineCounted(t, s)
+	}
+}
+
 // Some of its ballots are invalid, and are never counted.
 func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing.T) {
 	for seed := range uint64(20) {

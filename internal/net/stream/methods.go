@@ -26,6 +26,9 @@ const (
 	// Rebuild goes from an operator to a gateway, with an api.RebuildRequest. The
 	// reply is a piece that the gateway has made from those of others.
 	Rebuild
+	// NameVoters goes from a gateway to another, with an api.KeepHoldsRequest whose
+	// lines the replicas may not have had. The reply is empty.
+	NameVoters
 
 	methods
 )
@@ -46,6 +49,7 @@ var limits = [methods]struct{ call, reply, window int }{
 	GetPiece:   {call: small, reply: large, window: 4 * (small + large)},
 	RelayPiece: {call: small, reply: large, window: 64 * (small + large)},
 	Rebuild:    {call: small, reply: large, window: 16 * (small + large)},
+	NameVoters: {call: 32 << 10, reply: small, window: 256 << 10},
 }
 
 // charge is how much of its method's window a call takes until it is answered.

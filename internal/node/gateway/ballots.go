@@ -39,7 +39,8 @@ func (g *gateway) serveMembers(config Config, changed func(operator ed25519.Publ
 		Identity: config.Identity, Address: address, Known: known, Changed: changed,
 		Strangers: g.limits.dialling, Members: g.limits.members,
 	})
-	g.reader = members.NewReader(g.members, agreedLedger{g}, network, stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate))
+	dialer := stream.NewDialer(config.Identity, config.Proxy, g.genesis.AllowPrivate)
+	g.reader = members.NewReader(g.members, agreedLedger{g}, network, dialer, stream.Handlers{stream.NameVoters: g.nameForFellow})
 	promauto.With(config.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "quorumglass_gateway_streams", Help: "Streams that operators and other gateways have open to this one.",
 	}, func() float64 { return float64(g.members.Len()) })

@@ -1,9 +1,11 @@
 package gateway_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -140,6 +142,59 @@ func TestTheSealWaitsForAVoterWhomADeadGatewayHadNamed(t *testing.T) {
 	_, err := sending.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(rpc.Word) {})
 	f.must(err)
 	f.audited(2, 1)
+}
+
+// The first gateway loses its way to the ledger, and only then gives a ticket. Its voter is as slow as the one above.
+func TestTheSealWaitsForAVoterWhomACutOffGatewayCouldNotName(t *testing.T) {
+	var ledger atomic.Pointer[string]
+	way, cut := breakable(t, &ledger)
+	f := openAt(t, briefly, leisurely, func(n *devnet.Node) []string {
+		switch {
+		case n.Kind == devnet.Ledger:
+			ledger.Store(&n.Address)
+		case n.Kind == devnet.Gateway && n.Index == 0:
+			return []string{"--ledgers", way}
+		}
+		return nil
+	})
+	for gateway := range 2 {
+		_, err := f.cast(gateway, f.ballot(uint32(10+gateway), 0))
+		f.must(err)
+	}
+	data := f.ballot(0, 1)
+	time.Sleep(time.Until(time.UnixMilli(f.poll.Job.Spec().ClosesMs)) - 6*time.Second) // the gateways have dialled each other by then
+	cut()
+	sending := rpc.Sending{Ballot: data, Tickets: []string{f.ticketFrom(0, data)}}
+	f.awaitClose()
+	time.Sleep(6 * time.Second)
+	_, err := sending.To(t.Context(), http.DefaultClient, f.network.GatewayURLs()[1], func(rpc.Word) {})
+	f.must(err)
+}
+
+// breakable returns an address that leads to another, until it is cut.
+func breakable(t *testing.T, to *atomic.Pointer[string]) (address string, cut func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	whole, cut := context.WithCancel(t.Context())
+	context.AfterFunc(whole, func() { listener.Close() })
+	lead := func(near net.Conn) {
+		defer near.Close()
+		far, err := net.Dial("tcp", *cmp.Or(to.Load(), new("")))
+		if err != nil {
+			return
+		}
+		context.AfterFunc(whole, func() { far.Close() })
+		go io.Copy(far, near)
+		io.Copy(near, far)
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			go lead(near)
+		}
+	}()
+	return listener.Addr().String(), cut
 }
 
 func TestTheSealWaitsForASlowUploadWithATicket(t *testing.T) {
