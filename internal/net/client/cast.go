@@ -21,12 +21,7 @@ func (c *Client) Cast(ctx context.Context, data []byte) (*api.Receipt, error) {
 	if err != nil {
 		return nil, records.Refusal(err)
 	}
-	if trace, _ := ctx.Value(castTraceKey{}).(CastTrace); len(trace.Tickets) > 0 {
-		// It has a place to keep, which cannot wait for the ledger.
-		if err := c.learnRoute(ctx, credential.Job); err != nil {
-			return nil, err
-		}
-	}
+	c.learnRoute(ctx, credential.Job)
 	to, err := c.route(ctx, credential.Job)
 	if err != nil {
 		return nil, err

@@ -57,14 +57,14 @@ func (c *Client) Gateways(ctx context.Context, id uint64) ([]string, error) {
 }
 
 // learnRoute asks as a new voter does, which a gateway answers from its own copy while the ledger is out.
-func (c *Client) learnRoute(ctx context.Context, id uint64) error {
+// If that is refused, as it may be for an old poll, [Client.route] asks the ledger.
+func (c *Client) learnRoute(ctx context.Context, id uint64) {
 	if _, known := c.routes.of(id); known || c.castViaGateways {
-		return nil
+		return
 	}
-	_, err := read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
+	read(ctx, c, func(ctx context.Context, g *gateway) (provenJob, error) {
 		return c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 	})
-	return err
 }
 
 func (c *Client) route(ctx context.Context, id uint64) (route, error) {
