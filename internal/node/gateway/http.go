@@ -47,7 +47,7 @@ func (g *gateway) handler(serving context.Context) http.Handler {
 	mux.Handle(apiconnect.LedgerServiceWatchJobsProcedure, l.crossOrigin(l.watches, limit.Route{MaxBody: maxQuestion, Memory: perWatch, Serve: ledger}))
 
 	mux.HandleFunc("POST "+rpc.CastPath, g.takeBallots)
-	from(l.pages)("HEAD "+rpc.CastPath, limit.Route{Serve: g.answerKnock})
+	mux.Handle("HEAD "+rpc.CastPath, l.crossOrigin(l.knocks, limit.Route{Memory: perWaiting - limit.PerRequest, Serve: g.answerKnock}))
 	call(rpc.CastPath, limit.Route{Serve: refuseMethod})
 	mux.Handle("/", l.charge(l.pages, limit.Route{Serve: limit.Bodiless(web.Handler(g.genesis.Brief(), g.key))}))
 

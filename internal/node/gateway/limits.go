@@ -40,7 +40,7 @@ type limits struct {
 
 	// Ballots have no rate, and wait for no processor. One that is false costs about as
 	// much to check as it did to receive.
-	uploads, pages, calls, watches *limit.Allowance
+	uploads, knocks, pages, calls, watches *limit.Allowance
 	// These two are calls, and share their memory. Downloads have a rate of their own, so
 	// that whoever is over their share of it can still ask and write. Polls have none.
 	downloads, polls *limit.Allowance
@@ -66,6 +66,8 @@ func newLimits(config Config) *limits {
 	l := &limits{
 		header:  config.ClientHeader,
 		uploads: &limit.Allowance{Name: "ballots that are arriving", Memory: whole(256 * mib)},
+		// They wait just when voters are many, and must not keep those from the page.
+		knocks: &limit.Allowance{Name: "knocks at this gateway", Memory: whole(128 * mib)},
 		// A page's files cost nothing to make, and a carrier's phones all ask from one address.
 		pages:     &limit.Allowance{Name: "this gateway's pages", Memory: whole(128 * mib)},
 		calls:     &limit.Allowance{Name: "calls to this gateway", Memory: forCalls, Rate: rate(1), Queue: queue, Lane: limit.NewLane(costlyCalls)},
@@ -86,7 +88,7 @@ func newLimits(config Config) *limits {
 }
 
 func (l *limits) refused() float64 {
-	return float64(l.uploads.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
+	return float64(l.uploads.Refused() + l.knocks.Refused() + l.pages.Refused() + l.calls.Refused() + l.downloads.Refused() + l.polls.Refused() + l.watches.Refused())
 }
 
 // charge serves a route from an allowance.
