@@ -49,4 +49,4 @@ release. A requester believed one refusal, so the liar had been kept from giving
 ## Runs
 
 About 160,000 schedules, nearly all from new seeds and on the code of their moment: 47,000 plain, 29,000 with long faults, and 88,000 harsh. After the last fix, 14,000 plain and 21,000 harsh ones had no failure.
-Two earlier harsh seeds were not mended. In 111516 one replica of three lies while the leader's disk hangs, and a poll misses its deadline, which the promises allow of a liar. 128419 is [a seal that starved replicas make late](bugs/starved-replicas-seal-late.md).
+Two earlier harsh seeds were not mended. In 111516 one replica of three lies while the leader's disk hangs, and a poll misses its deadline, which the promises allow of a liar. 128419, which now passes, was [a seal that starved replicas make late](bugs/starved-replicas-seal-late.md).

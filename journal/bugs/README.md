@@ -41,7 +41,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One gateway of two was believed about a balance](false-balance.md)
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
-- [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
+- [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
@@ -187,7 +187,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [On a slow link a result never arrived](result-on-a-slow-link.md)
 - [An operator that kept raising its stake stopped others from handing over](rising-stake-stops-hand-overs.md)
 - [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
-- [A saved ballot with a ticket could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
+- [A saved ballot could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
@@ -197,6 +197,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
+- [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
+- [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
@@ -240,6 +242,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 Each is by somebody who had not written the fix, and who tried to break it.
 
 - [Review: tickets, and the seal's wait for them](review-casting.md)
+- [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)

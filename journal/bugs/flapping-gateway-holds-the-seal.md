@@ -1,11 +1,14 @@
-# A gateway that keeps restarting holds the seal
-
-**Open.**
+# A gateway that kept restarting held the seal
 
 **Showed.** In the outside check's `gateway-mix`, with `flap-gateway`: a poll with nobody in line was sealed 7.1 s after its close, where 4 s is promised.
 
-**Cause.** Each new process holds the poll for a second, for the voters of the last. It speaks to the replicas meanwhile, so its hold does not lapse either.
+**Cause.** Each new process held the poll for a second, for the voters of the last. It spoke to the replicas meanwhile, so its hold did not lapse either.
 
-**Fix.** None was tried. The gateway could release at once after close + W, if replicas waited a second after the first such release, for voters who were in line through an outage.
+**Fix.** The wait is the replicas' now. A gateway releases as soon as its line is empty, and says when it restarted. They put the first such release by for as long as the gateway used to wait.
+A voter who is back in line there by a ticket is forgotten at each restart, so that gateway's word that it has one now lasts 2.5 s.
 
-**Test.** `STRICT=1 go test ./internal/node/gateway/line -run TestBugAGatewayThatKeepsRestarting`, which is expected to fail.
+**Cost.** One field in `KeepHolds`. With such a voter the seal comes up to 2.5 s after their receipt. Like the other waits for tickets, this one now rests on the replicas:
+a lying one can skip it, and one of version 2.0 does. The result then has the warning of any restart.
+
+**Test.** `go test ./internal/node/gateway/line ./internal/node/ledger/holds ./internal/lab/sim -run 'KeepsRestarting|ARestartedGateway'`. `TestBugAGatewayThatKeepsRestartingHoldsTheSeal` is unchanged.
+`TestARestartedGatewayWaitsForItsVoters` moved to `holds` with the wait. It has the same three delays, and a fourth.

@@ -11,8 +11,7 @@ For a voter who has only a ticket, a gateway names them to the replicas before i
 With a decryption window of over 34 s, in the last 3.4 to 15 s before a close: up to 20 calls a second from a gateway to each replica, and a ticket comes up to 0.2 s later. That was not measured in a rush.
 A gateway that fails in that moment has given no ticket. In `gateway-at-close` with the toy profile and the default window, 2 of 1,080 ballots were lost so, and 10 in all, against 11 with a window too short for naming. None had been told "in line".
 
-**What is left.** A gateway that is cut off from the replicas can name nobody. Its voter has 3.4 s, where the default window gave 15, and is lost if round trips take over 600 ms. They were not told "in line".
-Such a gateway could send its voters on at once, which would allow 1.1 s. `TestBugASlowVoterWhomNoGatewayCouldNameIsLost` is expected to fail.
+**What is left.** This brought [a bug of its own](cut-off-gateway-names-nobody.md), with a gateway that is cut off from the replicas.
 
 **Rerun.** The outside check's `gateway`, `gateway-cut`, `gateway-term` and `slow-open` passed, as did those two runs. With the standard profile on three crowded cores, `gateway-at-close` lost nobody who was owed, but failed: four polls made no key in time.
 

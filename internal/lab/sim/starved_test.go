@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
+)
 
 // A gateway that has restarted at the close is paused while the seal waits for its voters.
 func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
@@ -12,6 +17,23 @@ func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilent(t *testing.T) {
 			{At: 6.2, For: 0.3, Do: Kill, Whom: Gateways, Count: 1, Number: 1},
 			{At: 8.2, For: 6, Do: Pause, Whom: FirstGateway, Count: 1},
 			{At: 9.3, For: 6, Do: Starve, Whom: Replicas, Count: 7},
+		}
+		passes(t, s)
+	}
+}
+
+// A gateway is paused across the close, wakes for too short a time to release the poll, and is paused again.
+func TestBugStarvedReplicasSealLateAfterAGatewayFallsSilentTwice(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(40) {
+		s := Quiet(seed, 2, 3, 40, 4)
+		s.Workload.Polls[0].MinBallots, s.Workload.Polls[0].Arrival = 5, workload.Surge
+		s.Faults = []Fault{
+			{At: 5.5, For: 3.25, Do: Pause, Whom: FirstGateway, Count: 1},
+			{At: 8.76, For: 8, Do: Pause, Whom: FirstGateway, Count: 1},
+			{At: 9.7, For: 6, Do: Starve, Whom: Replicas, Count: 7},
 		}
 		passes(t, s)
 	}

@@ -112,7 +112,7 @@ func TestAGatewayThatKeepsRestartingCostsNoVoterAndLittleTime(t *testing.T) {
 	for seed := range uint64(20) {
 		s := flapping(seed, 2)
 		wantAllInLineCounted(t, s)
-		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+6 {
+		if p := passes(t, s).Polls[0]; *p.Record.Sealed > p.Closes+4 {
 			t.Errorf("%vit is sealed at %.3f s", s, *p.Record.Sealed)
 		}
 		// The only gateway has nobody to serve its voters with, until it has stopped restarting.

@@ -367,7 +367,7 @@ func TestBugTheSealIsOverdueForAVoterWhoHasLeft(t *testing.T) {
 	}
 }
 
-// The gateway was cut off from the replicas, and not from its voter, whose round trips take a second.
+// The gateway was cut off from the replicas and from every other gateway, but not from its voter, whose round trips take a second.
 func TestBugASlowVoterWhomNoGatewayCouldNameIsLost(t *testing.T) {
 	if bugtest.Open(t) {
 		return

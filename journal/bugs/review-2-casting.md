@@ -1,0 +1,1 @@
+# Second review: "in line", the naming of voters, and knocks
