@@ -31,6 +31,7 @@ type notebook struct {
 	fired    time.Time
 	outage   time.Duration
 	loads    int
+	largest  int // the most entries in one Apply
 	// failure, if set, is what Apply fails with.
 	failure error
 }
@@ -69,6 +70,7 @@ func (b *notebook) Apply(tx *Tx, entries []Entry) ([]any, error) {
 	if b.failure != nil {
 		return nil, b.failure
 	}
+	b.largest = max(b.largest, len(entries))
 	results := make([]any, len(entries))
 	for i, e := range entries {
 		b.outage = max(b.outage, e.Outage)

@@ -54,13 +54,28 @@ type batcher[T any] struct {
 	gathered []T
 	work     chan []T
 	busy     bool
+	// share says how many of the gathered make the next task: at least one.
+	share func(gathered []T) int
+}
+
+func allWrites(writes []core.Write) int { return len(writes) }
+
+func someApplies(applies []core.Apply) int {
+	entries := 0
+	for i, a := range applies {
+		if entries += len(a.Entries); entries > core.MaxApply && i > 0 {
+			return i
+		}
+	}
+	return len(applies)
 }
 
 func (b *batcher[T]) add(items []T) {
 	b.gathered = append(b.gathered, items...)
 	if !b.busy && len(b.gathered) > 0 {
-		b.work <- b.gathered
-		b.gathered, b.busy = nil, true
+		count := b.share(b.gathered)
+		b.work <- b.gathered[:count]
+		b.gathered, b.busy = append([]T(nil), b.gathered[count:]...), true
 	}
 }
 
@@ -81,8 +96,8 @@ func newLoop(r *Replica, node *core.Node) *loop {
 		node:      node,
 		events:    make(chan event, queueLength),
 		requests:  make(chan event, queueLength),
-		writes:    batcher[core.Write]{work: make(chan []core.Write, 1)},
-		applies:   batcher[core.Apply]{work: make(chan []core.Apply, 1)},
+		writes:    batcher[core.Write]{work: make(chan []core.Write, 1), share: allWrites},
+		applies:   batcher[core.Apply]{work: make(chan []core.Apply, 1), share: someApplies},
 		proposals: map[uint64]chan<- answer{},
 		reads:     map[uint64]chan<- answer{},
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -207,5 +208,31 @@ func TestBugALiarsEmptyEntriesOutlastTheBarAndTheReset(t *testing.T) {
 				t.Errorf("and after a reset from the other copy, %v", err)
 			}
 		})
+	}
+}
+
+// Applying that takes core.StuckAfter with no report is taken for a disk that hangs.
+func TestBugALongReplayIsTakenForAHungDisk(t *testing.T) {
+	c := newCluster(t, 3, quiet)
+	var proposing sync.WaitGroup
+	for range core.MaxApply {
+		proposing.Go(func() {
+			for range 8 {
+				persist(func() error {
+					_, err := c.processes[0].Propose(t.Context(), []byte{verbCount})
+					return err
+				})
+			}
+		})
+	}
+	proposing.Wait()
+	c.write(0, 1, 100)
+	c.stop(2)
+	c.wipe(2)
+	c.start(2)
+	c.check()
+	book := c.processes[2].book
+	if largest := locked(book, &book.largest); largest > core.MaxApply {
+		t.Errorf("it applied %d entries of %d in one piece", largest, locked(book, &book.count))
 	}
 }

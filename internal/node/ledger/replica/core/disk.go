@@ -13,6 +13,10 @@ const StuckAfter = 5 * time.Second
 // before callers in a hurry are better off with them. It is well within the least time from a close to its seal.
 const OutpacedAfter = time.Second
 
+// MaxApply is the most entries in an Apply, and in what a driver does before it reports. The
+// replay of a long log would otherwise be one piece of work, and look like a disk that hangs.
+const MaxApply = 128
+
 type pendingWrite struct {
 	awake time.Duration // Node.awake when it was issued
 	first uint64        // the index of its first entry, or zero
@@ -118,6 +122,10 @@ func (n *Node) Written(count int) {
 func (n *Node) handOut(committed []*raftpb.Entry, then []*raftpb.Message) {
 	var pending pendingApply
 	for _, e := range committed {
+		if len(pending.Entries) == MaxApply {
+			n.issue(pending)
+			pending = pendingApply{}
+		}
 		pending.bytes += cost(e)
 		n.savepoints.logBytes += cost(e)
 		n.handed.Position = positionOf(e)
