@@ -261,9 +261,14 @@ func (n *Node) tryWithout(peer int) {
 	if n.gate.answers[peer].GetOpen() {
 		others--
 	}
-	if others >= n.majority() {
-		n.unlisted.peers[peer], n.unlisted.until = true, n.now.Mono+answerTimeout
+	if others < n.majority() {
+		return
 	}
+	// Those others may include one that failed earlier, so it is heard again.
+	for _, witness := range n.gate.witnesses {
+		n.unlisted.peers[witness] = witness == peer
+	}
+	n.unlisted.until = n.now.Mono + answerTimeout
 }
 
 func (n *Node) ignores(peer int) bool { return n.unlisted.peers[peer] && n.now.Mono < n.unlisted.until }

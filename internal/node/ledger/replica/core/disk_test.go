@@ -109,6 +109,23 @@ func TestAReplicaRestartsWhileOthersCannotListTheirBlobs(t *testing.T) {
 	}
 }
 
+// Five can do without one peer's list, and not without two.
+func TestBugAPeerThatOnceFailedToListItsBlobsIsNeverHeardAgain(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		m, once, always := w.machines[0], w.machines[1], w.machines[2]
+		once.listHangs, always.listHangs = true, true
+		m.crash()
+		m.boot()
+		if !w.runUntil(5*time.Second, func() bool { return m.node.ignores(once.id) }) {
+			violated("it never did without the first")
+		}
+		once.listHangs = false
+		if !w.runUntil(time.Minute, m.open) {
+			violated("it is %s", m.node.Status().Waiting)
+		}
+	})
+}
+
 func TestOnlyAReplicaWhoseDiskIsWorseThanTheOthersIsOutpaced(t *testing.T) {
 	for place := range 2 {
 		scenario(t, 3, func(w *world) {
