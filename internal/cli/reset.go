@@ -183,7 +183,7 @@ func (v planView) writeText(w io.Writer) {
 		fmt.Fprintln(w, "WHAT WAS CONFIRMED MAY BE LOST: those off it or unknown are enough to have confirmed another log.")
 	}
 	if !v.NotBefore.IsZero() {
-		fmt.Fprintf(w, "The copy may lack refusals of writes, so the plan can be applied only from %s. Those refusals then hold, unless a replica lies.\n", v.NotBefore.Format(time.RFC3339))
+		fmt.Fprintf(w, "The copy may lack refusals of writes, so the plan can be applied only from %s. Those refusals then hold, if nothing is lost and no replica lies.\n", v.NotBefore.Format(time.RFC3339))
 	}
 	if v.Unsigned {
 		fmt.Fprintf(w, "THE COPY HAS NO SIGNED SNAPSHOT: its log is checked, but balances and running sums are as replica %d has them.\n", v.Source)

@@ -371,3 +371,36 @@ func TestAReplicaWithANewDiskComesToTheGroundsOfItsRefusals(t *testing.T) {
 	c.start(0)
 	c.settle()
 }
+
+// A deposed leader's copy can end with a write that was never committed, and that the others then refused.
+// Here that copy is of a run which is afterwards undone, floor and all.
+func TestBugAResetFromADeposedLeadersCopyMakesARefusedWrite(t *testing.T) {
+	t.Parallel()
+	c, payer := newCluster(t, 1, nil), newKey()
+	c.accept(c.signed(c.treasury, transfer(payer, 1), nil))
+	payment := c.signed(payer, transfer(newKey(), 50), nil)
+	c.checkpoint()
+	c.stopAll()
+	earlierFloor := must(os.ReadFile(c.path(0, "keys", floor.Name)))
+	must(0, os.CopyFS(c.path(0, "earlier"), os.DirFS(c.path(0, "data"))))
+	c.startAll()
+	c.accept(c.signed(c.treasury, transfer(payer, 100), nil))
+	c.accept(payment)
+	c.stopAll()
+	_, deposed := c.planReset(false)
+
+	must(0, os.Rename(c.path(0, "data"), c.path(0, "deposed")))
+	must(0, os.Rename(c.path(0, "earlier"), c.path(0, "data")))
+	must(0, os.WriteFile(c.path(0, "keys", floor.Name), earlierFloor, 0o600))
+	eventually(t, "the payment is refused in a later term", func() bool {
+		c.startAll()
+		defer c.stopAll()
+		return c.refuseAt(0, payment).Term > deposed.Restart.LastTerm
+	})
+
+	must(0, errors.Join(os.RemoveAll(c.path(0, "data")), os.Rename(c.path(0, "deposed"), c.path(0, "data"))))
+	_, plan := c.planReset(false)
+	if verdict := must(plan.Judge(c.genesis)); verdict.Liars >= 0 {
+		t.Errorf("the copy has made the refused payment, and is said to lose nothing: %+v", verdict)
+	}
+}

@@ -113,7 +113,7 @@ func signedBy(g *genesis.Genesis, number int, message, signature []byte) bool {
 
 // A Verdict is what a plan is proved to do. Replicas are numbered from 1.
 type Verdict struct {
-	// On and Off are the replicas whose floors are and are not on the copy.
+	// On and Off are the replicas whose floors are and are not on the copy, refusals included.
 	// Unknown are those that take no part, or were restored.
 	On      []int `json:"on"`
 	Off     []int `json:"off"`
@@ -141,7 +141,7 @@ func (p Plan) Judge(g *genesis.Genesis) (Verdict, error) {
 		switch {
 		case !present:
 			v.Unknown, v.Absent = append(v.Unknown, number), append(v.Absent, number)
-		case !on:
+		case !on || p.mayOverturn(report):
 			v.Off, v.FurthestOff = append(v.Off, number), max(v.FurthestOff, report.Floor.Size)
 		case report.Restored:
 			v.Unknown = append(v.Unknown, number)
@@ -204,6 +204,12 @@ func (p Plan) ReportOf(number int) (Report, bool) {
 // Remembers reports whether the copy has all that some refusals rest on.
 func (p Plan) Remembers(r floor.Refusals) bool {
 	return p.Restart.LastTerm >= r.Term && p.Restart.LastIndex >= r.Entry
+}
+
+// mayOverturn reports whether the copy may have made a write that a replica has refused, which no wait
+// undoes. The copy lacks the refusal, and has leaves that the replica never signed, as a deposed leader's may.
+func (p Plan) mayOverturn(r Report) bool {
+	return !p.Remembers(r.Refusals) && p.Copy.Size > r.Floor.Size
 }
 
 // LongestRefusal is how long a refusal can rest on the log: a write's lifetime, from a stamp that may be a little ahead.
