@@ -14,6 +14,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
 - [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
 - [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
+- [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log (open)](checkpoint-of-a-lost-log.md)
 - [After an outage a batch could clash three times before it was counted](clashes-after-an-outage.md)
 - [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
 - [The console's report and archive never got a gateway's late count of its line](console-report-late-warning.md)
@@ -225,6 +226,10 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
+- [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
+- [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
+- [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
+- [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
 - [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)

@@ -11,7 +11,7 @@ It does not in a rush, while the leader is busy, while the ledger says that it i
 For those cases the replica itself speaks. Once an entry that the others have committed has waited a second for its disk, it is *outpaced*, and answers its batches and look-ups
 with `Unavailable`. A committed entry is durable on a majority, so disks that are all slow never send every caller away.
 
-**Cost.** One more copy of a call that takes over 1 s when there is no sign of load, and of each batch that goes to an outpaced replica. Other writes wait 5 s as before.
+**Cost.** One more copy of a call that takes over 1 s when there is no sign of load, and of each batch that goes to an outpaced replica. Other writes [were mended later](hung-log-holds-writes.md).
 
 **Test.** `go test ./internal/net/ledgerclient -run 'HungLeader|LoadedLedger'`, `go test ./internal/lab/sim -run LeaderWhoseDiskHangs`, and `go test ./internal/node/ledger/... -run 'TestBugInARushABatch|IsOutpaced'`.
 `TestBugInARushABatchWaitsOutAHungLeader` had a fake replica, which would have passed it by fiat. It now hangs a real one's disk, and the core's test has the limit on time.

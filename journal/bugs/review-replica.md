@@ -13,7 +13,7 @@
 - By reading alone: the floor's entry under a liar, a reset and a restore; its four blocks; parity. `SNAPSHOT.agreed` stays until the next reset, but names one state that the keeper accepted, and no peer can write it.
 
 **Left.** Each costs only time, or ends with the bar.
-- A write in hand at a replica whose log hangs waits 5 s for its refusal, and may hold a seal up for as long. [Gateways now go round it](hung-leader-holds-batches.md), unless the ledger is loaded.
+- A write in hand at a replica whose log hangs waits 5 s for its refusal, and may hold a seal up for as long. [Gateways now go round it](hung-leader-holds-batches.md), unless the ledger is loaded. [Mended since.](hung-log-holds-writes.md)
 - A liar could space savepoints out to 34 minutes, which [has been mended](liar-spaces-out-savepoints.md). After a reset that lost entries it can stop the others with an old checkpoint, until it is barred.
 
 **Changed tests.** All are as strict, or stricter.

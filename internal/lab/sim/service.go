@@ -148,7 +148,7 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 			reply(nil, lie)
 			return
 		}
-		if _, contributes := records.ContributionJob(write.Write); contributes || write.Write.GetPublish() != nil {
+		if write.Write.GetHeartbeat() == nil {
 			r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
 		}
 		if r.drops(write) {

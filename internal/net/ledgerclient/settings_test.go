@@ -14,7 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// A notary signs for the settings of the genesis.
+// A notary signs for the settings of the genesis, and refuses every write.
 type notary struct {
 	apiconnect.UnimplementedLedgerServiceHandler
 	network [32]byte
@@ -29,12 +29,18 @@ func (n notary) GetSettings(_ context.Context, request *api.GetSettingsRequest) 
 	return &api.GetSettingsResponse{Signatures: []*api.Refusal_Signature{signature}}, nil
 }
 
-func TestALiarThatPassesOnAnothersSignatureDisplacesNobodys(t *testing.T) {
+// notariesWithALiar has two of three sign. The second gives the first's signature, and the third is slow.
+func notariesWithALiar(t *testing.T) (*genesis.Genesis, *Client) {
 	g := genesis.New("test", "toy")
 	keys := checkpointtest.Enrol(g, 2, 3)
 	first, slow := notary{network: g.ID(), key: keys[0], number: 1}, notary{network: g.ID(), key: keys[2], number: 3, delay: 200 * time.Millisecond}
 	c := clientOf(t, first, first, slow)
 	c.network, c.roster, c.quorum = g.ID(), g.Roster(), g.Signers
+	return g, c
+}
+
+func TestALiarThatPassesOnAnothersSignatureDisplacesNobodys(t *testing.T) {
+	g, c := notariesWithALiar(t)
 	checker, err := evidence.NewNetwork(g)
 	if err != nil {
 		t.Fatal(err)

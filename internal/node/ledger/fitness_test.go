@@ -14,7 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
@@ -258,4 +260,38 @@ func (c *cluster) startWithLogAge(age time.Duration) {
 		r.adjust = func(cfg *replica.Config) { cfg.LogAge = age }
 	}
 	c.startAll()
+}
+
+// The third replica keeps a checkpoint from before a reset that loses it, and shows it to the others.
+func TestBugALiarStopsItsPeersWithACheckpointOfALostLog(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	c := newCluster(t, 3, nil)
+	c.pay(1)
+	var lost string
+	c.loseDataOf(func() {
+		c.pay(1000)
+		lost = c.checkpoint()
+	})
+	stopped, plan := c.planReset(false)
+	for _, s := range stopped {
+		must(s.Apply(plan, Consent{Loss: true}))
+	}
+	liar := make(chan *node, 1)
+	c.replicas[2].opened = func(n *node) { liar <- n }
+	c.startAll()
+	c.settle()
+	c.pay(1)
+
+	n := <-liar
+	shown := cosign.Message{Latest: new(must(n.cosigning.format.Open(lost)))}
+	for range 100 {
+		n.replica.Tell(cosignTopic, shown.Encode())
+		time.Sleep(50 * time.Millisecond)
+		if why := c.status(0).GetWhyNotServing(); strings.Contains(why, "cosigned another log") {
+			t.Fatalf("an honest replica has stopped: %s", why)
+		}
+	}
 }

@@ -80,3 +80,23 @@ func TestAReplicaWhoseDiskHasJustHungSendsADealingOn(t *testing.T) {
 	}
 	must(c.client.Submit(c.at(leader), dealing))
 }
+
+func TestBugAPaymentWaitsOutAHungLog(t *testing.T) {
+	t.Parallel()
+	c, hung := newHangingCluster(t)
+	payee := newKey()
+	payment, leader := c.signed(c.treasury, transfer(payee, 7), nil), c.settle()
+
+	hung[leader].Store(true)
+	defer hung[leader].Store(false)
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, leader), time.Minute)
+	defer cancel()
+	_, err := c.client.Submit(ctx, payment)
+	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE || !strings.Contains(err.Error(), "fallen behind the others") {
+		t.Errorf("the hung leader's answer was %v", err)
+	}
+	must(c.client.Submit(c.at(leader), payment))
+	if got := c.balance(payee); got != 7 {
+		t.Errorf("the payee has %d", got)
+	}
+}

@@ -1,0 +1,12 @@
+# After a reset with loss, a liar can stop its peers with a checkpoint of the lost log (open)
+
+**Showed.** Three replicas were reset from a copy that lacked a payment. One then showed the others the checkpoint that had it. They stopped serving, and named it.
+
+**Cause.** A replica stops when it is shown another log that Q have signed. A checkpoint does not say whether it is from before a reset, so one of a lost log looks just like a fork.
+
+**Fix.** None yet. Two were weighed, and neither was built. To want the word of two peers would hide a real fork, in which one honest replica may be all that shows the other side.
+To ignore checkpoints up to the floors of the plan leaves the bound to the liar: it can report a huge floor, or a low one where only it knows better. Checkpoints would have to name their reset, which changes what every client verifies.
+
+**Cost.** Time only, until the keepers bar the replica that is named, and restart. One liar can stop the network in other ways too.
+
+**Test.** `STRICT=1 go test ./internal/node/ledger -run TestBugALiarStopsItsPeersWithACheckpointOfALostLog` fails.
