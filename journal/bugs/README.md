@@ -146,6 +146,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)
 - [An over-weight ballot took its batch with it](over-weight-ballot-takes-its-batch.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
+- [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
+- [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)

@@ -8,9 +8,9 @@ from the close, up to five minutes before.
 
 **Fix.** A replica must also have said, since the poll's close, that it is swamped.
 
-**Cost.** In a true overload the promise is still broken for such members, and one lying replica can say that there is one. It gains at most
-half of the time that is left, since after three quarters every spare goes unasked. To end that, the wait would have to be under 5 s, which
-is too short to take hundreds of polls in turn.
+**Cost.** In a true overload the promise is kept for a poll that has its anchors, whose shares now begin within 4 s. For one that lacks them it is still broken, and one lying
+replica can say that there is an overload. It gains at most three quarters of the time that is left, and a minute. To end that, the wait would have to be under 5 s, which
+is too short to take hundreds of such polls in turn: see `TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort`.
 
 **Test.** `go test ./internal/net/ledgerclient -run TestBugARushThatTheLedgerKeepsUpWith`. What is open:
 `go test ./internal/node/operator/seat -run TestBugAMemberThatIsLiveForFiveSeconds`.

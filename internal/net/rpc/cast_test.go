@@ -67,3 +67,29 @@ func FuzzCastAnswer(f *testing.F) {
 		}
 	})
 }
+
+func TestAVoterHearsThatTheBallotIsStillInLine(t *testing.T) {
+	renewed := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		AnswerCast(w, r, func(placed func(Place)) (*api.Receipt, error) {
+			placed(Still) // which says nothing of a ballot that has no place
+			for _, place := range []Place{InLine, Still, Still} {
+				placed(place)
+				<-renewed
+			}
+			return &api.Receipt{Job: 1}, nil
+		})
+	}))
+	defer server.Close()
+	heard := 0
+	sending := Sending{Renewed: func() {
+		if heard++; heard <= 3 {
+			renewed <- struct{}{}
+		}
+	}}
+	var word Word
+	receipt, err := sending.To(t.Context(), server.Client(), server.URL, func(w Word) { word = w })
+	if err != nil || receipt.Job != 1 || word.Place != InLine {
+		t.Errorf("it heard %v, and then %v, %v", word, receipt, err)
+	}
+}

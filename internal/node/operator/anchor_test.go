@@ -2,11 +2,15 @@ package operator_test
 
 import (
 	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
 // anchoringTime leaves half of itself between the anchors and the close.
@@ -67,4 +71,36 @@ func TestAPollOutlivesTheMembersThatAnchored(t *testing.T) {
 			t.Errorf("member %d's share rests on an anchor whose opening died", share.Member)
 		}
 	}
+}
+
+// A forgetful replica says that it has taken each member's first share, and drops it.
+type forgetful struct {
+	relay
+	network records.Network
+	dropped sync.Map
+}
+
+func (f *forgetful) Submit(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
+	if w, _ := records.OpenWrite(request.Write, f.network.ID); w.GetGiveShare() != nil {
+		if _, again := f.dropped.LoadOrStore(string(request.Write.Signer), true); !again {
+			return &api.SubmitResponse{Outcome: new(api.Outcome)}, nil
+		}
+	}
+	return f.relay.Submit(ctx, request)
+}
+
+// In an overload many shares are slow to show. Were each made again without
+// its anchor, at twenty times the cost, none would ever get through.
+func TestAShareThatHasNotShownIsSentAgainAsItIs(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	network, err := records.NewNetwork(n.Genesis)
+	n.check(err)
+	replica := &forgetful{relay: relay{n.replicaClient(0)}, network: network}
+	*n.flags = []string{"--ledgers", n.serveAs(0, replica, new(atomic.Bool))}
+	n.restart(func(*devnet.Node) {}, n.Operators...)
+	p := n.open(2, 2, anchoringTime, patience)
+	p.vote(1, 2)
+	p.awaitAnchors(2)
+	p.expectTally()
+	p.expectAnchoredShares()
 }

@@ -227,3 +227,79 @@ func TestALongLineKeepsMovingAmongHundredsOfShortOnes(t *testing.T) {
 		t.Errorf("the long line has %d of %d batches", long, len(b.batches))
 	}
 }
+
+// newRush returns a starved gateway with 300 more polls that close in a minute.
+func newRush(t *testing.T) *bench {
+	b := newBench(t, Config{Capacity: 10_000, Workers: 100})
+	for id := uint64(2); id < 302; id++ {
+		b.open(id, time.Minute)
+	}
+	b.Starved(b.now, true)
+	return b
+}
+
+func (b *bench) starveUntil(t time.Duration) {
+	b.until(t)
+	b.Starved(b.now, true)
+}
+
+// Small batches would take the processors that the polls' keys and anchors need.
+func TestInAnOverloadOfManyPollsASmallBatchWaitsToGrow(t *testing.T) {
+	b := newRush(t)
+	b.cast(1)
+	b.starveUntil(longestWait / 2)
+	b.cast(2)
+	b.starveUntil(longestWait - pause)
+	if b.drain(); len(b.batches) > 0 {
+		t.Fatalf("a batch of %d has set out", len(b.last().Ballots))
+	}
+	b.starveUntil(longestWait)
+	if b.drain(); len(b.batches) != 1 || len(b.last().Ballots) != 2 {
+		t.Errorf("%d batches have set out", len(b.batches))
+	}
+}
+
+func TestASmallBatchWaitsNoLongerThanTheOverload(t *testing.T) {
+	b := newRush(t)
+	b.cast(1)
+	for range 5 {
+		b.Starved(b.now, false)
+	}
+	b.expect("prepare [1]")
+}
+
+// If it failed for too few ballots, those that it has acknowledged would not be tallied.
+func TestAfterTheCloseAPollThatLacksItsMinimumGoesFirst(t *testing.T) {
+	b := newRush(t)
+	b.lane(301).MinBallots = 2
+	b.starveUntil(time.Minute - pause)
+	for id := uint64(2); id < 302; id++ {
+		b.admit(id, &Ballot{Weight: 1})
+	}
+	b.admit(301, &Ballot{Serial: 1, Weight: 1})
+	b.starveUntil(time.Minute)
+	if b.drain(); !slices.ContainsFunc(b.batches, func(batch *Batch) bool { return batch.Poll == 301 }) {
+		t.Errorf("it is not among the first %d", len(b.batches))
+	}
+}
+
+func TestLookUpsDoNotGrowWithThePollsOfAnOverload(t *testing.T) {
+	b := newRush(t)
+	b.starveUntil(time.Minute - pause)
+	for id := uint64(2); id < 302; id++ {
+		b.admit(id, &Ballot{Weight: 1, Copy: true})
+	}
+	looks := 0
+	for at := time.Minute; at < time.Minute+5*time.Second; at += pause {
+		b.starveUntil(at)
+		for _, action := range b.Actions() {
+			if look, ok := action.(LookUp); ok {
+				looks++
+				b.LookedUp(b.now, look.Poll, new(evidence.Fates), nil)
+			}
+		}
+	}
+	if looks == 0 || looks > int(5*time.Second/lookSpacing) {
+		t.Errorf("it made %d look-ups in 5 s", looks)
+	}
+}
