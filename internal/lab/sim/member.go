@@ -23,6 +23,8 @@ type member struct {
 	pool  *pool
 	seats []*seating
 	links []link // by gateway
+	// returning is false in its first process.
+	returning bool
 }
 
 // A seating drives one seat.
@@ -38,7 +40,7 @@ type seating struct {
 
 func bootMember(p *process) {
 	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways))}
-	p.w.members[p.index] = m
+	m.returning, p.w.members[p.index] = p.w.members[p.index] != nil, m
 	m.pool.status(func(bool) {})
 	m.pool.watch(m.key, func(news seat.News) { m.seatOn(news.Heard.Id).step(news) }, m.noteMissed)
 	m.after(p.w.between(0, beat), func() { m.every(beat, m.tendLinks) })

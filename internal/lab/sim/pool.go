@@ -12,6 +12,7 @@ const (
 	leastPause, longestPause            = 20 * time.Millisecond, time.Second
 	hedgeAfter, sealPatience            = 5 * time.Second, time.Second
 	leastDoubt, longestDoubt            = 250 * time.Millisecond, 30 * time.Second
+	returnPause, returnFor              = 200 * time.Millisecond, time.Minute
 	askAgainAfter, scoutPatience        = 250 * time.Millisecond, 20 * time.Second
 	keepalive, keepaliveSlack           = 2500 * time.Millisecond, time.Second
 )

@@ -20,6 +20,8 @@ type watch struct {
 
 	// scouts is set if it stays with its home replica.
 	scouts bool
+	// hurriesUntil is set for a member that has restarted, until a stream has begun.
+	hurriesUntil time.Duration
 
 	seen     map[uint64]api.Stage
 	stream   *stream // nil between two
@@ -42,6 +44,9 @@ type stream struct {
 
 func (pl *pool) watch(operator []byte, handle func(seat.News), begun func([]seat.News)) {
 	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, seen: map[uint64]api.Stage{}, backoff: leastPause}
+	if operator != nil && pl.w.members[pl.index].returning {
+		wt.hurriesUntil = pl.w.now + returnFor
+	}
 	pl.listeners = append(pl.listeners, wt.healthChanged)
 	wt.connect()
 }
@@ -125,6 +130,9 @@ func (s *stream) leave() {
 		return
 	}
 	s.backoff = min(2*s.backoff, longestPause)
+	if s.w.now < s.hurriesUntil {
+		s.backoff = min(s.backoff, returnPause)
+	}
 	s.after(s.w.between(s.backoff/2, s.backoff), s.connect)
 }
 
@@ -133,7 +141,7 @@ func (s *stream) receive(updates []seat.News) {
 		return
 	}
 	s.heard()
-	s.backoff = leastPause / 2
+	s.backoff, s.hurriesUntil = leastPause/2, 0
 	for _, news := range updates {
 		s.seen[news.Heard.Id] = max(s.seen[news.Heard.Id], news.Heard.Stage)
 		s.handle(news)

@@ -48,7 +48,7 @@ func TestADeadLedgerIsAskedSeldomAndFoundSoon(t *testing.T) {
 		})
 		replica := mortal{script, new(atomic.Bool), new(atomic.Int32)}
 		servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
-		c := (&Client{direct: true}).connect(network, servers, time.Second)
+		c := (&Client{direct: true, returning: true}).connect(network, servers, time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var watching, answered atomic.Int32
 		go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { watching.Add(1); return nil })
@@ -79,6 +79,33 @@ func TestADeadLedgerIsAskedSeldomAndFoundSoon(t *testing.T) {
 		cancel()
 		time.Sleep(time.Minute)
 	})
+}
+
+// After a power cut a member is back before the ledger. It knows nothing of its polls until its watch begins.
+func TestBugAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
+	for outage := 2 * time.Second; outage < time.Minute; outage += 1100 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			_, script := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+				send(&api.WatchJobsResponse{Synced: true})
+				<-ctx.Done()
+			})
+			replica := mortal{script, new(atomic.Bool), new(atomic.Int32)}
+			servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
+			c := (&Client{direct: true, returning: true}).connect(network, servers, time.Second)
+			ctx, cancel := context.WithCancel(t.Context())
+			var begun atomic.Bool
+			go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { begun.Store(true); return nil })
+			time.Sleep(outage)
+			replica.alive.Store(true)
+			time.Sleep(200 * time.Millisecond)
+			synctest.Wait()
+			if !begun.Load() {
+				t.Errorf("after an outage of %v, the watch has not begun", outage)
+			}
+			cancel()
+			time.Sleep(time.Minute)
+		})
+	}
 }
 
 // A spoiler's first stream claims a revision far ahead, and its second is refused for good.
