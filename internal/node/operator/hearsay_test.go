@@ -293,6 +293,33 @@ func TestOneReplicaCannotPutARepairOff(t *testing.T) {
 	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
 }
 
+// A soother says that a poll has no keepers, and no batch of the caller's, if it is the liar.
+type soother struct {
+	relay
+	number int32
+	liar   *firstAsked
+}
+
+func (s soother) GetJob(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+	response, err := s.relay.GetJob(ctx, request)
+	if err == nil && request.WithKeepers && s.liar.is(s.number) {
+		response.Keepers, response.Job.Turnout, response.Job.BatchesSigned = nil, nil, nil
+	}
+	return response, err
+}
+
+// A check that ends well is followed by the next only after half an hour.
+func TestBugOneReplicaSaysThatThereIsNothingToRepair(t *testing.T) {
+	n := start(t, devnet.Config{Ledgers: 3}, 2)
+	p := n.open(2, 2, briefly, patience)
+	p.vote(1, 2)
+	p.expectTally()
+	liar := new(firstAsked)
+	n.serveAll(func(number int32, truth relay) apiconnect.LedgerServiceHandler { return soother{truth, number, liar} })
+	n.restart(n.wipe, p.members[0])
+	n.eventually("the member had its pieces again", func() bool { return p.hasAllPieces(p.members[0]) })
+}
+
 // A sitter says that it is swamped. If it is the liar, it never answers a write.
 type sitter struct {
 	relay
