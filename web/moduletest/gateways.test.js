@@ -3,12 +3,14 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { encode } from "../module/log/encode.js";
 import { cast } from "../module/net/cast.js";
 import { Link } from "../module/net/gateways.js";
 import { orderOf } from "../module/net/policy.js";
 import { read } from "../module/net/read.js";
+import { connect } from "../module/quorumglass.js";
 import { Refusal } from "../module/refusal.js";
 
 const servers = [];
@@ -155,4 +157,18 @@ test("one gateway under two names is one witness", async () => {
   const stands = ({ reason, isLoneWord }) => reason === "NotFound" && !isLoneWord;
   await assert.rejects(ask([liar, second, honest], [[liar, "a"], [second, "c"], [honest, "b"]]), stands);
   await assert.rejects(ask([alias, liar], [[liar, "a"]]), stands);
+});
+
+test("a result is asked for at its last stage, so that a gateway doubts one replica's old record", async () => {
+  let asked = "";
+  const server = createServer(async (request, response) => {
+    asked += decodeURIComponent(request.url) + (await text(request));
+    refuse("NotFound")(response);
+  });
+  servers.push(server);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const genesis = JSON.stringify({ name: "test", signers: 1, replicas: [] });
+  const network = await connect({ genesis, gateways: [`http://127.0.0.1:${server.address().port}`] });
+  await assert.rejects(network.result(1), { reason: "NotFound" });
+  assert.match(asked, /STAGE_COMPLETE/);
 });

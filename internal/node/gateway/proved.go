@@ -115,6 +115,9 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	}
 	lacksKey := request.WithKey && record.Keyed != nil && len(response.Key) == 0
 	lacksTotal := request.WithTotal && record.Closed != nil && len(response.Total) == 0
+	if response.Job.GetStage() < record.Stage || (record.Final != nil && response.Job.GetFinal() == nil) {
+		return worth{}, nil // its proof is true, but some readers look at the record first
+	}
 	return worth{
 		whole: (record.Stage >= wanted || record.Stage.Final()) && !lacksKey && !lacksTotal,
 		shown: int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1)),

@@ -157,6 +157,30 @@ func TestBugAGatewayPassesOnOneReplicasFalseAnswer(t *testing.T) {
 	})
 }
 
+// The second verifier asks for a total alone, and blames the gateway for a false one.
+func TestBugAValueThatIsAskedForWithoutProofIsNotChecked(t *testing.T) {
+	t.Parallel()
+	voting, milestones := &api.Job{Stage: api.Stage_STAGE_VOTING}, history.prove(requested, drawn, keyed)
+	truth := &api.GetJobResponse{Job: voting, Proof: milestones, Key: history.key}
+	for _, request := range []*api.GetJobRequest{{Id: 1, WithKey: true}, {Id: 1, WithTotal: true}} {
+		outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, request, truth, map[string]*api.GetJobResponse{
+			"another key": {Job: voting, Proof: milestones, Key: []byte("another")},
+			"a total":     {Job: voting, Proof: milestones, Key: history.key, Total: []byte("early")},
+		})
+	}
+}
+
+// Readers look at the record to see whether its proof is worth checking.
+func TestBugARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
+	t.Parallel()
+	milestones := history.prove(requested, drawn, keyed)
+	outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, &api.GetJobRequest{Id: 1, WithProof: true},
+		&api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_VOTING}, Proof: milestones}, map[string]*api.GetJobResponse{
+			"no record":  {Proof: milestones},
+			"an old one": {Job: &api.Job{Stage: api.Stage_STAGE_KEYGEN}, Proof: milestones},
+		})
+}
+
 func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
 	t.Parallel()
 	down := refusing(api.Reason_REASON_UNAVAILABLE)

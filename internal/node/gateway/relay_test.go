@@ -158,7 +158,7 @@ func (b bookkeeper) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuo
 }
 
 func (b bookkeeper) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
-	return &api.GetJobResponse{Job: &api.Job{Roll: &api.Roll{Size: uint32(b.number)}}, Proof: history.prove(requested)}, nil
+	return &api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_DRAWING, Roll: &api.Roll{Size: uint32(b.number)}}, Proof: history.prove(requested)}, nil
 }
 
 func (b bookkeeper) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
@@ -227,7 +227,7 @@ func TestAReadWithAProofTakesOneReplica(t *testing.T) {
 type mute struct{ bookkeeper }
 
 func (mute) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
-	return &api.GetJobResponse{Proof: history.prove(requested)}, nil
+	return &api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_DRAWING}, Proof: history.prove(requested)}, nil
 }
 
 func TestOneReplicaCannotHideARollOrFalsifySlices(t *testing.T) {

@@ -133,7 +133,7 @@ export class Gateways {
       const silent = answer.record.sealed?.holds.filter((hold) => !hold.release).length ?? 0;
       return answer.noted >= silent || this.#suffice(answers) || undefined;
     };
-    await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true }, take).catch((error) => {
+    await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true, atLeast: "STAGE_COMPLETE" }, take).catch((error) => {
       if (answers.length === 0 || !(error instanceof Unavailable)) throw error;
     });
     this.#job = answers.reduce((a, b) => (b.noted > a.noted ? b : a));
