@@ -43,6 +43,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
+- [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
+- [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
 - [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
@@ -90,6 +92,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
 - [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
+- [One lying replica could put a repair or a hand-over off for half an hour](liar-puts-a-repair-off.md)
 - [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
 - [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
 - [A liar could make an honest replica wait half an hour for a new snapshot](liar-spaces-out-savepoints.md)
@@ -106,6 +109,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
+- [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
@@ -167,6 +171,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
 - [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
+- [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
 - [A node that a signal ended stayed stopped](units-and-signals.md)
 - [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)

@@ -40,6 +40,11 @@ func (l *lane) shutOut() (voters uint32) {
 
 // toCheck returns at most so many serials for a look-up.
 func (l *lane) toCheck(most int) []uint32 {
+	for _, serial := range l.unchecked {
+		if l.came.has(serial) {
+			l.turnedAway.remove(serial) // so that it is listed again, if it is turned out of the lobby
+		}
+	}
 	l.unchecked = slices.DeleteFunc(l.unchecked, func(serial uint32) bool { return !l.seemsShutOut(serial) })
 	l.checking = min(len(l.unchecked), most)
 	return l.unchecked[:l.checking]

@@ -1,6 +1,7 @@
 package line
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/price"
 )
 
 // openWide opens a poll of some number in 11, whose members are all in touch.
@@ -142,6 +144,18 @@ func TestVotersWhoAreTurnedOutOfTheLobbyAreToldAndCounted(t *testing.T) {
 	}
 }
 
+// It may have been counted through another gateway, and the result must then have no warning.
+func TestBugAVoterWhoIsRefusedAndThenTurnedOutIsNotLookedUp(t *testing.T) {
+	b, batch := crowded(t)
+	l, serial := b.lane(2), batch.Ballots[0].Serial
+	l.turnAway(serial) // as it was at its first try
+	l.toCheck(maxLookedUp)
+	l.turnOutNewest()
+	if asked := l.toCheck(maxLookedUp); !slices.Contains(asked, serial) {
+		t.Errorf("the ledger is asked after %v, and not after voter %d", asked, serial)
+	}
+}
+
 func TestBallotsThatLeaveAStuckQueueAreForgotten(t *testing.T) {
 	b := newBench(t, roomy)
 	b.cast(0, 1, 2, 3) // the first is never prepared, so the second stays at the head
@@ -180,6 +194,114 @@ func TestTheLobbyKeepsItsBoundsWhateverComes(t *testing.T) {
 		}
 		if b.Places()+b.Reserved()+b.InLobby()+len(b.lobby.lanes)+b.stalling != 0 || b.AnyInLine() {
 			t.Errorf("seed %d: at the end %d places, %d reserved and %+v are left", seed, b.Places(), b.Reserved(), b.lobby)
+		}
+	}
+}
+
+// A churn has members that store only so many shared copies of a ballot, and a ledger that may be out.
+type churn struct {
+	*bench
+	out bool
+	// These are by poll and serial.
+	waiting, promised, counted map[[2]uint64]bool
+	stored                     map[[3]uint64]int // and by member
+	pollOf                     map[*Ballot]uint64
+	turnedAway                 map[uint64]uint32
+	turnedOut                  int
+}
+
+func (c *churn) send(poll uint64, serial uint32) {
+	voter := [2]uint64{poll, uint64(serial)}
+	if c.waiting[voter] || c.counted[voter] {
+		return
+	}
+	if b, err := c.admit(poll, &Ballot{Serial: serial, Weight: 1, Digest: digest(serial, 0)}); err == nil {
+		c.waiting[voter], c.promised[voter], c.pollOf[b] = true, b.InLine(), poll
+	}
+}
+
+func (c *churn) store(a Ask) error {
+	refusal := &api.Refusal{Reason: api.Reason_REASON_OVERLOADED}
+	for _, b := range a.Batch.Ballots {
+		at := [3]uint64{a.Batch.Poll, uint64(b.Serial), uint64(a.Member)}
+		c.stored[at]++
+		if len(a.Batch.Ballots) > 1 && c.stored[at] > price.CopiesPerGateway-price.CopiesAlone {
+			refusal.Serials = append(refusal.Serials, b.Serial)
+		}
+	}
+	if refusal.Serials == nil {
+		return nil
+	}
+	return refusal
+}
+
+func (c *churn) carryOut(action Action) {
+	var ledger error
+	if c.out {
+		ledger = api.Refuse(api.Reason_REASON_UNAVAILABLE, "it is out")
+	}
+	switch a := action.(type) {
+	case Prepare:
+		c.prepared(a.Batch)
+	case Ask:
+		c.Signed(c.now, a.Batch, a.Member, c.store(a))
+	case Submit:
+		c.Submitted(c.now, a.Batch, c.logged(serials(a.Batch.Ballots)), ledger)
+	case LookUp:
+		c.LookedUp(c.now, a.Poll, new(evidence.Fates), ledger)
+	case Release:
+		c.turnedAway[a.Poll] = a.TurnedAway
+	case Answer:
+		voter := [2]uint64{c.pollOf[a.Ballot], uint64(a.Ballot.Serial)}
+		c.waiting[voter], c.counted[voter] = false, a.Err == nil
+		if a.Err != nil {
+			c.turnedOut++
+		}
+	}
+}
+
+// The ledger is out from 30 s before the close until after it, and whoever is refused tries again.
+func TestChurnInAnOutageLosesNobodyInLineAndNobodyUncounted(t *testing.T) {
+	const polls, voters = 12, 60
+	for seed := range uint64(5) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := &churn{bench: newBench(t, Config{Capacity: 256, Workers: 1})}
+		c.waiting, c.promised, c.counted = map[[2]uint64]bool{}, map[[2]uint64]bool{}, map[[2]uint64]bool{}
+		c.stored, c.pollOf, c.turnedAway = map[[3]uint64]int{}, map[*Ballot]uint64{}, map[uint64]uint32{}
+		for poll := range uint64(polls) {
+			c.Open(c.now, Poll{ID: 2 + poll, Members: 3, Threshold: 2, Closes: epoch.Add(30 * time.Second), SealsBy: epoch.Add(time.Minute), MaxWeight: 1 << 30}, nil)
+			for member := 1; member <= 3; member++ {
+				c.Member(c.now, 2+poll, member, true)
+			}
+		}
+		came := map[[2]uint64]bool{}
+		for at := time.Duration(0); at < time.Minute; at += 5 * time.Millisecond {
+			c.until(at)
+			c.out = at < 33*time.Second
+			if at < 30*time.Second { // one more poll's voters begin every two seconds
+				poll, serial := 2+random.Uint64N(min(polls, 1+uint64(at/(2*time.Second)))), random.Uint32N(voters)
+				came[[2]uint64{poll, uint64(serial)}] = true
+				c.send(poll, serial)
+			}
+			for actions := c.Actions(); len(actions) > 0; actions = c.Actions() {
+				for _, action := range actions {
+					c.carryOut(action)
+				}
+			}
+		}
+		lost := map[uint64]uint32{}
+		for voter := range came {
+			if c.counted[voter] {
+				continue
+			}
+			lost[voter[0]]++
+			if c.promised[voter] || c.waiting[voter] {
+				t.Errorf("seed %d: voter %v had a place, and has no receipt", seed, voter)
+			}
+		}
+		maps.DeleteFunc(c.turnedAway, func(_ uint64, voters uint32) bool { return voters == 0 })
+		if !maps.Equal(lost, c.turnedAway) || c.turnedOut == 0 {
+			t.Errorf("seed %d: %d were turned out, %v are lost, and the releases say %v", seed, c.turnedOut, lost, c.turnedAway)
 		}
 	}
 }
