@@ -9,7 +9,7 @@ have in common as an outage. A poll that lost over half of its window so fails a
 
 **Cost.** A change of the rules, and an entry a second while it lasts.
 Separate spells do not add up, and a starved ledger with fewer than 200 callers is never swamped. Members that are themselves starved, beside a sound ledger, are still named.
-It has not been run against `rush-4`, and the simulation has no such crowd.
+It was not enough for [`rush-4`](jam-blames-members.md), and the simulation has no such crowd.
 
 **Test.** `go test ./internal/protocol/rules -run TestAWindowThatTheLedgerWasSwamped`, `go test ./internal/node/ledger -run TestNoOneReplicaShortens`,
 and with replicas, `go test ./internal/node/ledger -run TestASwampedLedgerBlamesNoMember`.

@@ -8,7 +8,7 @@ Promise 4 had been weakened to allow it.
 **Fix.** A swamped replica sends errands of its own the way of a member's share: through the queue as an operator, to a processor, and to a quorum. It attests only an unbroken time in which
 each took over 2 s, which is what "out of touch" means elsewhere. Callers take turns in the queue, so one's flood does not make an errand late. The rules are as they were, and promise 4 has its old words.
 
-**Cost.** One barrier a second while swamped. A ledger that is slow, but passes an errand in 2 s now and then, names the members whose work came too late.
+**Cost.** One barrier a second while swamped. A ledger that is slow, but passes an errand in 2 s now and then, names the members whose work came too late, unless it is [jammed](jam-blames-members.md).
 A dead committee is still excused if k replicas really serve nobody for half its window, as it is by any outage.
 
 **Test.** `go test ./internal/node/ledger -run 'Swamped|Spell'`. `TestBugASwampedLedgerExcusesADeadCommittee` gave the rules a spell that no replica now attests, so it is staged with real replicas.

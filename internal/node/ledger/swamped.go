@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
@@ -24,7 +25,8 @@ import (
 //
 // To be swamped is not enough for that: a busy replica may serve every member at once, and a dead
 // committee must then be named. So it sends an errand of its own the way of a member's work, and
-// vouches only for time in which every errand took so long that it is out of touch.
+// vouches only for time in which every errand took so long that it is out of touch, or in which a
+// rush of shares stood in a [backlog.Jam].
 
 const (
 	// A message on this topic is a rulespb.Spell with its sender's attestation.
@@ -111,10 +113,26 @@ func (s *stall) spell(now time.Time) *rulespb.Spell {
 	if now.Sub(until) >= touchTimeout {
 		until = now
 	}
-	if s.since.IsZero() || until.Sub(s.since) < leastSpell {
+	return spellOf(s.since, until)
+}
+
+// spellOf returns nil for a time that is short, or has not begun.
+func spellOf(since, until time.Time) *rulespb.Spell {
+	if since.IsZero() || until.Sub(since) < leastSpell {
 		return nil
 	}
-	return &rulespb.Spell{SinceMs: s.since.UnixMilli(), UntilMs: until.UnixMilli()}
+	return &rulespb.Spell{SinceMs: since.UnixMilli(), UntilMs: until.UnixMilli()}
+}
+
+// joined returns the time that two spells cover, or the later if there is a gap between them. Either may be nil.
+func joined(a, b *rulespb.Spell) *rulespb.Spell {
+	switch {
+	case a == nil || a.UntilMs < b.GetSinceMs():
+		return b
+	case b == nil || b.UntilMs < a.SinceMs:
+		return a
+	}
+	return &rulespb.Spell{SinceMs: min(a.SinceMs, b.SinceMs), UntilMs: max(a.UntilMs, b.UntilMs)}
 }
 
 // runErrands keeps one out for as long as the replica is swamped, or they come back late.
@@ -139,9 +157,10 @@ func (n *node) runErrand(ctx context.Context) {
 }
 
 func (n *node) reportSpells(ctx context.Context) {
+	var jam backlog.Jam
 	every(ctx, spellEvery, func() {
 		now := n.replica.Now()
-		spell := n.stall.spell(now)
+		spell := joined(n.stall.spell(now), spellOf(jam.Look(now, n.lag.Swamped(), n.openJobs())))
 		if spell != nil && n.whyNotServing() == nil && n.state.Summary().Edition >= rules.SecondEdition {
 			n.tellSpell(spell)
 		}

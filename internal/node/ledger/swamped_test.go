@@ -3,11 +3,14 @@ package ledger
 import (
 	"fmt"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/sys/sched"
 )
@@ -45,6 +48,19 @@ func TestASpellIsOnlyTimeInWhichEveryErrandWasLate(t *testing.T) {
 	s.setOut(at(18))
 	s.cameBack(at(19))
 	want(30, nil)
+}
+
+func TestTwoSpellsJoinOnlyIfTheyTouch(t *testing.T) {
+	spell := func(since, until int64) *rulespb.Spell { return &rulespb.Spell{SinceMs: since, UntilMs: until} }
+	for _, test := range [][3]*rulespb.Spell{
+		{nil, nil, nil},
+		{spell(1, 7), nil, spell(1, 7)},
+		{spell(1, 7), spell(6, 12), spell(1, 12)},
+		{spell(1, 7), spell(8, 14), spell(8, 14)},
+	} {
+		wantEqual(t, "one way", joined(test[0], test[1]), test[2])
+		wantEqual(t, "the other way", joined(test[1], test[0]), test[2])
+	}
 }
 
 // newSwampedCluster has replicas that take themselves for swamped, and returns them too.
@@ -107,6 +123,39 @@ func TestASwampedLedgerBlamesNoMember(t *testing.T) {
 	p.await(api.Stage_STAGE_FAILED)
 	if final := p.job.Final; final.Failure != api.Failure_FAILURE_LEDGER_UNAVAILABLE || final.Absent != nil {
 		t.Errorf("the poll failed as %s, naming %v", final.Failure.Name(), final.Absent)
+	}
+}
+
+// The ledger passes its own errands at once, and takes shares all through the window, but there are too many.
+func TestARushThatTheLedgerCannotDrainBlamesNoMember(t *testing.T) {
+	const polls, threshold, window = 60, 6, 16 * time.Second
+	c, _ := newSwampedCluster(t)
+	c.register(threshold)
+	closes := c.now().Add(votingTime)
+	plays, made := make([]*play, polls), make([]bfv.Share, polls*threshold-backlog.RushShares)
+	inParallel(t, polls, 8, func(i int) error {
+		spec := c.spec(closes)
+		spec.Title, spec.Committee, spec.Threshold, spec.DecryptWindowMs = fmt.Sprint(i), threshold, threshold, window.Milliseconds()
+		plays[i] = c.request(spec).makeKey()
+		plays[i].vote([]uint64{1, 0, 0, 0}, 0)
+		return nil
+	})
+	inParallel(t, len(made), 8, func(i int) error {
+		made[i] = plays[i/threshold].share(i%threshold + 1)
+		return nil
+	})
+	last := plays[polls-1]
+	last.close()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	for i, share := range made {
+		p := plays[i/threshold]
+		sending.Go(func() { p.submit(p.give(p.member(i%threshold+1).key, share)) })
+		time.Sleep(closes.Add(window * time.Duration(i+1) / time.Duration(len(made))).Sub(c.now()))
+	}
+	last.await(api.Stage_STAGE_FAILED)
+	if final := last.job.Final; final.Failure != api.Failure_FAILURE_LEDGER_UNAVAILABLE || final.Absent != nil {
+		t.Errorf("the last in the queue failed as %s, naming %v", final.Failure.Name(), final.Absent)
 	}
 }
 

@@ -85,9 +85,12 @@ func (s *State) spoilsDecryption(j *openJob, outageMs int64) bool {
 func (s *State) chargeSpell(began, ended int64) {
 	for _, j := range s.agenda {
 		from, until := j.window()
-		from, until = max(from, began), min(until, ended)
-		if from < until && until-from > j.lostMs {
-			j.lostMs = until - from
+		lost := min(until, ended) - max(from, began)
+		if s.spoilsDecryption(j, min(until, ended)-max(j.record.GetSealed().GetTimeMs(), began)) {
+			lost = until - from
+		}
+		if lost > j.lostMs {
+			j.lostMs = lost
 			s.changed.counters = true
 		}
 	}

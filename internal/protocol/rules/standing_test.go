@@ -317,6 +317,32 @@ func TestAWindowThatTheLedgerWasSwampedThroughBlamesNobody(t *testing.T) {
 	}
 }
 
+// A poll that is held open to the last moment leaves its members only the second half of the window.
+func TestASpellFromTheSealOnBlamesNobody(t *testing.T) {
+	// The spells are in seconds from the close, of a window of 100 s.
+	for spell, want := range map[[2]int64]api.Failure{
+		{52, 78}: api.Failure_FAILURE_LEDGER_UNAVAILABLE,
+		{52, 76}: api.Failure_FAILURE_DECRYPTION_TIMEOUT,
+		{30, 70}: api.Failure_FAILURE_DECRYPTION_TIMEOUT,
+	} {
+		w := newWorkplace(t, "a")
+		job := w.drawn(func(spec *api.JobSpec) { spec.MinBallots, spec.DecryptWindowMs = 1, 100_000 })
+		w.dealBy(job, "op1", "op2", "op3")
+		w.must(w.batch(job.Id, job.Spec(), []uint64{0}, nil, []uint64{1, 2, 3}))
+		at := func(seconds int64) int64 { return job.Spec().ClosesMs + 1000*seconds }
+		w.now = time.UnixMilli(at(50))
+		w.apply(nil, 0)
+		w.now = time.UnixMilli(at(80))
+		swamped := &rulespb.Swamped{Spells: []*rulespb.Spell{{SinceMs: at(spell[0]), UntilMs: at(spell[1])}}}
+		w.must(&rulespb.Command{Kind: &rulespb.Command_Swamped{Swamped: swamped}})
+		w.now = time.UnixMilli(at(100))
+		w.apply(nil, 0)
+		if final := w.disk.job(job.Id).Final; final.GetFailure() != want {
+			t.Errorf("after a spell of %v the poll ended as %v", spell, final)
+		}
+	}
+}
+
 // The outage takes under half of a window of 100 s, and leaves the members less than their minute.
 func TestTheTimeOfAnOutageCountsTowardsNoMiss(t *testing.T) {
 	for outage, want := range map[time.Duration]uint32{30 * time.Second: 1, 45 * time.Second: 0} {
