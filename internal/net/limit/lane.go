@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"cmp"
 	"context"
 	"sync"
 )
@@ -29,9 +30,10 @@ func (l *Lane) Resize(width int) {
 }
 
 // Enter waits for the turn of ctx's caller, in a lane that belongs to no allowance.
-// Unless it fails, leave must be called.
+// There allowances take turns, and so do the callers of each. Unless it fails, leave must be called.
 func (l *Lane) Enter(ctx context.Context) (leave func(), err error) {
-	return l.leave, l.enter(ctx, CallerOf(ctx), "")
+	t := cmp.Or(ticketOf(ctx), new(ticket))
+	return l.leave, l.enter(ctx, t.allowance, t.caller)
 }
 
 // InTurn runs work in the lane of ctx's request, if it has one. It refuses instead if the
@@ -54,8 +56,9 @@ func InTurn[T any](ctx context.Context, work func() (T, error)) (none T, err err
 	return work()
 }
 
-func (l *Lane) enter(ctx context.Context, caller Caller, path string) error {
-	called := l.join(caller, path)
+// enter has groups take turns, and so do the members of each.
+func (l *Lane) enter(ctx context.Context, group, member any) error {
+	called := l.join(group, member)
 	if called == nil {
 		return nil
 	}
@@ -65,7 +68,7 @@ func (l *Lane) enter(ctx context.Context, caller Caller, path string) error {
 	case <-ctx.Done():
 	}
 	l.mu.Lock()
-	waited := l.waiting.remove(caller, path, called)
+	waited := l.waiting.remove(group, member, called)
 	l.mu.Unlock()
 	if !waited {
 		l.leave() // its turn came at the same moment
@@ -74,7 +77,7 @@ func (l *Lane) enter(ctx context.Context, caller Caller, path string) error {
 }
 
 // join returns nil if there is no need to wait.
-func (l *Lane) join(caller Caller, path string) chan struct{} {
+func (l *Lane) join(group, member any) chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.free > 0 {
@@ -82,7 +85,7 @@ func (l *Lane) join(caller Caller, path string) chan struct{} {
 		return nil
 	}
 	called := make(chan struct{})
-	l.waiting.push(caller, path, called)
+	l.waiting.push(group, member, called)
 	return called
 }
 

@@ -61,3 +61,30 @@ func TestRequestsThatWaitAreRefusedOnceTheirCallerIsOverdrawn(t *testing.T) {
 		}
 	})
 }
+
+// Addresses are cheap, so strangers could otherwise have a thousand turns for each of a gateway's.
+func TestAllowancesTakeTurnsInALaneThatTheyShare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		strangers, gateways := &Allowance{Memory: NewBudget(1<<20, 1<<20)}, &Allowance{Memory: NewBudget(1<<20, 1<<20)}
+		lane := NewLane(1)
+		release, _ := lane.Enter(t.Context())
+		var served []string
+		come := func(a *Allowance, caller string) {
+			inTurn(t.Context(), a, caller, func(ctx context.Context) {
+				leave, _ := lane.Enter(ctx)
+				served = append(served, caller)
+				leave()
+			})
+		}
+		for _, caller := range []string{"a", "b", "c"} {
+			come(strangers, caller)
+		}
+		come(gateways, "gateway")
+		come(gateways, "gateway")
+		release()
+		synctest.Wait()
+		if !slices.Equal(served, []string{"a", "gateway", "b", "gateway", "c"}) {
+			t.Errorf("it served %v", served)
+		}
+	})
+}

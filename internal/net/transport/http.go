@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/net/limit"
@@ -93,11 +94,24 @@ func (d Dialer) Client(server ed25519.PublicKey) *http.Client {
 }
 
 func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, network, address)
+	probes := net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
+	conn, err := (&net.Dialer{Timeout: dialTimeout, KeepAliveConfig: probes}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return &gatheringConn{Conn: conn}, nil
+	return &gatheringConn{Conn: &probedConn{Conn: conn}}, nil
+}
+
+// A probedConn has the kernel probe the other machine until the server first answers. That tells one that
+// is slow from one that has gone. A caller that waits for a handshake sends nothing, so nothing else would.
+type probedConn struct {
+	net.Conn
+	answered sync.Once
+}
+
+func (c *probedConn) Read(p []byte) (int, error) {
+	defer c.answered.Do(func() { c.Conn.(*net.TCPConn).SetKeepAlive(false) })
+	return c.Conn.Read(p)
 }
 
 // NewServer returns a server with this project's limits. With an identity it
@@ -128,11 +142,16 @@ func NewServer(handler http.Handler, identity ed25519.PrivateKey) *http.Server {
 
 // QueueHandshakes has a server's handshakes wait for admit, which is [limit.Queue.Admit]. They
 // are most of what thousands of callers cost who come at once, and would leave no time for its peers.
-// Anybody can claim to be a peer, and is then bound only by the listener's rate of handshakes.
+// Anybody can claim to be a peer, so only a few a second are taken at their word.
 func QueueHandshakes(server *http.Server, admit func(context.Context, *limit.Conn) error) {
+	const peersPerSecond, perAddress = 64, 8
+	peers := limit.NewRate(peersPerSecond, perAddress)
 	server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		conn, limited := hello.Conn.(*limit.Conn)
-		if !limited || hello.ServerName == peerName {
+		if !limited {
+			return nil, nil
+		}
+		if hello.ServerName == peerName && peers.Take(limit.Remote(conn.RemoteAddr().String()), 1) == 0 {
 			return nil, nil
 		}
 		ctx, cancel := context.WithTimeout(hello.Context(), handshakeTimeout-headerTimeout)

@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
 // offerTo brings batches to an intake all at once, and returns the most that were let in together.
@@ -53,4 +57,33 @@ func TestNeitherDistanceNorAnOutageHoldsBatchesBack(t *testing.T) {
 			t.Errorf("the backlog took %v; overdue: %v", took, overdue)
 		}
 	})
+}
+
+// Anybody can send these. If each had a place while the replica caught up to refuse it, strangers could keep all the places.
+func TestABatchThatIsRefusedTakesNoPlaceInTheIntake(t *testing.T) {
+	t.Parallel()
+	c, opened := newCluster(t, 1, nil), make(chan *node, 1)
+	c.replicas[0].stop()
+	c.replicas[0].opened = func(n *node) { opened <- n }
+	c.start(0)
+	c.register(3)
+	p := c.request(c.spec(c.now().Add(time.Hour))).makeKey()
+	counted, _ := p.vote([]uint64{1, 0, 0, 0}, 0)
+	unknown, forged := p.batch(counted.Sum, 1), p.batch(counted.Sum, 2)
+	unknown.Job++
+	forged.Certificate.Signatures[0].Signature[0] ^= 1
+
+	in := (<-opened).intake
+	for range leastIntake {
+		defer must(in.enter(c.ctx))(false)
+	}
+	ctx, cancel := context.WithTimeout(hedge.Pin(c.ctx, 0), 2*writeTimeout)
+	defer cancel()
+	for batch, want := range map[*api.SubmitBatchRequest]api.Reason{
+		counted: api.Reason_REASON_UNSPECIFIED, unknown: api.Reason_REASON_NOT_FOUND, forged: api.Reason_REASON_BAD_CERTIFICATE,
+	} {
+		if _, err := c.client.SubmitBatch(ctx, batch); api.ReasonOf(err) != want {
+			t.Errorf("with every place taken, a batch got %v, and not %s", err, want.Name())
+		}
+	}
 }
