@@ -219,6 +219,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A rush that the ledger could not drain blamed the members](jam-blames-members.md)
+- [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
+- [Anybody could skip the queue of handshakes](handshakes-of-false-peers.md)
+- [A handshake waited 30 s for a machine that had gone](handshake-waits-for-a-dead-machine.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
 - [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)

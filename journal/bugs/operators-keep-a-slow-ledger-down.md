@@ -10,7 +10,7 @@ And a replica with no leader queued the status in which it says "swamped", so it
 **Fix.** Handshakes wait in the replica's queue, but for peers', and callers wait 30 s for one. An operator's watch leaves only for a replica that has just passed a probe, and keeps its place at a swamped one.
 A swamped replica answers for its status at once, and a late answer is still heard. While that word holds a heartbeat is sent once, and waiting calls wake less often.
 
-**Cost.** A watch leaves a paused replica one round trip later, and may stay 30 s at one that says "swamped" and never begins it. A connection that hangs in its handshake lasts 30 s, as one does that hangs later.
+**Cost.** A watch leaves a paused replica one round trip later, and may stay 30 s at one that says "swamped" and never begins it. A connection that hangs in its handshake lasts 30 s, unless [its machine has gone](handshake-waits-for-a-dead-machine.md).
 
 **Test.** `TestHandshakesWaitTheirTurnButForAPeers` in `internal/net/transport`, and `TestAStandingWatchLeaves…` in `internal/net/ledgerclient`.
 In one more run on those cores the operators joined in 66 s, there was no election, and 69 polls got keys; three cores cannot make 300 in time. The machine's speed varied between the two.

@@ -11,6 +11,7 @@ from the close, up to five minutes before.
 **Cost.** In a true overload the promise is kept for a poll that has its anchors, whose shares now begin within 4 s. For one that lacks them it is still broken, and one lying
 replica can say that there is an overload. It gains at most three quarters of the time that is left, and a minute. To end that, the wait would have to be under 5 s, which
 is too short to take hundreds of such polls in turn: see `TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort`.
+It is broken for the spares of any poll too. They wait an eighth of the window, and at most a minute, before they ask whether they are needed, and the ledger may keep them until 30 s after the seal.
 
 **Test.** `go test ./internal/net/ledgerclient -run TestBugARushThatTheLedgerKeepsUpWith`. What is open:
-`go test ./internal/node/operator/seat -run TestBugAMemberThatIsLiveForFiveSeconds`.
+`go test ./internal/node/operator/seat -run ThatIsLiveForFiveSeconds`.

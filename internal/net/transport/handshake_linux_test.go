@@ -34,7 +34,9 @@ func TestAHandshakeDoesNotWaitForAMachineThatHasGone(t *testing.T) {
 	conn.Read(make([]byte, 1))
 	raw, _ := conn.(*net.TCPConn).SyscallConn()
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	raw.Control(func(fd uintptr) { err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll) })
+	raw.Control(func(fd uintptr) {
+		err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
+	})
 	if err != nil {
 		bugtest.Lack(t, "socket filters")
 	}

@@ -164,3 +164,25 @@ func TestInAnOverloadABackupLeavesThePublisherASecond(t *testing.T) {
 		t.Errorf("the first backup waits %v", wait)
 	}
 }
+
+// The promise holds for a spare too, if those before it are dead. This poll was sealed at its close, and the ledger would call the spare at once.
+func TestBugASpareThatIsLiveForFiveSecondsOfAnOverloadGivesItsShare(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	job := record(api.Stage_STAGE_DECRYPTING)
+	job.Requested.Spec.DecryptWindowMs = time.Minute.Milliseconds()
+	sealed := time.UnixMilli(job.Closed.TimeMs)
+	m := &sharer{Seat: seatInRush(int(job.Spec().Threshold) + 1)}
+	m.step(seat.News{Heard: job, Proved: job}, sealed)
+	for now := sealed; m.task == 0 && now.Sub(sealed) <= 4*time.Second; now = now.Add(10 * time.Millisecond) {
+		for _, action := range m.Step(seat.Tick{}, now) {
+			if action.Kind == seat.AskNeed {
+				m.step(seat.Done{ID: action.ID, Need: &api.AwaitNeedResponse{Missing: 1}}, now)
+			}
+		}
+	}
+	if m.task == 0 {
+		t.Error("the first spare has not begun its share 4 s after the seal")
+	}
+}
