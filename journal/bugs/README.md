@@ -112,6 +112,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
+- [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)

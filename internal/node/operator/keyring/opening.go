@@ -140,12 +140,7 @@ func (r *Ring) Forget(job uint64) error {
 // is about to be erased on the strength of it.
 func (r *Ring) loadKept(job uint64) (*kept, error) {
 	path := r.path(pollFormat, job)
-	contents, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	defer clear(contents)
-	k, err := r.decodeKept(contents)
+	k, err := load(os.ReadFile, path, r.decodeKept)
 	if err != nil {
 		return nil, err
 	}

@@ -27,6 +27,7 @@ const (
 	maxPieceSize  = 8 << 20
 	// noGateway marks a piece that was rebuilt, and counts toward no quota.
 	noGateway = 0xff
+	readTries = 4
 )
 
 type header struct {
@@ -78,24 +79,42 @@ func decodeHeader(data []byte) (h header, ok bool) {
 	return h, h.length <= maxPieceSize
 }
 
-// scan visits every whole record with a sound header, and returns the offset
-// at which the last one ends. What lies beyond is a torn tail.
+// scan visits every whole record with a sound header, and returns where the file should end. That is
+// its size, unless a sound header shows that its last record is torn. Bytes that make no sense are
+// left where they are, since the disk may have them right.
 func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
-	buffer := make([]byte, maxHeaderSize)
+	buffer, end := make([]byte, maxHeaderSize), size
 	for offset := int64(0); offset < size; {
-		n, err := r.ReadAt(buffer, offset)
-		if err != nil && !errors.Is(err, io.EOF) {
+		h, ok, err := readHeader(r, offset, buffer)
+		if err != nil {
 			return 0, err
 		}
-		h, ok := decodeHeader(buffer[:n])
-		if next := offset + h.size() + int64(h.length); ok && next <= size {
+		next := offset + h.size() + int64(h.length)
+		if ok && next <= size {
 			visit(offset, h)
-			offset, end = next, next
-		} else if offset, err = findMagic(r, offset+1, size); err != nil {
+			offset, end = next, size
+			continue
+		}
+		if ok {
+			end = min(end, offset)
+		}
+		if offset, err = findMagic(r, offset+1, size); err != nil {
 			return 0, err
 		}
 	}
 	return end, nil
+}
+
+// readHeader reads again, a few times, one that is not sound.
+func readHeader(r io.ReaderAt, offset int64, buffer []byte) (h header, ok bool, err error) {
+	for try := 0; try < readTries && !ok; try++ {
+		n, err := r.ReadAt(buffer, offset)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return header{}, false, err
+		}
+		h, ok = decodeHeader(buffer[:n])
+	}
+	return h, ok, nil
 }
 
 // findMagic returns the first offset from the given one at which a record may

@@ -182,13 +182,18 @@ func (s *Store) WorthPruning(job uint64, keep func(BatchID) bool) (worth bool) {
 	return worth
 }
 
+// worthCuttingTo is false of a file with bytes that made no sense. They may be a piece that was misread.
 func (f *file) worthCuttingTo(size int64) bool {
+	if f.indexed < f.end {
+		return false
+	}
 	waste := f.end - size
 	return size == 0 || (waste > 0 && (size <= smallFile || waste >= size/worthRewriting))
 }
 
 // Prune drops the pieces of a job that keep does not want. It leaves a little
-// waste in a large file, rather than write all the rest again.
+// waste in a large file, rather than write all the rest again, and leaves
+// a file alone if it cannot read all that it should keep.
 func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
 	err := s.use(job, 0, func(j *jobFile) error {
 		places, size := j.file.kept(keep)
@@ -201,7 +206,7 @@ func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
 		}
 		return j.file.replace(places)
 	})
-	if errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrDamaged) {
 		return nil
 	}
 	return err
@@ -209,7 +214,13 @@ func (s *Store) Prune(job uint64, keep func(BatchID) bool) error {
 
 // Remove drops all of a job's pieces.
 func (s *Store) Remove(job uint64) error {
-	return s.Prune(job, func(BatchID) bool { return false })
+	j := s.lock(job)
+	defer s.unlock(job, j)
+	j.close()
+	if err := os.Remove(s.path(job)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Jobs lists the jobs that have a file.

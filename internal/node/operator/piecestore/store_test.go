@@ -211,8 +211,12 @@ func FuzzScan(f *testing.F) {
 			}
 			last = offset + h.size() + int64(h.length)
 		})
-		if err != nil || end != last || end > int64(len(data)) {
+		if err != nil || end < last || end > int64(len(data)) {
 			t.Fatalf("the scan ended at %d of %d: %v", end, len(data), err)
+		}
+		tail := data[end:]
+		if h, ok := decodeHeader(tail); len(tail) > 0 && (!ok || h.size()+int64(h.length) <= int64(len(tail))) {
+			t.Fatalf("what follows %d would be cut off, and is no torn record", end)
 		}
 	})
 }
