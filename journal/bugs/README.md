@@ -208,6 +208,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
+- [A voter whose ticket is slow to come can be lost with its gateway (open)](slow-ticket.md)
 - [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)

@@ -379,3 +379,17 @@ func TestBugASlowVoterWhomNoGatewayCouldNameIsLost(t *testing.T) {
 		t.Errorf("a voter with a ticket is on the way, and the seal came at %s", sealed)
 	}
 }
+
+// The ticket takes two seconds to reach its voter, whose second upload is meanwhile late at the
+// other gateway. They show it 1.4 s later, over round trips of a second.
+func TestBugAVoterWhoseTicketIsSlowToComeIsLost(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := withAVoterMissing()
+	r.run(10*time.Second + seal.TicketlessAfter)
+	r.name(a, nil, []uint32{9})
+	if sealed := r.run(12*time.Second + 1400*time.Millisecond + time.Second); sealed != "nothing" {
+		t.Errorf("a voter with a ticket is on the way, and the seal came at %s", sealed)
+	}
+}
