@@ -5,8 +5,9 @@
 **Cause.** Nobody is blamed if outages take more than half of the window, which runs from the close. But members can do nothing before the seal, and that may come halfway through.
 An outage could so take all the time that they had, and not count. A hung keys folder shows only when there is a leaf to sign, which here was the seal.
 
-**Fix.** From the second edition a poll also fails as `LedgerUnavailable` if one outage took more than half of the time from its seal to its deadline.
+**Fix.** From the second edition a poll also fails as `LedgerUnavailable` if outages took more than half of the time from its seal to its deadline.
+The first fix saw only a single gap in the log. [A review](review-2-sim.md) had every member named again, by two shorter outages and by a lone replica's cut. Now half of the wait for the seal is booked as lost when any outage is.
 
-**Cost.** A change of the rules. Members that really were dead through such a poll are not named. Several shorter outages after a late seal do not add up for this.
+**Cost.** A change of the rules. Members that really were dead through such a poll are not named.
 
-**Test.** `go test ./internal/lab/sim -run TestAnOutageFromTheSealOn`.
+**Test.** `go test ./internal/lab/sim -run 'TestAnOutageFromTheSealOn|TestNoKindOfOutage'`.

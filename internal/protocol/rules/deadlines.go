@@ -65,19 +65,18 @@ func (s *State) chargeOutage(ms int64) {
 		if overlap <= 0 {
 			continue
 		}
-		j.lostMs += overlap
-		if s.spoilsDecryption(j, overlap) {
-			j.lostMs = until - from
-		}
+		j.lostMs = max(j.lostMs, s.lostToTheSeal(j)) + overlap
 		s.changed.counters = true
 	}
 }
 
-// spoilsDecryption reports whether one outage took most of the time from a job's seal to its deadline. Members
-// can do nothing before the seal, which may come halfway through the window, so all of that is then lost to them.
-func (s *State) spoilsDecryption(j *openJob, outageMs int64) bool {
-	decrypting := s.edition >= SecondEdition && j.record.Stage == api.Stage_STAGE_DECRYPTING
-	return decrypting && 2*outageMs > j.record.DeadlineMs-j.record.Sealed.TimeMs
+// lostToTheSeal is half of the time from a job's close to its seal, in which members could do nothing.
+// With that, outages pass half of the window just when they pass half of the time from the seal on.
+func (s *State) lostToTheSeal(j *openJob) int64 {
+	if s.edition < SecondEdition || j.record.Stage != api.Stage_STAGE_DECRYPTING {
+		return 0
+	}
+	return (j.record.Sealed.TimeMs - j.record.Spec().ClosesMs) / 2
 }
 
 // chargeSpell books as an outage a time in which the log went on, but callers could not get through.
@@ -85,9 +84,10 @@ func (s *State) spoilsDecryption(j *openJob, outageMs int64) bool {
 func (s *State) chargeSpell(began, ended int64) {
 	for _, j := range s.agenda {
 		from, until := j.window()
-		lost := min(until, ended) - max(from, began)
-		if s.spoilsDecryption(j, min(until, ended)-max(j.record.GetSealed().GetTimeMs(), began)) {
-			lost = until - from
+		from, until = max(from, began), min(until, ended)
+		lost := until - from
+		if sealed := j.record.GetSealed().GetTimeMs(); lost > 0 && sealed < until {
+			lost = max(lost, s.lostToTheSeal(j)+until-max(from, sealed))
 		}
 		if lost > j.lostMs {
 			j.lostMs = lost
