@@ -7,11 +7,11 @@ So one that a look-up had overtaken was taken for a lie: the batch paused, forgo
 And the look-up that had been waiting since the outage named only the first few ballots, with no other for a second.
 
 **Fix.** A refusal is compared with what was attached. The rest applies only after the close, and not while the gateway holds batches back. A clash prompts a look-up, and so does the answer to one
-that was long under way. Ballots that a replica has named share no new batch with others. If it names most of a batch, the others go on at once, which a liar can bring about once for each ballot.
+that was long under way. Ballots that a replica has named share no new batch with others.
 
-**Cost.** More look-ups, one at a time for each poll, and at most one more certificate for a ballot. Not measured with real processes.
+**Cost.** More look-ups, one at a time for each poll. Not measured with real processes.
 
 **What is left.** With the simulation's replicas now [proving their logs](astray-replica-answers.md) after a restart, as real ones do, the first batch comes about 0.13 s later than it did. Even so the tally is within its
-limit in all of 1,000 draws, at 2.35 s or less. The last receipt passes its own in 3 of them, by up to 0.02 s.
+limit in all of 600 draws. The last receipt [passes its own](receipts-past-their-limits.md) in 4 of them.
 
 **Test.** `HEAVY=1 go test ./internal/lab/sim -run InManyDraws`, and `go test ./internal/node/gateway/line -run 'TestAClashThatIsProved|TestAfterTheCloseBallotsThatClash'`.

@@ -1,6 +1,7 @@
 package line
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,14 +45,29 @@ func TestAfterTheCloseBallotsThatClashDoNotHoldUpTheRest(t *testing.T) {
 	batch := b.busy(7)
 	b.until(time.Minute)
 	b.drain()
-	b.Submitted(b.now, batch, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4))
-	b.expect("prepare [5 6 7]", "prepare [1 2 3 4]")
+	b.Submitted(b.now, batch, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4, 5))
+	b.LookedUp(b.now, 1, b.logged([]uint32{1, 2, 3, 4}), nil)
+	b.expect("1 receipt", "2 receipt", "3 receipt", "4 receipt", "look up [5 6 7]", "prepare [6 7]", "prepare [5]")
+}
 
-	// A liar gets no further.
-	rest := b.batches[len(b.batches)-2]
-	b.certify(rest)
-	b.expect("submit [5 6 7] less [] try 0")
-	b.Submitted(b.now, rest, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 5, 6))
-	b.until(time.Minute + pause)
-	b.expect("submit [5 6 7] less [] try 1")
+// The certificate may be the last that the members give.
+func TestOneReplicasWordThrowsAwayNoCertificate(t *testing.T) {
+	for _, membersGo := range []string{"before", "after"} {
+		b := newBench(t, Config{Capacity: 100, Workers: 2})
+		batch := b.busy(7)
+		b.until(time.Minute)
+		b.drain()
+		leave := func(when string) {
+			for member := 1; when == membersGo && member <= 2; member++ {
+				b.Member(b.now, 1, member, false)
+			}
+		}
+		leave("before")
+		b.Submitted(b.now, batch, nil, refusal(api.Reason_REASON_ALREADY_VOTED, 1, 2, 3, 4))
+		leave("after")
+		b.until(time.Minute + pause)
+		if got := b.drain(); !slices.Contains(got, "submit [1 2 3 4 5 6 7] less [] try 1") {
+			t.Errorf("the members went %s a false refusal, and the batch went to no other replica: %q", membersGo, got)
+		}
+	}
 }
