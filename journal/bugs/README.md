@@ -14,6 +14,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
 - [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
 - [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
+- [A gateway gave up a certificate on one replica's word](certificate-given-up-on-a-word.md)
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log (open)](checkpoint-of-a-lost-log.md)
 - [After an outage a batch could clash three times before it was counted](clashes-after-an-outage.md)
 - [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
@@ -32,6 +33,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
+- [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
 - [With a replica of version 2.0, no voter could be added, and each try spoilt the roll](enlargement-with-no-leaf.md)
 - [One replica kept members' old epoch keys on their disks](epoch-keys-kept-by-one-replica.md)
@@ -145,6 +147,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
 - [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
+- [Two limits on a receipt are missed by under a tenth of a second](receipts-past-their-limits.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
@@ -267,6 +270,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [The checker's and the simulation's excuses](review-excuses.md)
+- [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Review of the operator's fixes](review-operator.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)

@@ -16,13 +16,12 @@ Each was added after a run had failed. This review is by somebody who wrote none
 
 **A replica that is still at its gate.** The checker takes a gate to open the moment that it could. It takes round trips, and while some replicas are down it takes a leader: the newcomer must see an entry
 committed without it, or an acknowledgement that it has forgotten could still count. So if another replica fails just then, the ledger rightly has no quorum. The simulation used to log a kill that had never happened.
-It now says which replicas were at the gate when a fault came, and only within 1 s of a replica's return, as before, or 2 s of the leader's loss. The second is new, and is what seed 20233 lacked: the leader died
+It now says which replicas were at the gate when a fault came, and only within 1 s of a replica's return, as before, or 2 s of the loss of a leader in that second. The second is new, and is what seed 20233 lacked: the leader died
 0.12 s after a wiped replica's return, and another was paused 0.96 s later, before the election was over. The lab logs no such thing, so real runs are judged as they were.
 
 **A draw too near the close.** No key can be made in 17 ms, so `LedgerUnavailable` is right then, and the first rule, which owed dealings in a window of any length, was wrong. Its replacement forgave any
-draw in the last second, and was wrong both ways. It did not ask why the draw was late, so a ledger that sat on a request passed. And it failed seed 2000528, where an outage left 1.6 s and the leader was then paused:
-an election takes a second, whatever the window. Now the ledger must take the blame; a replica must have been under a fault between the request and the draw; the ledger must have had a quorum for under 5 s of that;
-and under a second must be left, not counting 1.2 s after each replica's loss. Such a poll would have no time for voters either.
+draw in the last second. It did not ask why the draw was late, so a ledger that sat on a request passed. Now the ledger must take the blame; a replica must have been under a fault between the request and the draw; the ledger must have had a quorum for under 5 s of that;
+and under a second must be left. [An election in a longer window](election-after-a-late-draw.md) is not excused.
 
 **The amount of a charge comes from the log.** The check that was taken out held a charge to the request's `max_charge`. The lab's requests name none, so it demanded the bare charge for the draw, and was wrong.
 The amount follows from the sizes of proofs, which the checker cannot know without the product's code, and promise 5 is about the fee. What it can know it checks: one charge for each poll, no less than the draw's, and balances

@@ -18,7 +18,6 @@ type liveness struct {
 
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
-	electing    spans // after each replica's loss, since it may have led
 	someGateway spans
 }
 
@@ -44,9 +43,6 @@ func newLiveness(h *history.History) *liveness {
 	var ledgerFaults []spans
 	for _, replica := range byKind[history.Ledger] {
 		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
-		for _, down := range l.live[replica].complement() {
-			l.electing = union(l.electing, spans{{down.From, down.From + electionTime}})
-		}
 	}
 	l.ledgerWhole = union(ledgerFaults...).complement()
 	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())

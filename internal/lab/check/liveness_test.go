@@ -25,8 +25,7 @@ func TestNoDealingIsOwedAfterADrawInTheLastSecond(t *testing.T) {
 		{"members who were live throughout are never to blame", 0.1, keyGenTimeout, 0.1, 0, 10},
 		{"the draw was not yet owed", 0.1, ledgerUnavailable, 4.9, 0, 0},
 		{"the draw was owed sooner", 0.1, ledgerUnavailable, 5.1, 0, 10},
-		{"an election left under a second", 2.1, ledgerUnavailable, 0.1, 1.5, 0},
-		{"an election left over a second", 2.3, ledgerUnavailable, 0.1, 1.5, 10},
+		{"a replica's loss that leaves a quorum excuses nothing", 1.01, ledgerUnavailable, 0.1, 0.9, 10},
 	} {
 		w := newWorld(t)
 		w.record.Drawn = new(closes - test.left)

@@ -31,9 +31,8 @@ type task struct {
 	squeezedOut bool
 }
 
-// These are in seconds. At 80 ms round trips a key takes about leastKeyWindow, with
-// no fault, and a leader that falls silent is replaced in about electionTime.
-const leastKeyWindow, electionTime = 1.0, 1.2
+// leastKeyWindow is in seconds. At 80 ms round trips a key takes about that long, with no fault.
+const leastKeyWindow = 1.0
 
 func (j *judge) keyGen(p *Poll) task {
 	drawn := *p.Record.Drawn
@@ -47,8 +46,7 @@ func (j *judge) squeezedOut(p *Poll) bool {
 	r := p.Record
 	waited := Span{r.Requested, *r.Drawn}
 	heldUp := !j.ledgerWhole.covers(waited) && j.quorum.within(waited) < owedAfter
-	left := j.electing.complement().within(Span{*r.Drawn, p.Closes})
-	return r.Failure == ledgerUnavailable && heldUp && left < leastKeyWindow
+	return r.Failure == ledgerUnavailable && heldUp && p.Closes-*r.Drawn < leastKeyWindow
 }
 
 func (j *judge) decryption(p *Poll) task {

@@ -47,8 +47,8 @@ func (w *world) planFault(f Fault) {
 		if ofLedger {
 			logged.AtGate = w.atGate()
 		}
-		if topples {
-			w.gatesDue = max(w.gatesDue, w.now+electionTime+gateTime)
+		if topples && logged.AtGate != nil {
+			w.gatesDue = w.now + electionTime + gateTime
 		}
 		w.history.Faults = append(w.history.Faults, logged)
 		w.after(history.Duration(f.For), func() {
@@ -79,7 +79,7 @@ func (w *world) setClocks() {
 }
 
 // gateTime is how long replicas that can reach each other may take over the recovery gate. While
-// some are down that needs a leader, so the loss of one puts it off by electionTime.
+// some are down that needs a leader, so one that is lost within that time puts it off by electionTime.
 const gateTime, electionTime = time.Second, time.Second
 
 // atGate names the replicas that are still at the gate, unless they have had the time to pass it.

@@ -68,9 +68,12 @@ func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*Schedule), li
 	return unavailable
 }
 
+// alone has the poll close long after its one voter has a receipt.
+func alone(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Opening }
+
+var loneReceipt = limit{"a receipt", 0.03, 5.5, receiptWait(0)}
+
 func TestLimitsWithNobodyInLine(t *testing.T) {
-	// The poll closes long after the one voter has a receipt.
-	alone := func(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Opening }
 	early := func(of func(*check.Poll) float64) func(*check.Poll) float64 {
 		return func(p *check.Poll) float64 {
 			if p.Acknowledged[0].Answered > p.Closes {
@@ -81,13 +84,22 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 	}
 	unavailable := holdTo(t, sizes, 1, alone,
 		limit{"a key", 0.2, 12, keyWait},
-		limit{"a receipt", 0.03, 5.5, receiptWait(0)},
+		limit{"a receipt behind an anchor", loneReceipt.seconds + costToAnchor.Seconds(), loneReceipt.trips, loneReceipt.of},
 		limit{"the seal", 0.05, 0, early(sealWait)},
 		limit{"the tally", 0.08, 9, early(tallyWait)},
 	)
+	unavailable += holdTo(t, sizes, 1, func(s *Schedule) { alone(s); s.SecondProcessor = true }, loneReceipt)
 	if unavailable > 0 {
 		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
 	}
+}
+
+// A member with one processor finishes an anchor that it has begun.
+func TestBugAReceiptWaitsBehindAnAnchor(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	holdTo(t, slices.Repeat(sizes, 2), 1, alone, loneReceipt)
 }
 
 func surge(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Surge }
@@ -129,16 +141,29 @@ var totalOutage = with(
 	Fault{At: outageBegins, For: outageEnds - outageBegins - 1, Do: PowerCut, Whom: Replicas, Count: 3},
 )
 
+var receiptAfterOutage = limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(outageEnds)}
+
 var tallyAfterOutage = limit{"the tally, from the last replica's return", 0.8, 20, func(p *check.Poll) float64 { return p.Tally.At - outageEnds }}
 
 // In a few of these, two gateways race to have the same ballots counted, and batches clash again and again.
 func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
 	bugtest.Heavy(t)
+	afterOutages(t, 400, tallyAfterOutage)
+}
+
+func TestBugTheLastReceiptAfterATotalOutageIsLate(t *testing.T) {
+	bugtest.Heavy(t)
+	if bugtest.Open(t) {
+		return
+	}
+	afterOutages(t, 1000, receiptAfterOutage)
+}
+
+func afterOutages(t *testing.T, draws uint64, l limit) {
 	const roundTrip = 0.08
-	for seed := range uint64(400) {
+	for seed := range draws {
 		s := Quiet(seed, 5, 7, 1000*roundTrip, 40)
 		totalOutage(s)
-		l := tallyAfterOutage
 		if took := l.of(passes(t, s).Polls[0]); took >= l.seconds+l.trips*roundTrip {
 			t.Errorf("seed %d: %s took %.3f s", seed, l.what, took)
 		}
@@ -147,7 +172,7 @@ func TestLimitsAfterATotalOutageInManyDraws(t *testing.T) {
 
 func TestLimitsAfterATotalOutage(t *testing.T) {
 	const back = outageEnds
-	holdTo(t, sizes[4:], 40, totalOutage, limit{"a receipt, from the last replica's return", 0.3, 15, receiptWait(back)}, tallyAfterOutage)
+	holdTo(t, sizes[4:], 40, totalOutage, receiptAfterOutage, tallyAfterOutage)
 	// In a few of these a gateway is left with only copies of ballots that another has had counted.
 	holdTo(t, slices.Repeat(sizes[4:], 15), 40, totalOutage,
 		limit{"the seal, from the last receipt", 0.15, 6, func(p *check.Poll) float64 { return *p.Record.Sealed - back - receiptWait(back)(p) }},

@@ -128,7 +128,7 @@ func (p *process) every(d time.Duration, do func()) {
 // compute has the process's one worker spend some processor time, in its turn.
 func (p *process) compute(cost time.Duration, then func()) { p.occupy(&p.busyUntil, cost, then) }
 
-// computeAside is for a member's work in the background, which has a second processor.
+// computeAside is compute on a second processor.
 func (p *process) computeAside(cost time.Duration, then func()) { p.occupy(&p.asideUntil, cost, then) }
 
 func (p *process) occupy(until *time.Duration, cost time.Duration, then func()) {

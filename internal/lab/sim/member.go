@@ -207,7 +207,7 @@ func (s *seating) read(a seat.Action, then func()) {
 
 func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
 	compute := s.compute
-	if a.Kind == seat.Anchor {
+	if a.Kind == seat.Anchor && s.w.SecondProcessor {
 		compute = s.computeAside
 	}
 	compute(cost, func() {

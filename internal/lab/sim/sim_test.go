@@ -152,9 +152,17 @@ func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
 
 // Each of these once broke a promise. See journal/bugs/long-faults.md.
 func TestBugLongFaultsBreakAPromise(t *testing.T) {
-	for _, seed := range []uint64{20233, 20346, 2000528, 2010018, 2013654, 2014228} {
+	for _, seed := range []uint64{20233, 20346, 2010018, 2013654, 2014228} {
 		passes(t, Draw(seed).lengthened())
 	}
+}
+
+// An outage puts the draw off until 1.6 s before the close, and then the leader is paused.
+func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	passes(t, Draw(2000528).lengthened())
 }
 
 func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {
@@ -198,6 +206,23 @@ func TestAnOutageFromTheSealOnBlamesNoMember(t *testing.T) {
 		}
 		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Closed == nil {
 			t.Errorf("%vthe poll ended as %+v", s, r)
+		}
+	}
+}
+
+// The same, with a lone replica that is cut off, and with two outages that each take under half of what is left.
+func TestNoKindOfOutageAfterALateSealBlamesAMember(t *testing.T) {
+	lone, twice := Quiet(1, 1, 1, 40, 10), Quiet(1, 2, 3, 80, 10)
+	lone.Faults = []Fault{{At: 15.9, For: 0.5, Do: Pause, Whom: Members, Count: 5}, {At: 16.3, For: 20, Do: Cut, Whom: Leader, Count: 1}}
+	twice.Faults = []Fault{
+		{At: 15.9, For: 5.5, Do: Pause, Whom: Members, Count: 5},
+		{At: 16.3, For: 4.3, Do: Pause, Whom: Replicas, Count: 3},
+		{At: 21.3, For: 20, Do: Pause, Whom: Replicas, Count: 3},
+	}
+	for _, s := range []*Schedule{lone, twice} {
+		s.Lie = HoldsForEver
+		if r := passes(t, s).Polls[0].Record; r.Failure != "LedgerUnavailable" || r.Closed == nil {
+			t.Errorf("%vthe poll ended as %s %s, naming %v", s, r.Stage, r.Failure, r.Absent)
 		}
 	}
 }

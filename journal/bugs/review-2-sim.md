@@ -1,0 +1,1 @@
+# Second review: the checkers, the simulation and its fixes
