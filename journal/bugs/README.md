@@ -275,6 +275,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review of the operator's fixes](review-operator.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
+- [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
