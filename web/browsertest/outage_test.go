@@ -27,7 +27,7 @@ type queue struct {
 }
 
 // queueUp opens links that name the gateway that the poll's ballots go to first, and returns that too.
-func (o *outage) queueUp(t *testing.T, poll *client.Poll, voters uint32) (q queue, first *devnet.Node) {
+func (o *outage) queueUp(t testing.TB, poll *client.Poll, voters uint32) (q queue, first *devnet.Node) {
 	index := voter.Order(poll.Job.Id, 0, voter.Stripe(poll.Job.Requested), len(o.Gateways))[0]
 	for serial := range voters {
 		pass := o.pass(poll, serial)
@@ -125,23 +125,72 @@ func TestOutages(t *testing.T) {
 	t.Run("InLineAtTheClose", o.inLineAtTheClose)
 }
 
+// A preparation must end before a poll's close. It is given up if it fails after that, and fails its test before.
+type preparation struct {
+	testing.TB
+	closes time.Time
+}
+
+func (p *preparation) Fatal(args ...any) { p.Fatalf("%s", fmt.Sprint(args...)) }
+
+func (p *preparation) Fatalf(format string, args ...any) {
+	if time.Now().Before(p.closes) {
+		p.TB.Fatalf(format, args...)
+	}
+	p.Logf("after the close: "+format, args...)
+	panic(p)
+}
+
+// run reports whether prepare has left a third of the time.
+func (p *preparation) run(prepare func(testing.TB, time.Time)) (inTime bool) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != p {
+			panic(cause)
+		}
+	}()
+	margin := time.Until(p.closes) / 3
+	prepare(p, p.closes)
+	return time.Until(p.closes) > margin
+}
+
+// beforeAClose runs prepare, which opens polls that close when it is told. A close cannot be
+// moved, so a machine that is too slow for it begins again with later ones.
+func beforeAClose(t *testing.T, prepare func(t testing.TB, closes time.Time)) {
+	for _, open := range []time.Duration{briefly, 3 * briefly, 9 * briefly} {
+		p := &preparation{t, time.Now().Add(open)}
+		if p.run(prepare) {
+			return
+		}
+		t.Logf("%v was too short to get ready", open)
+	}
+	t.Fatal("the voters were never ready before the close")
+}
+
 // inLineAtTheClose has the committees of two polls stand still across their close. It is
 // back in time for one of them. The other's time for sealing is too short.
 func (o *outage) inLineAtTheClose(t *testing.T) {
-	patient := townMeeting(briefly)
-	hasty := townMeeting(briefly)
-	hasty.ClosesMs, hasty.DecryptWindowMs = patient.ClosesMs, 10_000
-	served, _ := o.queueUp(t, o.open(t, patient), 2)
-	poll := o.open(t, hasty)
-	o.voteInTownMeeting(t, poll)
-	left, _ := o.queueUp(t, poll, 1)
+	var served, left queue
+	var poll *client.Poll
+	beforeAClose(t, func(t testing.TB, closes time.Time) {
+		patient, hasty := townMeeting(0), townMeeting(0)
+		patient.ClosesMs, patient.DecryptWindowMs = closes.UnixMilli(), 600_000
+		hasty.ClosesMs, hasty.DecryptWindowMs = closes.UnixMilli(), 10_000
+		served, _ = o.queueUp(t, o.open(t, patient), 2)
+		poll = o.open(t, hasty)
+		o.voteInTownMeeting(t, poll)
+		left, _ = o.queueUp(t, poll, 1)
+	})
 
 	resume := pause(t, o.Operators...)
 	for _, q := range []queue{served, left} {
+		for _, page := range q.pages {
+			page.t = t // from here on nothing is excused
+		}
 		q.cast()
 		q.awaitLine()
 	}
 	served.pages[0].inspect("in-line")
+	time.Sleep(time.Until(time.UnixMilli(poll.Job.Spec().ClosesMs)))
 	if !eventually(func() bool {
 		job, _ := o.client.Job(t.Context(), poll.Job.Id)
 		return job.GetStage() > api.Stage_STAGE_VOTING

@@ -71,6 +71,16 @@ for (const [who, name, senders, size, rate, seconds] of [
   });
 }
 
+for (const who of ["the module", "the module's quote"]) {
+  for (const [does, liar, seconds] of [["drips", drips, 7], ["trickles", trickles, 125]]) {
+    test(`${who} is not kept from a refusal by a gateway that ${does}`, async (t) => {
+      const isRefused = (urls) => assert.rejects(readers[who](urls), { isLoneWord: true });
+      const took = await timed(t, [refuses, liar], 8_000_000, 10_000 * kbit, isRefused);
+      assert.ok(took <= seconds, `it took ${took} s`);
+    });
+  }
+}
+
 test("the second verifier gives up on a gateway that only drips", async (t) => {
   await assert.rejects(timed(t, [drips], 400_000, 10_000 * kbit, (urls) => readers["the second verifier"](urls, 400_000)), /could not be had/);
 });

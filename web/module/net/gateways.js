@@ -4,7 +4,7 @@ import { concat } from "../bytes.js";
 import { Refusal } from "../refusal.js";
 
 /** A call ends after a period in which it has brought less than the least rate, in bytes a millisecond. */
-const [periodMs, leastRate] = [45_000, 1];
+export const [periodMs, leastRate] = [45_000, 1];
 /** Bounds one that keeps just above it. */
 const mostPeriods = 40;
 const largestAnswer = 8 << 20;
@@ -41,7 +41,7 @@ export class Link {
   }
 }
 
-/** Calls one method of the JSON API, once. onBytes is told whenever more of an answer has come. */
+/** Calls one method of the JSON API, once. onBytes is told the size of each part of an answer as it comes. */
 export async function call(gateway, method, request = {}, { signal, link, onBytes } = {}) {
   const service = gatewayMethods.has(method) ? "GatewayService" : "LedgerService";
   const attempt = new AbortController();
@@ -61,7 +61,7 @@ export async function call(gateway, method, request = {}, { signal, link, onByte
     if (!response.ok) throw await refusalIn(response);
     const body = await bodyOf(response, largestAnswer, (size) => {
       brought += size;
-      onBytes?.();
+      onBytes?.(size);
     });
     link?.noteDownload(Number(response.headers.get("Content-Length") ?? body.length), performance.now() - began);
     const answer = JSON.parse(new TextDecoder().decode(body));

@@ -1,7 +1,7 @@
 // Asks for what any one gateway may give an old or a poor answer to.
 
 import { asLoneWord, Refusal } from "../refusal.js";
-import { read, witnessWaitMs } from "./read.js";
+import { read, WitnessWait } from "./read.js";
 
 /**
  * Puts ask(call) to all gateways, and returns the answer that ranks highest by compare. It waits for two that the
@@ -14,13 +14,16 @@ export async function readBest({ gateways, keys, link }, ask, compare, { signal,
   const keyOf = ({ gateway }) => keys.get(gateway);
   const areTwo = (some) => new Set(some.map(keyOf).filter(Boolean)).size >= 2;
   const suffice = (some) => some.length === asked.length || areTwo(some);
+  const wait = new WitnessWait();
   let timer, lie;
   const waitForOthers = () => {
-    clearTimeout(timer);
-    timer = setTimeout(() => done.abort(), witnessWaitMs + 3 * link.roundTrip);
+    wait.begin(performance.now(), link);
+    const left = wait.until - performance.now();
+    if (left > 0) timer = setTimeout(waitForOthers, left);
+    else done.abort();
   };
   // A quick refusal must not beat an answer that is on its way over a slow link.
-  const onBytes = () => refusals.length > 0 && answers.length === 0 && waitForOthers();
+  const onBytes = (size, now) => answers.length === 0 && wait.hear(size, now);
   const options = { signal: signal ? AbortSignal.any([signal, done.signal]) : done.signal, onRetry, onBytes };
   const hear = async (gateway) => {
     try {
