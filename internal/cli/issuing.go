@@ -91,7 +91,7 @@ func (u *issuing) isWritten(c *client.Client, registrar ed25519.PrivateKey, job 
 }
 
 var errOtherRegister = withHint(usagef("passes have been issued from another copy of the register meanwhile, so this one cannot tell whose the next number is"),
-	"use only that copy from now on, with --register, and add there, with no address and a name that it does not list, any of these voters who has no pass that works")
+	"use only that copy from now on, with --register, and while spare numbers are left add there, with no address and a name that it does not list, any of these voters who has no pass that works")
 
 // isHopeless reports whether an issuing can be given up after this error.
 // Most refusals are of one try only, as for a wrong clock, and an earlier try may have got through.

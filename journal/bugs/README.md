@@ -241,6 +241,12 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
 - [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
+- [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
+- [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
+- [The loser of a race for a poll's last spare number has no link (open)](last-spare-number.md)
+- [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
+- [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
+- [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)

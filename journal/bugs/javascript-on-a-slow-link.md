@@ -10,7 +10,7 @@ one more gateway each second, whether or not bytes were coming. A gateway gave a
 lone refusal waits. The verifier asks the next after 60 s without hanging up. The explorer's check ends when a call fails, and not for taking long.
 A gateway gives each 64 KiB of a reply its own minute.
 
-**Cost.** A gateway that trickles delays a read of the module by 6 s, where it was 1 s. Where the honest gateway has only a refusal to give, a liar that sends 1 KB a second holds a call for 30 minutes, or until its signal.
+**Cost.** A gateway that trickles delays a read of the module by 6 s, where it was 1 s. Where the honest gateway has only a refusal to give, a liar that sends 1 KB a second holds a read of the module [for two minutes](trickler-holds-a-refusal.md).
 A slow reader can hold a reply's memory for longer, unless it is evicted for another's.
 
 **Test.** `go test ./web/moduletest -run TestASlowLinkCostsOnlyTime`, of which seven cases fail without the fix, and `go test ./internal/net/limit -run TestAReplyEnds`.

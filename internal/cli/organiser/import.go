@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
@@ -78,13 +79,62 @@ type Fault struct {
 	Repeat bool     `json:"repeat"`
 }
 
-// ReadRoll returns nil if the poll has no file yet.
+// ReadRoll is for showing, and so cuts what is too long. It returns nil if the poll has no file yet.
 func (d *Desk) ReadRoll(id string) (*Import, error) {
 	p, err := getPoll(d.db, id)
 	if err != nil {
 		return nil, err
 	}
-	return readRoll(d.db, p)
+	in, err := readRoll(d.db, p)
+	if in != nil {
+		in.abridge()
+	}
+	return in, err
+}
+
+// abridge bounds what is sent to the page, since a small workbook can repeat a long text in every cell.
+func (in *Import) abridge() {
+	const mostGroups = 1000
+	var top, repeats, others, leftOut excerpt
+	for i := range in.Top {
+		top.add(&in.Top[i])
+	}
+	for i, fault := range in.Faults {
+		if fault.Repeat {
+			repeats.add(&in.Faults[i].Row)
+		} else {
+			others.add(&in.Faults[i].Row)
+		}
+	}
+	for i := range in.LeftOut {
+		leftOut.add(&in.LeftOut[i])
+	}
+	in.Groups = in.Groups[:min(len(in.Groups), mostGroups)]
+	for i, group := range in.Groups {
+		in.Groups[i].Name = startOf(group.Name)
+	}
+}
+
+// An excerpt counts the bytes of one list of rows. Those that come once it is full keep only their numbers.
+type excerpt int
+
+func (e *excerpt) add(row *roll.Row) {
+	const full = 1 << 20
+	if *e > full {
+		row.Cells = []string{}
+	}
+	for i, cell := range row.Cells {
+		row.Cells[i] = startOf(cell)
+		*e += excerpt(len(row.Cells[i]) + 1)
+	}
+}
+
+func startOf(text string) string {
+	const mostLetters = 300
+	if utf8.RuneCountInString(text) <= mostLetters {
+		return text
+	}
+	return fmt.Sprintf("%.*s…", mostLetters, text)
 }
 
 func readRoll(s source, p *Poll) (*Import, error) {

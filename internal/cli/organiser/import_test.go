@@ -1,8 +1,10 @@
 package organiser
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
@@ -30,6 +32,31 @@ func TestAnOfficesSpreadsheet(t *testing.T) {
 	}
 	if !slices.Equal(in.roll, want) || in.Faults != nil || in.Top[1].Cell(2) != "Ana" {
 		t.Errorf("got %+v", in)
+	}
+}
+
+// A workbook of 1 KB can repeat a long text in every cell, and JSON has six bytes for each "<".
+func TestAFilesLongCellsAreNotAllSentToThePage(t *testing.T) {
+	t.Parallel()
+	o := &office{T: t}
+	var err error
+	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.must(err)
+	defer o.Close()
+	long, wide := strings.Repeat("<", 20_000), strings.Repeat(","+strings.Repeat("<", 100), 50)
+	for name, rows := range map[string]string{
+		"long cells":   strings.Repeat("x"+long+",\n", 100),
+		"a long group": "a@example.org," + strings.Repeat(long, 100),
+		"wide rows":    strings.Repeat("x,"+wide+"\n", 400),
+	} {
+		id, err := o.NewDraft(draft("1h"))
+		o.must(err)
+		o.must(o.Import(id, "list.csv", []byte("Email,Group\n"+rows)))
+		in, err := o.ReadRoll(id)
+		o.must(err)
+		if sent, _ := json.Marshal(in); len(sent) > 8<<20 {
+			t.Errorf("%s: the page is sent %d MiB", name, len(sent)>>20)
+		}
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 	errUnlisted = Problem("Voters have been added whom this console does not know of, as after a restore, so it cannot tell who has a link already. " +
 		"Restore a later backup, or open “Add a voter” again and say who they are.")
 	errOtherCopy = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
-		"If neither has a link for this voter that works, add them there as a new voter, with no address and a name that is not on the list.")
+		"If neither has a link for this voter that works, and a spare link is left, add them there as a new voter, with no address and a name that is not on the list.")
 )
 
 // witnessedRoll refreshes a poll, and returns its roll on the word of two gateways. The one in its record is only for showing.
@@ -131,18 +131,14 @@ func (p *Poll) admit(v roll.Voter, voters []Voter) (roll.Voter, error) {
 	return v, nil
 }
 
-// changeVoters is changeIn for an edit that goes by the poll's voters and the network's roll.
-func (d *Desk) changeVoters(ctx context.Context, id string, edit func(*Poll, []Voter, client.Roll) error) error {
-	public, err := d.witnessedRoll(ctx, id)
-	if err != nil {
-		return err
-	}
+// changeVoters is changeIn for an edit that goes by the poll's voters.
+func (d *Desk) changeVoters(id string, edit func(*Poll, []Voter) error) error {
 	return d.changeIn(Voting, id, func(tx *sql.Tx, p *Poll) error {
 		voters, err := queryVoters(tx, id, "")
 		if err != nil {
 			return err
 		}
-		return edit(p, voters, public)
+		return edit(p, voters)
 	})
 }
 
@@ -153,7 +149,11 @@ func (d *Desk) AddVoter(ctx context.Context, id string, v roll.Voter) error {
 	defer d.acting.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
-	err := d.changeVoters(ctx, id, func(p *Poll, voters []Voter, public client.Roll) error {
+	public, err := d.witnessedRoll(ctx, id)
+	if err != nil {
+		return err
+	}
+	err = d.changeVoters(id, func(p *Poll, voters []Voter) error {
 		serial, err := freeSerial(p, voters, public)
 		if err != nil {
 			return err
@@ -217,7 +217,11 @@ func (d *Desk) Recall(ctx context.Context, id string, v roll.Voter) error {
 	defer d.acting.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return d.changeVoters(ctx, id, func(p *Poll, voters []Voter, public client.Roll) error {
+	public, err := d.witnessedRoll(ctx, id)
+	if err != nil {
+		return err
+	}
+	return d.changeVoters(id, func(p *Poll, voters []Voter) error {
 		if p.unlisted(voters, public) == 0 {
 			return Problem("This console knows of every voter already. To add one, open “Add a voter” again.")
 		}

@@ -10,6 +10,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -363,6 +365,79 @@ func TestTwoConsolesThatAddAndReplaceAtOnceEachGiveALinkOfItsOwn(t *testing.T) {
 	o.must(rival())
 	o.must(o.vote(o.link(31)))
 	o.must(o.vote(other.link(6)))
+}
+
+// The other copy replaces the voter's link just after this one has been told that it is not revoked.
+func TestTwoConsolesThatReplaceOneVotersLinkGiveOneVote(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	rival := sync.OnceValue(func() error { return other.Replace(t.Context(), o.id, 5, address(5)) })
+	var looked atomic.Bool
+	held := func(r *http.Request) (*http.Response, error) {
+		if path.Base(r.URL.Path) == "GetFates" {
+			looked.Store(true)
+		} else if looked.Load() {
+			rival()
+		}
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	withLiar(o, network, network.GatewayURLs(), held, held)
+	o.Replace(t.Context(), o.id, 5, address(5)) // it may as well refuse
+	o.must(rival())
+	o.must(o.vote(other.link(5)))
+	if o.link(5) != other.link(5) && o.vote(o.link(5)) == nil {
+		t.Error("the voter has a link from each copy, and both were counted")
+	}
+}
+
+func TestThreeConsolesAtOnceEachGiveLinksOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	written := draft("1h")
+	written.Spare = new(uint32(10))
+	o.must(o.SaveDraft(o.id, written))
+	o.open()
+	o.stop()
+	desks := []*office{o.elsewhere(), o.elsewhere(), o.elsewhere()}
+	var working sync.WaitGroup
+	for i, desk := range desks {
+		working.Go(func() { // an error leaves the work for later, or the old link as it was
+			desk.Replace(t.Context(), o.id, uint32(i), address(i))
+			desk.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1})
+			desk.Replace(t.Context(), o.id, uint32(3+i), address(3+i))
+		})
+	}
+	working.Wait()
+	for i, desk := range desks {
+		o.must(desk.finishWrites(t.Context(), o.id))
+		o.must(o.vote(desk.link(uint32(i))))
+		o.must(o.vote(desk.link(uint32(3 + i))))
+		late, err := desk.Voters(o.id, "all", "Late")
+		o.must(err)
+		for _, voter := range late {
+			o.must(o.vote(desk.link(voter.ID)))
+		}
+	}
+}
+
+func TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	o, network := newLoneOffice(t)
+	written := draft("1h")
+	written.Spare = new(uint32(1))
+	o.must(o.SaveDraft(o.id, written))
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+	told := Explain(o.Replace(t.Context(), o.id, 5, address(5)))
+	o.must(rival())
+	wantALiveLink(o, 5, told)
 }
 
 // The page offers to add a voter only if none is unlisted, and it is always the same gateway that shows a poll.
