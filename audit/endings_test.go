@@ -65,6 +65,27 @@ var blemishes = map[string]func(*forgery) bool{
 	"a request that is not admitted": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) { r.Spec.Threshold = r.Spec.Committee + 1 })
 	},
+	"groups of one voter": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Groups, r.Spec.GroupMinimum = []string{"a", "b"}, 1 })
+	},
+	"a group minimum and no groups": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.GroupMinimum = 2 })
+	},
+	"more on the roll than may vote": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.RollSize = r.Spec.MaxVoters + 1 })
+	},
+	"a least weight beyond the most": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.MinWeight = r.Spec.MaxWeight + 1 })
+	},
+	"opening at its close": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.OpensMs = r.Spec.ClosesMs })
+	},
+	"no time for a key": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.KeygenWindowMs = 99 })
+	},
+	"no registrar": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Registrar = nil })
+	},
 	"requested after its close": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) { r.TimeMs = r.Spec.ClosesMs })
 	},

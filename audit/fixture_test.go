@@ -125,7 +125,7 @@ func (f *fixture) forge() *forgery {
 		return nil
 	})
 	g.readJSON("poll.json", g.job)
-	for number := range fixtureBallots {
+	for number := range int(g.job.Final.Turnout.Batches) {
 		proof, event := new(api.LogProof), new(api.Event)
 		g.readJSON(batchFile(number, "proof.json"), proof)
 		must(0, proto.Unmarshal(proof.Leaves[0].Data, event))

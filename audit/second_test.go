@@ -90,7 +90,9 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 			agreed = second.Verdict == "faulty" // most of these are wrong in several ways
 		}
 		if strings.Contains(d.tests[i], "/every_field/") && (ours.Verdict == "faulty" || ours.Verdict == "unreadable") {
-			agreed = second.Verdict == ours.Verdict
+			// One changed field breaks several checks, and each verifier skips others after the first.
+			sharesAFault := slices.ContainsFunc(ours.Faults, func(fault string) bool { return slices.Contains(second.Faults, fault) })
+			agreed = second.Verdict == ours.Verdict && !second.Established && (sharesAFault || ours.Verdict == "unreadable")
 		}
 		if name == "no field may be left out" {
 			// Half a record breaks every check, in whichever way a verifier first meets it.

@@ -28,6 +28,15 @@ export function checkShape(poll) {
   return reached;
 }
 
+function checkLimits({ spec }) {
+  const isWindow = (ms) => ms >= 100 && ms <= 24 * 60 * 60 * 1000;
+  rule(spec.registrar.length === 32, "the request names no registrar");
+  rule(spec.rollSize <= spec.maxVoters && spec.minWeight <= spec.maxWeight, "the request's roll or least weight is beyond its cap");
+  rule(spec.opensMs >= 0 && spec.opensMs < spec.closesMs, "the poll does not open before it closes");
+  rule(isWindow(spec.keygenWindowMs) && isWindow(spec.decryptWindowMs), "a window of the request is out of range");
+  rule(spec.groups.length > 0 ? spec.groupMinimum >= 2 : spec.groupMinimum === 0, "the group minimum does not fit the groups");
+}
+
 function checkTimes(poll) {
   const { record, spec } = poll;
   const { requested, drawn, keyed, closed, final } = record;
@@ -91,6 +100,7 @@ export async function checkRules(poll) {
   const { record, spec, failure } = poll;
   const reached = checkShape(poll);
   await poll.parameters();
+  checkLimits(poll);
   const gateways = new Set(record.requested.gateways.map((gateway) => hex(gateway.key)));
   rule(spec.gateways.every((gateway) => gateways.has(hex(gateway.key))), "the poll's gateways leave out one of its own");
   checkTimes(poll);
