@@ -220,6 +220,27 @@ func TestBugOneFailedReadLosesALoneReplicasBlob(t *testing.T) {
 	}
 }
 
+// For a moment a lone replica's reads of a confirmed blob are wrong, and do not fail.
+func TestBugAMisreadLosesALoneReplicasBlob(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	data := randomBytes(50_000)
+	hash := c.put(0, data)
+	c.propose(0, verbKeep, hash[:])
+	c.stop(0)
+	c.start(0)
+	c.check()
+	segments, _ := filepath.Glob(c.configs[0].Dir + "/blobs/*")
+	flipMiddleByte(t, segments[0])
+	if _, err := c.processes[0].GetBlob(t.Context(), hash); err == nil {
+		t.Fatal("the blob was not misread")
+	}
+	flipMiddleByte(t, segments[0])
+	if got, err := c.processes[0].GetBlob(t.Context(), hash); !bytes.Equal(got, data) {
+		t.Errorf("with its reads right again, the blob gives: %v", err)
+	}
+}
+
 // The replica dies after the database has taken a snapshot in, and before the file has its name.
 func TestBugACrashAfterInstallingDeletesTheSnapshot(t *testing.T) {
 	t.Parallel()

@@ -63,10 +63,10 @@ func (f *files) vacate(ctx context.Context, segments map[uint64]bool) {
 			continue
 		}
 		data, err := f.read(hash)
-		if errors.Is(err, ErrNotFound) || errors.Is(err, errDamaged) {
+		if errors.Is(err, ErrNotFound) {
 			continue // left to repair
 		}
-		if errors.Is(err, errUnread) {
+		if errors.Is(err, errUnread) || errors.Is(err, errDamaged) {
 			delete(segments, at.segment)
 			continue
 		}
