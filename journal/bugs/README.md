@@ -279,6 +279,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Review of the operator's fixes](review-operator.md)
+- [Second review of the gateway's, the operator's and the units' fixes](review-2-gateway.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
 - [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
