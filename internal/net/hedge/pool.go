@@ -80,7 +80,12 @@ func Prefer(ctx context.Context, n uint64) context.Context {
 func (p *Pool) Insist(ctx context.Context, steps int) context.Context {
 	p.routing.Lock()
 	defer p.routing.Unlock()
-	return context.WithValue(ctx, routeKey{}, route{server: uint64(p.home + steps), insist: true})
+	return InsistOn(ctx, p.home+steps)
+}
+
+// InsistOn is [Prefer] for a server that is to be asked first even if it is suspect.
+func InsistOn(ctx context.Context, n int) context.Context {
+	return context.WithValue(ctx, routeKey{}, route{server: uint64(n), insist: true})
 }
 
 // Pin makes calls with the returned context go once to server i and nowhere

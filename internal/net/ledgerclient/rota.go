@@ -14,27 +14,23 @@ type Rota struct {
 	turns  int
 
 	mu     sync.Mutex
-	calls  int
-	recent []int // where the last turns - 1 went, while the ledger was swamped
+	recent []int // where the last turns - 1 began
 }
 
 // NewRota returns one that goes through so many replicas.
 func (c *Client) NewRota(turns int) *Rota { return &Rota{client: c, turns: turns} }
 
-// Next makes a call begin at the next replica. While the ledger is swamped it is sent only there, so that
-// is none of the last few, however the client's home has moved, and may be a suspect: the only fit one may be a liar.
+// Next makes a call begin at a replica that had none of the last few, however the client's home has moved. That may
+// be a suspect: the only fit one may be a liar. While the ledger is swamped the call is sent nowhere else.
 func (r *Rota) Next(ctx context.Context) context.Context {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	try := r.calls % r.turns
-	r.calls++
-	if !r.client.Pool.Swamped() {
-		r.recent = nil
-		return r.client.Elsewhere(ctx, try)
-	}
 	order := r.client.Pool.Order(ctx)
 	next := order[max(0, slices.IndexFunc(order, func(i int) bool { return !slices.Contains(r.recent, i) }))]
 	r.recent = append(r.recent, next)
 	r.recent = r.recent[max(0, len(r.recent)-(r.turns-1)):]
-	return hedge.Pin(ctx, next)
+	if r.client.Pool.Swamped() {
+		return hedge.Pin(ctx, next)
+	}
+	return hedge.InsistOn(ctx, next)
 }

@@ -1,8 +1,10 @@
 package ledgerclient
 
 import (
+	"context"
 	"testing"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
 
@@ -21,6 +23,40 @@ func TestNoReplicaHasTwoTurnsRunningWhileTheLedgerIsSwamped(t *testing.T) {
 		second := rota.Next(t.Context())
 		if !hedge.PinnedTo(first, 0) || !hedge.Pinned(second) || hedge.PinnedTo(second, 0) {
 			t.Errorf("when %s, two calls do not go to the first replica and then to one other", name)
+		}
+	}
+}
+
+// A swallower answers every write as made, and passes none on.
+type swallower struct{ frozen }
+
+func (swallower) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
+	return &api.SubmitResponse{Outcome: new(api.Outcome)}, nil
+}
+
+func (swallower) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+	return new(api.GetStatusResponse), nil
+}
+
+func TestNoReplicaHasTwoTurnsRunningWhateverItSaysOfItsLoad(t *testing.T) {
+	for name, before := range map[string]func(p *hedge.Pool, call int){
+		"it is swamped at every other call":     func(p *hedge.Pool, call int) { p.Warn(call%2 == 1) },
+		"the others are shunned":                func(p *hedge.Pool, _ int) { p.Shun(1); p.Shun(2) },
+		"the client's home moves at every call": func(p *hedge.Pool, call int) { p.SetHome(2 * (call % 2)) },
+	} {
+		c := clientOf(t, swallower{}, swallower{}, swallower{})
+		c.Pool.SetHome(0)
+		rota, last := c.NewRota(2), -1
+		for call := range 4 {
+			before(c.Pool, call)
+			var server int
+			if _, err := c.LedgerServiceClient.Submit(hedge.NoteServer(rota.Next(t.Context()), &server), new(api.SubmitRequest)); err != nil {
+				t.Fatal(err)
+			}
+			if server == last {
+				t.Errorf("when %s, call %d goes to replica %d again", name, call+1, server+1)
+			}
+			last = server
 		}
 	}
 }
