@@ -254,7 +254,7 @@ func TestCostlyReadsAreChargedAndWaitTheirTurn(t *testing.T) {
 		"a request for a poll":        {asking(n.Submit, c.signed(c.treasury, &api.Write{Action: &api.Write_Request{Request: spec}}, nil)), perQuote},
 		"a revocation sent again":     {asking(n.Submit, revocation), rules.MaxRevoked * perKey},
 		"a watch from the beginning": {func(ctx context.Context) error {
-			s := &watchStream{node: n, request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
+			s := &watchStream{node: n, keepalive: time.Hour, spoke: time.Now(), request: &api.WatchJobsRequest{Operator: nobody}, position: n.state.Hub().Position()}
 			_, err := s.finalSince(ctx, 1)
 			return err
 		}, ended * perKey},

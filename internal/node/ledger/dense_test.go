@@ -38,9 +38,7 @@ func TestBugDensePollsStopEveryWatchForGood(t *testing.T) {
 	c.register(11)
 	var newest atomic.Uint64
 	var synced atomic.Bool
-	// With the usual keepalive, a starved replica is left as silent before each first message, and starts over.
-	patient := &api.WatchJobsRequest{KeepaliveMs: uint32(maxKeepalive.Milliseconds())}
-	go c.client.Watch(c.ctx, patient, func(response *api.WatchJobsResponse) error {
+	go c.client.Watch(c.ctx, new(api.WatchJobsRequest), func(response *api.WatchJobsResponse) error {
 		synced.Store(true)
 		for _, update := range response.Updates {
 			newest.Store(max(newest.Load(), update.Job.Id))

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"maps"
 	"strings"
 	"testing"
@@ -246,4 +247,33 @@ func TestAResumedWatchIsNotSyncedWithoutAQuorum(t *testing.T) {
 		}
 	}
 	wantRefusal(t, "a watch with no quorum", rpc.Refusal(stream.Err()), api.Reason_REASON_UNAVAILABLE)
+}
+
+// With no keepalive to speak of, every read of the disk is a slow one.
+func TestASlowReplicaKeepsItsReaderAndStopsWhenThatHasLeft(t *testing.T) {
+	t.Parallel()
+	const polls = 5
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	for range polls {
+		c.accept(c.request(c.spec(time.Now().Add(time.Hour))).cancel(c.treasury))
+	}
+	n, _ := c.takeOver(0)
+	for _, leavesAfter := range []int{2, polls} {
+		var sent int
+		s := &watchStream{node: n, request: &api.WatchJobsRequest{AfterRevision: 1}, sent: 1, caughtUp: true}
+		s.write = func(response *api.WatchJobsResponse) error {
+			sent += len(response.Updates)
+			if len(response.Updates) > 1 || (sent < polls && (response.Synced || response.Revision != 1)) {
+				t.Errorf("%d polls came at once, up to poll %d, at revision %d", len(response.Updates), sent, response.Revision)
+			}
+			if sent >= leavesAfter {
+				return io.ErrClosedPipe
+			}
+			return nil
+		}
+		if err := s.follow(t.Context()); err != io.ErrClosedPipe || sent != leavesAfter || len(s.chunk) > 0 {
+			t.Errorf("for a reader that left after %d polls it read %d, and ended with %v", leavesAfter, sent+len(s.chunk), err)
+		}
+	}
 }
