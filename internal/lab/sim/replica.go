@@ -89,6 +89,7 @@ type replica struct {
 	chores                 uint64
 
 	listener *holds.Listener
+	sealing  holds.UnderWay
 	backlog  backlog.Gauge
 	drawing  bool
 	streams  []*stream

@@ -17,7 +17,7 @@ func (r *replica) startSealing() {
 	config := holds.Config{Signers: w.genesis.Signers, Alone: len(w.replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
 		return w.seals.Lapse(w.replicaKeys[r.index], uint32(r.index+1), gateway, from, until)
 	}}
-	r.listener = holds.New(config)
+	r.listener, r.sealing = holds.New(config), holds.UnderWay{}
 	r.after(w.between(0, holds.TickEvery), func() {
 		r.every(holds.TickEvery, func() {
 			r.listen()
@@ -60,9 +60,12 @@ func (r *replica) listen() {
 }
 
 func (r *replica) seal() {
-	if command := r.listener.Seal(r.now(), r.leads()); command != nil {
-		r.propose(&rulespb.Command{Kind: &rulespb.Command_Seal{Seal: command}}, func(rules.Result) {})
+	command := r.sealing.Begin(r.listener.Seal(r.now(), r.leads()))
+	if command == nil {
+		return
 	}
+	r.propose(&rulespb.Command{Kind: &rulespb.Command_Seal{Seal: command}}, func(rules.Result) { r.sealing.End(command) })
+	r.after(barrierTimeout, func() { r.sealing.End(command) })
 }
 
 func (r *replica) keepHolds(gateway []byte, request *api.KeepHoldsRequest, reply func([]uint64, error)) {

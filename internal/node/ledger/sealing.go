@@ -44,6 +44,7 @@ type sealer struct {
 
 	mu       sync.Mutex
 	listener *holds.Listener
+	underWay holds.UnderWay
 }
 
 type toldLapses struct {
@@ -62,7 +63,7 @@ func newSealer(n *node) *sealer {
 	config := holds.Config{Signers: n.genesis.Signers, Alone: len(n.genesis.Replicas) == 1, Lapse: func(gateway []byte, from, until time.Time) *api.Lapse {
 		return s.seals.Lapse(n.secrets.identity, s.self, gateway, from, until)
 	}}
-	s.listener = holds.New(config)
+	s.listener, s.underWay = holds.New(config), holds.UnderWay{}
 	n.replica.Listen(lapsesTopic, func(from int, data []byte) {
 		select {
 		case s.told <- toldLapses{uint32(from + 1), data}:
@@ -228,16 +229,27 @@ func (s *sealer) run(ctx context.Context) {
 		case <-s.news:
 		}
 		s.mu.Lock()
-		command := s.listener.Seal(s.replica.Now(), s.leads())
+		command := s.underWay.Begin(s.listener.Seal(s.replica.Now(), s.leads()))
 		s.mu.Unlock()
-		if command != nil {
-			// The listener offers again whatever does not reach the log.
-			proposals.TryGo(func() error { s.proposeSeal(ctx, command); return nil })
+		if command == nil {
+			continue
+		}
+		// The listener offers again whatever does not reach the log.
+		began := proposals.TryGo(func() error { s.proposeSeal(ctx, command); return nil })
+		if !began {
+			s.endSeal(command)
 		}
 	}
 }
 
+func (s *sealer) endSeal(command *rulespb.Seal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay.End(command)
+}
+
 func (s *sealer) proposeSeal(ctx context.Context, command *rulespb.Seal) {
+	defer s.endSeal(command)
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	result, err := s.propose(ctx, &rulespb.Command{Kind: &rulespb.Command_Seal{Seal: command}})
