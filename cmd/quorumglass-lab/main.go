@@ -16,9 +16,6 @@ import (
 // errDoesNotCount ends a command whose summary has already said why.
 var errDoesNotCount = errors.New("the run does not count")
 
-// errNotStaged is for a trial that broke no promise and found no fault, but came too late for what it was to try.
-var errNotStaged = fmt.Errorf("%w: the machine was too slow to stage it", errDoesNotCount)
-
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once

@@ -100,11 +100,7 @@ func (r *runner) try(cmd *cobra.Command, t *trial.Trial) error {
 	out := cmd.OutOrStdout()
 	err = judge(out, h, r.reportPath)
 	fmt.Fprintln(out)
-	switch {
-	case t.Conclude(out, check.History(h)):
-	case err == nil && t.MissedOnlyItsStaging():
-		err = errNotStaged
-	default:
+	if !t.Conclude(out, check.History(h)) {
 		err = errors.Join(err, errDoesNotCount)
 	}
 	fmt.Fprintf(out, "\n%s: %s\n", map[bool]string{true: "PASS", false: "FAIL"}[err == nil], cmd.Name())

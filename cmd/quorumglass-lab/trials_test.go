@@ -40,25 +40,10 @@ func TestTrials(t *testing.T) {
 	group.Wait()
 	// These go alone. The flood and the siege take all the cores that there are. The soak's many
 	// timed faults and the upgrade's ballots would come late while other networks were starting.
-	t.Run("upgrade", func(t *testing.T) { upgradeInTime(t, bin) })
+	try("upgrade", nil, "upgrade", "--profile", "toy", "--spare", "45s")
 	try("flood", nil, "flood", "--profile", "toy")
 	try("siege", nil, "siege", "--profile", "toy", "--length", "20s", "--addresses", "32", "--idle", "2", "--compare=false", "--parts", "polls,wordless")
 	try("soak", nil, "soak", "--length", "15s", "--polls", "12", "--operators", "20", "--seed", "1")
-}
-
-// upgradeInTime needs some twenty restarts to end before the last close, which is fixed ahead.
-// If that alone goes wrong the trial has not been made, and its polls get longer.
-func upgradeInTime(t *testing.T, bin string) {
-	var err error
-	for _, stretch := range []string{"1", "3"} {
-		err = command(t.Context(), t, "upgrade", "--profile", "toy", "--stretch", stretch, "--bin", bin, "--dir", t.TempDir())
-		if !errors.Is(err, errNotStaged) {
-			break
-		}
-	}
-	if err != nil {
-		t.Error(err)
-	}
 }
 
 // TestTrials has no check of time, and leaves out the attacks that take minutes. These have them all, and need ten quiet cores.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 func upgradeCommand() *cobra.Command {
 	var r runner
 	var profile, next string
-	var stretch float64
+	var spare time.Duration
 	cmd := &cobra.Command{
 		Use:   "upgrade",
 		Short: "Upgrade one node at a time, under load, to a later edition of the rules",
@@ -20,7 +21,7 @@ func upgradeCommand() *cobra.Command {
 	r.addFlags(cmd)
 	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
 	cmd.Flags().StringVar(&next, "next", "", "the `binary` with one more edition; by default it is built from the source that this is run in")
-	cmd.Flags().Float64Var(&stretch, "stretch", 1, "multiply the polls' times by this, for a machine on which nodes are slow to restart")
+	cmd.Flags().DurationVar(&spare, "spare", 0, "keep polls starting and closing for this much longer, for a machine on which nodes are slow to restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		old, err := findProduct(r.Binary)
 		if err != nil {
@@ -36,7 +37,7 @@ func upgradeCommand() *cobra.Command {
 				return err
 			}
 		}
-		return r.try(cmd, trial.Upgrade(profile, old, next, stretch))
+		return r.try(cmd, trial.Upgrade(profile, old, next, max(0, spare.Seconds())))
 	}
 	return cmd
 }

@@ -203,6 +203,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A saved ballot could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
+- [Starved replicas proposed the same seals again and again](seals-proposed-again-and-again.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
 - [One gateway made the second verifier's quick audit call an honest poll faulty](second-verifier-blames-the-ledger.md)
 - [A poll's secret stayed on the disk after a slow clock was set right](secret-kept-after-the-clock-is-set.md)
@@ -210,6 +211,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
+- [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A voter whose ticket is slow to come can be lost with its gateway (open)](slow-ticket.md)
 - [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
@@ -278,6 +280,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [The checker's and the simulation's excuses](review-excuses.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
+- [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)
 - [Review of the operator's fixes](review-operator.md)
 - [Second review of the gateway's, the operator's and the units' fixes](review-2-gateway.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)

@@ -213,3 +213,22 @@ func TestLimitsWhenAPausedLeaderRestoresTheQuorum(t *testing.T) {
 		s.Workload.Polls[0].Windows.Decrypt = 60
 	}, limit{"a receipt, from the return", 1.4, 10, receiptWait(back)})
 }
+
+// As in the lab's threshold trial, five members of eleven are live where six are needed. Whichever
+// they are, none may wait for its turn until a window of 2 s is over, and so be named absent.
+func TestLimitsWithOneMemberTooFew(t *testing.T) {
+	const members, threshold, window = 11, 6, 2
+	for seed := range uint64(12) {
+		for failure, dieAt := range map[string]float64{"KeyGenTimeout": 0, "DecryptionTimeout": 5} {
+			s := Quiet(seed, 2, 3, 10, 12)
+			group := &s.Workload.Polls[0]
+			s.Workload.Network.Operators, group.Committee, group.Threshold = members, members, threshold
+			group.Requested, group.Arrival = workload.Range{0.1, 0.2}, workload.Opening
+			group.Windows = workload.Windows{KeyGen: window, Decrypt: window}
+			s.Faults = []Fault{{At: dieAt, For: 10, Do: Kill, Whom: Members, Count: members - threshold + 1}}
+			if r := passes(t, s).Polls[0].Record; r.Failure != failure || len(r.Absent) != members-threshold+1 {
+				t.Errorf("%vthe poll failed as %q, naming %v", s, r.Failure, r.Absent)
+			}
+		}
+	}
+}

@@ -47,25 +47,13 @@ type Trial struct {
 type Finding struct {
 	OK         bool
 	What, Seen string
-	// OfStaging is set if it says only whether the machine was quick enough for the script.
-	OfStaging bool
 }
 
 // Expect adds a finding. It is safe for concurrent use.
 func (t *Trial) Expect(ok bool, what, format string, args ...any) {
-	t.add(Finding{OK: ok, What: what, Seen: fmt.Sprintf(format, args...)})
-}
-
-func (t *Trial) add(f Finding) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.findings = append(t.findings, f)
-}
-
-// MissedOnlyItsStaging reports whether some findings have failed, and all of those are of the staging.
-func (t *Trial) MissedOnlyItsStaging() bool {
-	failed := slices.DeleteFunc(slices.Clone(t.findings), func(f Finding) bool { return f.OK })
-	return len(failed) > 0 && !slices.ContainsFunc(failed, func(f Finding) bool { return !f.OfStaging })
+	t.findings = append(t.findings, Finding{ok, what, fmt.Sprintf(format, args...)})
 }
 
 // ExpectNo adds a finding that holds if there was no error, and otherwise shows the beginning of that.

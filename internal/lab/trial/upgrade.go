@@ -49,27 +49,32 @@ func BuildNextEdition(ctx context.Context, dir string) (binary string, err error
 
 // Upgrade follows the runbook to a build with a later edition, while polls start and
 // close all the time. A gateway and an operator come late. Then it takes one replica back to the old build.
-// The polls' times are multiplied by stretch.
-func Upgrade(profile, old, next string, stretch float64) *Trial {
-	between := func(from, to float64) workload.Range { return workload.Range{from * stretch, to * stretch} }
-	lastClose := 45 * stretch
-	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, 600, lastClose)
-	early.Requested, early.Closes = between(1, 6), between(14, 28)
-	late.Requested, late.Closes = between(6, 26), between(34, 45)
+// The polls go on for so many seconds more than a quick machine needs.
+func Upgrade(profile, old, next string, spare float64) *Trial {
+	const usual = 45
+	lastClose := usual + spare
+	early, late, straddling := Polls(12, 40, 0), Polls(12, 40, 0), Polls(1, int(600*lastClose/usual), lastClose)
+	early.Requested, early.Closes = workload.Range{1, 6}, workload.Range{14, 28}
+	late.Requested, late.Closes = workload.Range{6, 26}, workload.Range{34, usual}
 	straddling.Arrival = workload.Even
-	t := New("upgrade", profile, early, late, straddling)
+	polls := []workload.Group{early, late, straddling}
+	for closes := lastClose; closes > usual; closes -= 3 {
+		more := Polls(1, 40, closes)
+		more.Requested = workload.Range{closes - 25, closes - 25}
+		polls = append(polls, more)
+	}
+	t := New("upgrade", profile, polls...)
 	t.Workload.Network.Ledgers = 5
 
 	u := &upgrade{Trial: t, subnet: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
 	t.Flags = func(node *devnet.Node) []string { return []string{"--admin", u.admin(node)} }
 	t.Script.Play = func(ctx context.Context, scene *lab.Scene) error {
 		u.Scene = scene
-		scene.Log.Sleep(ctx, 5*stretch)
+		scene.Log.Sleep(ctx, 5)
 		if err := u.roll(ctx, next); err != nil {
 			return err
 		}
-		now := scene.Log.Now()
-		t.add(Finding{OK: now < lastClose, What: "the edition began while polls were open", Seen: fmt.Sprintf("at %.1f s", now), OfStaging: true})
+		t.Expect(scene.Log.Now() < lastClose, "the edition began while polls were open", "at %.1f s", scene.Log.Now())
 		return u.goBack(ctx, old, next)
 	}
 	t.Review = func(j *check.Judgement) {

@@ -17,3 +17,15 @@ func TestCompactedEntriesLeaveMemory(t *testing.T) {
 		t.Errorf("%d bytes are cached, and the last 4 entries come as %d: %v", l.cacheBytes, len(entries), err)
 	}
 }
+
+// With more, the receiver would refuse it. With fewer, an outage's log would take too many round trips.
+func TestAChunkHoldsAsManyEmptyEntriesAsTicks(t *testing.T) {
+	const fit = 100
+	l := newLog(Config{}, State{})
+	for index := range uint64(3 * fit) {
+		l.append([]*raftpb.Entry{{Term: new(index + 1), Index: new(index + 1)}})
+	}
+	if _, entries, err := l.offer(0, 0, fit*recordHeader); len(entries) != fit {
+		t.Errorf("it holds %d, and not %d: %v", len(entries), fit, err)
+	}
+}

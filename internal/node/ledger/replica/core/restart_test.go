@@ -124,3 +124,29 @@ func TestASlowSourceIsAskedLessAndLessOften(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// Tests of real processes wait minutes for this, and TestRunbook eases its load for a replica that is slow at it.
+func TestABlankReplicaCopiesALongLogInTimeWhileWritesGoOn(t *testing.T) {
+	const pace, before, limit = 50 * time.Millisecond, 30 * time.Second, 500 * time.Millisecond
+	for seed := range uint64(5) {
+		err := newWorld(seed, 3).play(func(w *world) {
+			direct(w)
+			writeUntil := func(most time.Duration, done func() bool) {
+				for end := w.now + most; w.now < end && !done(); {
+					w.machines[a].propose()
+					w.run(pace)
+				}
+			}
+			writeUntil(before, func() bool { return false })
+			m := w.machines[c]
+			m.restartWith(blankDisk)
+			writeUntil(limit, func() bool { return m.open() && m.node.leader == a })
+			if !m.commit(moment) {
+				violated("it does not serve after %v", limit)
+			}
+		})
+		if err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
