@@ -6,7 +6,8 @@ That names members who were working, and whom the ledger had told to wait their 
 **Cause.** A share takes several calls. Each may be answered in under 2 s, as the replica's own errands were, and the share still be too late.
 Besides, a spell had to take over half of the window from the close, and these polls are sealed only halfway through it. An outage counted from the seal; a spell did not.
 
-**Fix.** A replica also attests a *jam*: it is swamped, sealed polls lack 200 shares or more, and 20 more come at least every 10 s. The jam counts only up to the latest 20.
+**Fix.** A replica also attests a *jam*: sealed polls lack 200 shares or more, it has been swamped since they closed, and 20 more of their shares come at least every 10 s.
+It need not stay swamped, since members who have heard that once go on waiting their turn. The jam counts only up to the latest 20.
 A flood makes no shares lack, and dead committees send none, so neither makes one. It still takes k replicas. From edition 2, a spell that takes over half of the time from the seal on blames nobody, as an outage does.
 
 **Cost.** A committee that is dead during a true jam is not named, since nothing tells it from the last in the queue. To stage one takes a flood, and polls that are paid for and lack 200 shares.

@@ -9,8 +9,9 @@ import (
 // In a rush that the ledger cannot keep up with, every call of a member's may be answered, and its
 // share still be too late: it was told to wait its turn, and then waits at each of several calls.
 // That is not the member's doing. Three things together tell such a jam from dead committees. The
-// replica is swamped, which strangers can bring about. Very many shares are lacking, which they
-// cannot. And shares keep coming, so those that are lacking are in a queue.
+// replica has been swamped since the polls closed, which is when members wait their turn, and which
+// strangers can bring about. Very many shares are lacking, which they cannot. And shares keep
+// coming, so those that are lacking are in a queue.
 
 const (
 	// RushShares is how many shares make a rush.
@@ -21,6 +22,7 @@ const (
 
 // A Jam follows one replica's. The zero value has none. It is not safe for concurrent use.
 type Jam struct {
+	swampedAt    time.Time
 	since, until time.Time
 	// waiting is the jobs that lacked shares at the last look, and came counts the shares since until.
 	waiting []*api.Job
@@ -29,16 +31,19 @@ type Jam struct {
 
 // Look must be called every second or so. It returns the jam that is going on, or two zero times.
 func (j *Jam) Look(now time.Time, swamped bool, open []*api.Job) (since, until time.Time) {
+	if swamped {
+		j.swampedAt = now
+	}
 	var waiting []*api.Job
 	lacks, total := map[uint64]int{}, 0
 	for _, job := range open {
-		if job.Stage == api.Stage_STAGE_DECRYPTING {
+		if job.Stage == api.Stage_STAGE_DECRYPTING && job.Spec().GetClosesMs() < j.swampedAt.UnixMilli() {
 			waiting, lacks[job.Id] = append(waiting, job), Missing(job)
 			total += Missing(job)
 		}
 	}
-	if !swamped || total < RushShares {
-		*j = Jam{}
+	if total < RushShares {
+		*j = Jam{swampedAt: j.swampedAt}
 		return j.since, j.until
 	}
 	for _, job := range j.waiting {

@@ -7,7 +7,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// A sealing is polls of threshold 6 that are sealed together.
+// A sealing is polls of threshold 6 that are sealed together, 5 s after their close.
 type sealing struct {
 	polls, window int
 	// shares and swamped say what happens in each second.
@@ -19,11 +19,12 @@ type sealing struct {
 func (r sealing) longestJam() (longest int) {
 	var jam Jam
 	sealed, given := time.Unix(1000, 0), 0
-	for second := range 30 {
+	for second := -10; second < 30; second++ {
 		given += r.shares(second)
 		var open []*api.Job
-		for id := given / 6; id < r.polls; id++ {
+		for id := given / 6; id < r.polls && second >= 0; id++ {
 			job := decrypting(sealed, max(0, given-6*id))
+			job.Spec().ClosesMs = sealed.UnixMilli() - 5000
 			job.Id, job.DeadlineMs = uint64(id), sealed.UnixMilli()+1000*int64(r.window+id/10)
 			if now := sealed.UnixMilli() + 1000*int64(second); now < job.DeadlineMs {
 				open = append(open, job)
@@ -54,7 +55,9 @@ func TestOnlyARushThatDrainsSlowlyIsAJam(t *testing.T) {
 		{"the first are late", sealing{300, 60, between(6, 30, 20), always}, 29},
 		{"they come quickly", sealing{300, 60, between(0, 30, 400), always}, 3},
 		{"the ledger keeps up", sealing{300, 60, between(0, 30, 20), func(int) bool { return false }}, 0},
-		{"it recovers", sealing{300, 60, between(0, 30, 20), func(second int) bool { return second < 4 }}, 3},
+		{"members wait their turn, and it recovers", sealing{300, 60, between(0, 30, 20), func(second int) bool { return second < 4 }}, 29},
+		{"it was swamped between the close and the seal", sealing{300, 60, between(0, 30, 20), func(second int) bool { return second == -2 }}, 29},
+		{"it was swamped before the close", sealing{300, 60, between(0, 30, 20), func(second int) bool { return second < -5 }}, 0},
 		{"a flood, beside a few polls", sealing{30, 60, between(0, 30, 3), always}, 0},
 		{"every committee is dead", sealing{300, 60, between(0, 0, 0), always}, 0},
 		{"they are dead, and fail one after another", sealing{300, 5, between(0, 0, 0), always}, 0},
