@@ -226,6 +226,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
 - [A rush that the ledger could not drain blamed the members](jam-blames-members.md)
+- [A draw that the ledger had held back blamed the members](held-draw-blames-members.md)
 - [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
 - [Anybody could skip the queue of handshakes](handshakes-of-false-peers.md)
 - [A handshake waited 30 s for a machine that had gone](handshake-waits-for-a-dead-machine.md)
@@ -288,4 +289,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
+- [Second review: the ledger under overload](review-2-ledger.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)

@@ -14,4 +14,4 @@ A flood makes no shares lack, and dead committees send none, so neither makes on
 Members are still named in a jam of fewer shares, and if they alone are starved. The simulation has no swamped replica, so it checks only that the changed rule excuses nobody wrongly there.
 
 **Test.** `go test ./internal/node/ledger/... ./internal/protocol/rules -run 'IsAJam|CannotDrain|SpellFromTheSeal'`.
-`rush-4` was cut to 170 polls and 1,000 operators on two cores, and run once each way on a busy machine. Before, 109 polls missed their decryption window, all as `DecryptionTimeout`. After, 84 did, all as `LedgerUnavailable`.
+`rush-4` was cut to 170 polls and 1,000 operators on two cores, on a busy machine. In one run before, 109 polls missed their decryption window, all as `DecryptionTimeout`. In two after, 84 and 130 did, all as `LedgerUnavailable`.

@@ -34,14 +34,21 @@ func (s *State) timeOut(j *openJob, failure api.Failure, absent []uint32) {
 	s.fail(j, failure, absent)
 }
 
-// drawnTooLate reports whether the ledger drew a job so near its close that its
-// members had less than half of the least window.
+// heldBackMs is longer than any draw takes that the ledger has not held back.
+const heldBackMs = 5000
+
+// drawnTooLate reports whether the ledger drew a job so near its close that its members
+// had less than half of the least window, or of their own if it had held the draw back.
 func (s *State) drawnTooLate(j *openJob) bool {
 	if s.edition < SecondEdition || !j.squeezed() {
 		return false
 	}
 	had, waited := j.record.DeadlineMs-j.record.Drawn.TimeMs, j.record.Drawn.TimeMs-j.record.Requested.TimeMs
-	return 2*had < s.settings.MinWindowMs && waited > had
+	owed := s.settings.MinWindowMs
+	if waited > heldBackMs {
+		owed = max(owed, j.record.Spec().KeygenWindowMs)
+	}
+	return 2*had < owed && waited > had
 }
 
 func absentFrom[M interface{ GetMember() uint32 }](messages []M, members int) []uint32 {

@@ -252,6 +252,31 @@ func TestALateDrawBlamesNobody(t *testing.T) {
 }
 
 // A requester can swamp members with other polls, so that gateways report them as slow.
+// A slow network holds draws back, and its members are slow too.
+func TestADrawThatTookMostOfTheKeyWindowBlamesNobody(t *testing.T) {
+	// The key window is 24 s.
+	for _, test := range []struct {
+		waited, had time.Duration
+		want        api.Failure
+	}{
+		{15 * time.Second, 11 * time.Second, api.Failure_FAILURE_LEDGER_UNAVAILABLE},
+		{15 * time.Second, 12 * time.Second, api.Failure_FAILURE_KEYGEN_TIMEOUT},
+		{10 * time.Second, 11 * time.Second, api.Failure_FAILURE_KEYGEN_TIMEOUT},
+	} {
+		w := newWorkplace(t)
+		spec := w.spec()
+		spec.ClosesMs, spec.KeygenWindowMs = w.now.Add(test.waited+test.had).UnixMilli(), 24_000
+		id := w.must(w.request("alice", spec)).Job
+		w.now = w.now.Add(test.waited)
+		w.must(draw(id))
+		w.now = w.now.Add(test.had)
+		w.apply(nil, 0)
+		if final := w.disk.job(id).Final; final.GetFailure() != test.want {
+			t.Errorf("a poll that was drawn after %v, and %v before its close, ended as %v", test.waited, test.had, final)
+		}
+	}
+}
+
 func TestAReportIsNoMissForOneThatWorksElsewhere(t *testing.T) {
 	w := newWorkplace(t, "a", "b")
 	job := w.drawn(nil)
