@@ -277,6 +277,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
+- [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [The checker's and the simulation's excuses](review-excuses.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)

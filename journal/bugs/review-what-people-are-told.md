@@ -2,7 +2,7 @@
 
 Each demand was tried by somebody who had not written the first fixes. **Found and mended:** [slow downloads in Go](download-seemed-to-stand-still.md) and
 [in JavaScript](javascript-on-a-slow-link.md), [workbooks](workbook-still-took-too-much.md), [a lone word on the page](page-gave-a-lone-word-as-fact.md), and
-[one difference between the verifiers](weight-with-no-ballot.md). Nobody else has yet tried to break these.
+[one difference between the verifiers](weight-with-no-ballot.md). [Somebody else has since tried to break these](review-2-clients.md).
 
 ## Slow links
 
@@ -35,7 +35,7 @@ With one lying replica of five, and the gateway's own fix, the outside check's t
 `go run ./blackbox -bin bin -replicas 5 -signers 4 -rounds 2 -load 40 -operators 14 -lying-replica -errands -faults none`.
 
 Both pass what [the list of checks](../../docs/archives.md) does not have, and only Q replicas together could forge: the charge, the final size of the roll and its revoked count, times that break no
-deadline, and the weight and batches of a poll that had no key. The shared archives have no poll with groups.
+deadline, and the weight and batches of a poll that had no key.
 
 ## Rolls, hints and old files
 
