@@ -83,6 +83,18 @@ func TestALoneReplicaThatIsCutOffLosesNobody(t *testing.T) {
 	}
 }
 
+// The gateway is out with the ledger, and back too soon after it to lapse.
+func TestSilenceDuringAnOutageDoesNotCount(t *testing.T) {
+	for seed := range uint64(6) {
+		s := Quiet(seed, 2, 3, 10, 10)
+		s.Workload.Polls[0].Windows.Decrypt = 600
+		s.Faults = []Fault{{At: 5, For: 8, Do: Cut, Whom: Replicas, Count: 3}, {At: 5, For: 9.3, Do: Pause, Whom: FirstGateway, Count: 1}}
+		if p := passes(t, s).Polls[0]; *p.Record.Sealed < 5+9.3 {
+			t.Errorf("%vit was sealed at %.3f s, without the gateway", s, *p.Record.Sealed)
+		}
+	}
+}
+
 // docs/promises.md: LedgerUnavailable "is the only right reason for a window with no quorum in it".
 func TestBugALoneReplicaThatIsCutOffBlamesEveryMember(t *testing.T) {
 	s := Quiet(1, 1, 1, 10, 10)

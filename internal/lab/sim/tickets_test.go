@@ -184,3 +184,16 @@ func TestBugALoneReplicaThatIsCutOffStillSealsOnEveryLine(t *testing.T) {
 		}
 	}
 }
+
+// The other gateways have released the poll, and the committee is out for longer than the seal waits for a voter.
+func TestTheSealWaitsForTicketsThatAreInLine(t *testing.T) {
+	for seed := range uint64(6) {
+		s := Quiet(seed, 2, 3, 10, 40)
+		s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = workload.Surge, 600
+		s.Faults = []Fault{
+			{At: 5.5, For: 25, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators},
+			{At: 6.02, For: 40, Do: PowerCut, Whom: FirstGateway, Count: 1},
+		}
+		wantAllInLineCounted(t, s)
+	}
+}
