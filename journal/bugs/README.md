@@ -147,7 +147,6 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
 - [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
-- [Two limits on a receipt are missed by under a tenth of a second](receipts-past-their-limits.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
@@ -172,6 +171,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
+- [Two limits on a receipt are missed by under a tenth of a second](receipts-past-their-limits.md)
+- [A refused ballot with a ticket makes the seal overdue](refused-ticket-delays-the-seal.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
 - [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)

@@ -16,6 +16,8 @@ By somebody who wrote none of them. **Found and mended:** [a certificate given u
 
 **The mutants.** The schedules caught 22 of 25. One that lets a replica with no leader listen survived all 10,000. Two more were stopped after three or four minutes. Each of the three now has a schedule written for it, which catches it and runs in CI.
 
+**New seeds,** with the stricter checker: 8,393 plain, 6,201 long and 6,955 harsh. [One broke a promise](refused-ticket-delays-the-seal.md). In 13 an outage from the start let no poll begin, which the checker reports as too little traffic.
+
 **`line.Contact`** was read against the real links' pauses. Load that delays heartbeats only makes a gateway name fewer members. Its cost is real: one gateway's restart turns a dead committee's `CommitteeUnreachable` into `TooFewBallots`, which the promises allow.
 
 **Not tried.** Real processes. A restarted gateway whose heartbeats are answered while thousands of members' handshakes wait for over 3 s could still name live members, if no other gateway speaks for them.

@@ -197,3 +197,11 @@ func TestTheSealWaitsForTicketsThatAreInLine(t *testing.T) {
 		wantAllInLineCounted(t, s)
 	}
 }
+
+// Every gateway restarts across the close, and a voter's second ballot then comes by its ticket.
+func TestBugARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	passes(t, DrawHarsh(5004128))
+}
