@@ -11,10 +11,11 @@
 | dense polls | The long keepalive is gone. Its 20 s bounded a watch that never recovers, and the resumed watch shows that with no wait |
 | the long outage, and the liar's empty entries | The bug was "never", so 45 s and 20 s bounded a hang. The size of a chunk had no exact test, and has one: `TestAChunkHoldsAsManyEmptyEntriesAsTicks` |
 | history resumes | As strict. The minute bounded a hang, the turns are bounded, and what is asked for is checked as before |
-| the act `split` | The audit's second sentence names the liar as firmly as its first. But on a network of its own the fork had lost the judgement that followed it, which is back |
+| the act `split` | As strict. The audit's second sentence names the liar as firmly as its first. Only the last controls followed the fork, and they are still played |
 | `faults`, `usage`, the siege's memory | As strict |
 
-**Runs.** A draft of `upgrade` that played all its short polls twice failed once, beside six processes of tests on its four cores: a key took 11.6 s, and a poll had too few ballots.
+**Runs.** The whole of `dishonest-replica` passed at the toy profile on 44ea669. With these fixes three casts passed, and the fourth failed by the reviewer's own slip, which had put the last controls after the fork again and is undone.
+A draft of `upgrade` that played all its short polls twice failed once, beside six processes of tests on its four cores: a key took 11.6 s, and a poll had too few ballots.
 No promise was broken. The added polls therefore have 25 s each; the old ones can still have as little as 8.
 
 **Not tried.** The raids, the whole siege, and a rollback of real replicas; the marks on files were only read. `TestRunbook` on half a core.

@@ -109,23 +109,19 @@ func Acts() (names []string) {
 
 // Run plays one cast, on one network after another, and adds what it finds.
 func Run(ctx context.Context, cast Cast, config Config, findings *trial.Trial) error {
-	apart := func(acts ...act) error {
-		own := config
-		own.Dir, own.retention = filepath.Join(config.Dir, acts[0].name), shortRetention
-		return play(ctx, cast, own, acts, findings)
-	}
-	together := acts
-	var err error
-	if cast.Leading && cast.canFork() { // then the split stops the honest replicas, which the last controls need
-		at := slices.IndexFunc(acts, func(a act) bool { return a.name == "split" })
-		together, err = slices.Concat(acts[:at], acts[at+1:]), apart(acts[at:at+2]...) // with the judgement
-	}
-	err = errors.Join(err, play(ctx, cast, config, together, findings))
+	together, solo := slices.Clone(acts), soloActs
 	if config.Quick {
-		return err
+		solo = nil
 	}
-	for _, a := range soloActs {
-		err = errors.Join(err, apart(a))
+	if cast.canFork() { // then the split stops the honest replicas, which the last controls need
+		at := slices.IndexFunc(acts, func(a act) bool { return a.name == "split" })
+		together, solo = slices.Delete(together, at, at+1), slices.Concat(acts[at:at+1], solo)
+	}
+	err := play(ctx, cast, config, together, findings)
+	for _, a := range solo {
+		own := config
+		own.Dir, own.retention = filepath.Join(config.Dir, a.name), shortRetention
+		err = errors.Join(err, play(ctx, cast, own, []act{a}, findings))
 	}
 	return err
 }
