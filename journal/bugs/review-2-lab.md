@@ -14,7 +14,7 @@
 | the act `split` | As strict. The audit's second sentence names the liar as firmly as its first. Only the last controls followed the fork, and they are still played |
 | `faults`, `usage`, the siege's memory | As strict |
 
-**Runs.** The whole of `dishonest-replica` passed at the toy profile on 44ea669. With these fixes three casts passed, and the fourth failed by the reviewer's own slip, which had put the last controls after the fork again and is undone.
+**Runs.** The whole of `dishonest-replica` passed at the toy profile on 44ea669. With these fixes three casts passed, and the fourth failed by the reviewer's own slip, which had put the last controls after the fork again. With that undone, it passed on 141b804.
 A draft of `upgrade` that played all its short polls twice failed once, beside six processes of tests on its four cores: a key took 11.6 s, and a poll had too few ballots.
 No promise was broken. The added polls therefore have 25 s each; the old ones can still have as little as 8.
 
