@@ -253,9 +253,15 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
+- [Some harsh schedules fail through the checker](harsh-seeds-fail-in-the-checker.md)
 - [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
+- [One flipped bit in a key file gives a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
+- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [A lying replica can keep a gateway's note back](note-kept-back.md)
+- [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
+- [A gateway that trickles keeps the Go client waiting for a second word](trickler-delays-go.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)

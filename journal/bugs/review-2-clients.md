@@ -20,6 +20,6 @@ For one changed field only the verdict was compared. The names cannot be held eq
 `TestOutages/InLineAtTheClose` now makes its polls again, with a later close, if getting ready takes over two thirds of the time or fails after the close. From the first ballot of a page on, nothing is tried twice.
 Its patient poll has ten minutes to decrypt, where it had two, so that a slow browser cannot outlast its seal.
 
-**Left as it is.** A gateway that sends just over 1 KB a second can delay Go for 20 minutes and the second verifier for 40, where they want a second gateway's word. That is by reading, and no verdict changes.
+**Left as it is.** A gateway that sends just over 1 KB a second can [delay Go](trickler-delays-go.md) for 20 minutes and the second verifier for 40, where they want a second gateway's word. That is by reading, and no verdict changes.
 
 **Not tried:** mail, the page over a link with loss, and uploads with real loss.

@@ -4,11 +4,11 @@
 (`TestChurnInAnOutageLosesNobodyInLineAndNobodyUncounted`). Everybody in line got a receipt, and each release counted exactly the voters who were lost.
 Found: [a voter who was refused and then turned out was not looked up](turned-out-voter-not-looked-up.md). A ballot with a ticket can be turned out, where before it was refused; the gateway that gave the ticket holds the poll for it.
 
-**The relay's checks.** Found: [a false total and an old record still got through](false-total-relayed.md). Left as they are, since neither gives a wrong answer: a replica can keep a gateway's note back, and the
-count of voters left in line then shows as not known; and, by reading, with more than N - Q replicas paused an answer that may not be whole waits 15 s. A caller that names no stage can still be shown an old record.
+**The relay's checks.** Found: [a false total and an old record still got through](false-total-relayed.md). Left as they are, since neither gives a wrong answer: a replica can [keep a gateway's note back](note-kept-back.md), and the
+count of voters left in line then shows as not known; and, by reading, with more than N - Q replicas paused an answer that may not be whole waits 15 s. A caller that names no stage can still be shown [an old record](old-record-with-no-stage.md).
 
 **The operator.** Mended, from the outside check: [members were slow after a power cut](members-slow-after-a-power-cut.md), [a liar put repairs off](liar-puts-a-repair-off.md),
-and [a misread destroyed pieces](misread-destroys-a-piece.md). An identity key has no checksum, so a misread can give one process another identity. By reading, it then erases nothing.
+and [a misread destroyed pieces](misread-destroys-a-piece.md). An identity key has [no checksum](identity-has-no-checksum.md), so a misread can give one process another identity. By reading, it then erases nothing.
 
 **Changed tests.**
 - `fill`, and `TestEveryPollHasAPlace...`: as strict. They leave the lobby out, and still allow no answer to a ballot in line.

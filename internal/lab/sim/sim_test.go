@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"flag"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -175,6 +176,24 @@ func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
 		return
 	}
 	passes(t, Draw(2000528).lengthened())
+}
+
+// The ledger is out from the start, so no poll begins, and the checker says that the run does not count.
+func TestBugAHarshScheduleInWhichNoPollBeginsFails(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for _, seed := range []uint64{426, 8200102} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { passes(t, DrawHarsh(seed)) })
+	}
+}
+
+// Four members of five are paused, and are blamed. Every replica's keys folder hangs, and five restart.
+func TestBugTheCheckerSeesNoQuorumWhileKeysFoldersHang(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	passes(t, DrawHarsh(8200146))
 }
 
 func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 )
 
@@ -169,5 +170,29 @@ func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
 			t.Error(err)
 		}
 		time.Sleep(time.Minute)
+	})
+}
+
+// One gateway refuses, and the other never comes to an end. The JavaScript module waits two minutes for such a one.
+func TestBugATricklerHoldsARefusalBack(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := connectTo(new(Client), honest, honest)
+		c.link.client = &http.Client{Transport: slowlink.New(1_000_000, senders{{}, {rate: 2 * leastRate, floods: true}})}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+		defer cancel()
+		began := time.Now()
+		_, err := read(ctx, c, func(ctx context.Context, g *gateway) (int64, error) {
+			if g == c.gateways[0] {
+				return 0, api.Refuse(api.Reason_REASON_NOT_FOUND, "no such poll")
+			}
+			return fetchFrom(ctx, c, g)
+		})
+		if took := time.Since(began); took > 3*time.Minute {
+			t.Errorf("after %v: %v", took, err)
+		}
+		time.Sleep(time.Minute) // for the attempts to end
 	})
 }

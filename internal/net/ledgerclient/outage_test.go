@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -83,7 +84,19 @@ func TestADeadLedgerIsAskedSeldomAndFoundSoon(t *testing.T) {
 
 // After a power cut a member is back before the ledger. It knows nothing of its polls until its watch begins.
 func TestBugAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
-	for outage := 2 * time.Second; outage < time.Minute; outage += 1100 * time.Millisecond {
+	returnsAtOnce(t, 2*time.Second, time.Minute)
+}
+
+func TestBugAMemberThatHasWaitedForAMinuteReturnsLate(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	returnsAtOnce(t, time.Minute, 2*time.Minute)
+}
+
+// returnsAtOnce tries outages of many lengths, and wants the watch to begin within 0.2 s of the end of each.
+func returnsAtOnce(t *testing.T, shortest, longest time.Duration) {
+	for outage := shortest; outage < longest; outage += 1100 * time.Millisecond {
 		synctest.Test(t, func(t *testing.T) {
 			_, script := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
 				send(&api.WatchJobsResponse{Synced: true})

@@ -17,6 +17,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -179,6 +180,50 @@ func TestBugARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
 			"no record":  {Proof: milestones},
 			"an old one": {Job: &api.Job{Stage: api.Stage_STAGE_KEYGEN}, Proof: milestones},
 		})
+}
+
+// Any true record is taken for whole, so the gateway asks no other replica.
+func TestBugACallerThatNamesNoStageIsShownAnOldRecord(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, &api.GetJobRequest{Id: 1, WithProof: true},
+		&api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_VOTING}, Proof: history.prove(requested, drawn, keyed)}, map[string]*api.GetJobResponse{
+			"an old record": {Job: &api.Job{Stage: api.Stage_STAGE_KEYGEN}, Proof: history.prove(requested, drawn)},
+		})
+}
+
+// A record is taken for whole without the notes beside it.
+func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	log := &signedLog{genesis: genesis.New("test", "toy")}
+	keys := checkpointtest.Enrol(log.genesis, 2, 3)
+	for _, event := range []*api.Event{
+		{Kind: &api.Event_Requested{Requested: new(api.Requested)}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
+		{Kind: &api.Event_Keyed{Keyed: new(api.Keyed)}}, {Kind: &api.Event_Sealed{Sealed: &api.Sealed{CutShort: true}}},
+		{Kind: &api.Event_Closed{Closed: new(api.Closed)}},
+		{Kind: &api.Event_LeftInLine{LeftInLine: new(api.LeftInLine)}},
+	} {
+		event.Job = 1
+		leaf, _ := proto.Marshal(event)
+		log.Append(leaf)
+	}
+	log.latest = checkpointtest.Sign(log.genesis, log.Head(), keys...)
+	const seal, closed, note = keyed + 1, keyed + 2, keyed + 3
+	job, milestones := &api.Job{Stage: api.Stage_STAGE_DECRYPTING}, log.prove(requested, drawn, keyed, seal, closed)
+	liar := answering(&api.GetJobResponse{Job: job, Proof: milestones})
+	honest := slowly(answering(&api.GetJobResponse{Job: job, Proof: milestones, Notes: log.prove(note)}))
+	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, log.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
+	for call := range 3 { // calls begin at the replicas in turn
+		got, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: job.Stage})
+		if got.GetNotes() == nil {
+			t.Errorf("call %d gave no note, and the error is %v", call, err)
+		}
+	}
 }
 
 func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
