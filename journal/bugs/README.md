@@ -249,6 +249,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
 - [The loser of a race for a poll's last spare number has no link (open)](last-spare-number.md)
 - [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
+- [A leader that cannot hear its peers stops the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
 - [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
@@ -261,6 +262,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
+- [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [A gateway that trickles keeps the Go client waiting for a second word](trickler-delays-go.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
@@ -229,6 +230,34 @@ func TestLimitsWithOneMemberTooFew(t *testing.T) {
 			if r := passes(t, s).Polls[0].Record; r.Failure != failure || len(r.Absent) != members-threshold+1 {
 				t.Errorf("%vthe poll failed as %q, naming %v", s, r.Failure, r.Absent)
 			}
+		}
+	}
+}
+
+// Every replica loses power, and is started 0.2 s before the close. G is 5 s.
+var cutBeforeTheClose = Fault{At: 17, For: 2.8, Do: PowerCut, Whom: Replicas, Count: 5}
+
+func TestBugReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	losesNobody(t, 500*time.Millisecond, cutBeforeTheClose)
+}
+
+func TestNeitherSlowDisksNorARestartAloneLosesVoters(t *testing.T) {
+	losesNobody(t, 500*time.Millisecond)
+	losesNobody(t, 20*time.Millisecond, cutBeforeTheClose)
+}
+
+func losesNobody(t *testing.T, longestSync time.Duration, faults ...Fault) {
+	t.Helper()
+	for seed := range uint64(10) {
+		s := Quiet(seed, 4, 5, 10, 20)
+		poll := &s.Workload.Polls[0]
+		poll.Closes, poll.Windows.KeyGen, poll.Windows.Decrypt = workload.Range{20, 20}, 20, 10
+		s.Disk, s.Faults = longestSync, faults
+		if lost := Run(s, nil).Polls[0].Lost; lost > 0 {
+			t.Errorf("seed %d, with syncs of up to %v: %d voters were lost", seed, longestSync, lost)
 		}
 	}
 }

@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // streamLife is how long package peer bears with a stream that is not read.
@@ -94,4 +96,20 @@ func TestADeafLeaderIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its heartbeats keep its followers loyal until it finds that it has no quorum. A poll's end must be seen within 2 s.
+func TestBugADeafLeaderStopsTheLedgerForOverTwoSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	scenario(t, 5, func(w *world) {
+		w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
+		deaf, began := w.leader(), w.now
+		forFollowers(w, func(m *machine) { w.cut[m.id][deaf.id] = true })
+		w.runUntil(time.Minute, func() bool { return w.leader() != nil && w.leader() != deaf })
+		if took := w.now - began; took > 2*time.Second {
+			violated("another led only after %v", took)
+		}
+	})
 }
