@@ -52,22 +52,23 @@ A voter whose first gateway lies is owed a receipt from 3 s before the close, li
 | 44ea669 | 0 | flipped reads at three members; twice at a committee; twice more with a trial fix | P30 in 1, 4 and 3 polls of 22 (2); passed |
 | efe1616 | 183487 | **the whole script**: 36 runs, 954 polls, 41,678 ballots, 185 faults | 32 runs passed. P30 in `misread` (2, before its fix); P10 in `settings` (4); P5 in `cuts` (6); P34 in `short-3` (7) |
 | 141b804 | 0 | `misread`, twice; a gateway that keeps restarting | passed, with no key lost; P4 (3) |
+| 141b804 | 9642 | a lying replica and a lying gateway, while members leave | passed |
 
 ## What was found
 
-1. **Mended in 39c4fe0. P7, P16, P30, P43: one lying follower made honest gateways look like liars.** They passed its answers on unchecked, and a client that got one from each gave up. Five later runs with such a liar showed none of it.
+1. **Mended in 39c4fe0. P7, P16, P30, P43: one lying follower made honest gateways look like liars.** They passed its answers on unchecked, and a client that got one from each gave up. Six later runs with such a liar showed none of it.
 2. **Mended in 68ad1de. P9, P30: a read that gave a flipped bit destroyed a sound piece.** A prune copied records unchecked, so three lost disks could then lose a ballot. One such read also had a member declare its key lost.
 3. **Stands, in part. P4: a gateway that keeps restarting across a close holds the seal** for as long as that lasts. It was 9 polls of 10, and after a fix is 3, all at one close, sealed 7.3 s after it. No ballot was lost. The cause of the rest was not found.
    `-seed 0 -gateways 3 -rounds 2 -load 30 -windows 16s -faults flap-gateway -lead 1500ms -hold 8s`
 4. **Stands. P5, P7, P10, P17: replicas that restart can take over 2 s to serve,** and ballots in line are lost if that reaches the close + G. It took 3 to 4 s on crowded cores, 5 s with two old disks, and 8 s while the machine's syncs took up to 0.46 s.
    A start makes some 26 syncs, one after another. That lost 11, 2, 62 and 1 ballots, and one poll. Each voter was told. In the case of 62, members also took up to 2.2 s to find the ledger, which b92e0a0 is meant to mend.
-5. **P37: one lying replica slowed a hand-over by minutes.** Its false refusals put each repair off for twice as long. 56ed5b4 is meant to mend it. No later run had both a liar and a leaver.
+5. **Mended in 56ed5b4. P37: one lying replica slowed a hand-over by minutes.** Its false refusals put each repair off for twice as long. The same run passed afterwards, once.
 6. **Stands. P5: a leader that its peers cannot dial stops the ledger for 3 s.** A poll with too few ballots was seen to fail 2.9 s after its close. That is late by this checker, which counts from the record's time, but not by [the manual](../docs/promises.md#4-complete-or-fail-on-time), which counts from when the seal was due.
 7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../README.md#known-issues).
 
 At 141b804 the README's known issues had none of 3, 4 and 6. Two that the first whole run showed, the paused gateway's "in line" (P10) and the liar's reason (P19), did not show in the second.
 
-Excused in the second whole run: 551 ballots in line during an outage that outlasted the seal; 6 that were in line by plain HTTP at one gateway that failed; and 6 audits that lacked ballots after more lost disks than their committees are promised to survive.
+Excused in the second whole run: 551 ballots in line during an outage that outlasted the seal; 6 that were in line by plain HTTP at one gateway that failed; and 6 audits that lacked ballots after six disks had been wiped within 9 s.
 
 ## The promises
 
