@@ -115,6 +115,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
+- [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
@@ -299,5 +300,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
+- [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the ledger under overload](review-2-ledger.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)

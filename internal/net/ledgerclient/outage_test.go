@@ -42,6 +42,11 @@ func (m mortal) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 func TestADeadLedgerIsAskedSeldomAndFoundSoon(t *testing.T) {
+	t.Run("by a returning node", func(t *testing.T) { outliveTheLedger(t, true) })
+	t.Run("by any other", func(t *testing.T) { outliveTheLedger(t, false) })
+}
+
+func outliveTheLedger(t *testing.T, returning bool) {
 	synctest.Test(t, func(t *testing.T) {
 		_, script := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
 			send(&api.WatchJobsResponse{Synced: true})
@@ -49,7 +54,7 @@ func TestADeadLedgerIsAskedSeldomAndFoundSoon(t *testing.T) {
 		})
 		replica := mortal{script, new(atomic.Bool), new(atomic.Int32)}
 		servers := slices.Repeat([]hedge.Server{{URL: "http://replica", Client: &http.Client{Transport: replica}}}, 3)
-		c := (&Client{direct: true, returning: true}).connect(network, servers, time.Second)
+		c := (&Client{direct: true, returning: returning}).connect(network, servers, time.Second)
 		ctx, cancel := context.WithCancel(t.Context())
 		var watching, answered atomic.Int32
 		go c.Stand(ctx, new(api.WatchJobsRequest), func(*api.WatchJobsResponse, bool) error { watching.Add(1); return nil })

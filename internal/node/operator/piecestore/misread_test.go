@@ -52,3 +52,20 @@ func TestADamagedFileIsRemovedAtTheEndOfItsRetention(t *testing.T) {
 		t.Errorf("something is left: %v", err)
 	}
 }
+
+// A crash has torn the last record, and its header is misread at the opening, so it is not cut off.
+func TestBugATornRecordSwallowsTheNextPiece(t *testing.T) {
+	s := open(t, t.TempDir())
+	put(t, s, piece(0))
+	torn := must(os.Stat(s.path(job))).Size()
+	put(t, s, piece(1))
+	s.Forget(job)
+	if err := os.Truncate(s.path(job), must(os.Stat(s.path(job))).Size()-1); err != nil {
+		t.Fatal(err)
+	}
+	misread(s, int(torn), func() { put(t, s, piece(2)) })
+	s.Forget(job)
+	if _, err := s.Get(job, piece(2).Batch); err != nil {
+		t.Errorf("the piece that was confirmed gives: %v", err)
+	}
+}
