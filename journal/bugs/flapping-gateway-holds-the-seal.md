@@ -12,3 +12,6 @@ a lying one can skip it, and one of version 2.0 does. The result then has the wa
 
 **Test.** `go test ./internal/node/gateway/line ./internal/node/ledger/holds ./internal/lab/sim -run 'KeepsRestarting|ARestartedGateway'`. `TestBugAGatewayThatKeepsRestartingHoldsTheSeal` is unchanged.
 `TestARestartedGatewayWaitsForItsVoters` moved to `holds` with the wait. It has the same three delays, and a fourth.
+
+**Still open, in part.** After that fix [the outside check](../outside-check-2.md) still saw three polls of nine sealed 7.3 s after their close. A process that is heard, and dies before it can release, ends the silence that would
+have made its hold lapse: `go test ./internal/node/ledger/holds -run TestBugAGatewayThatRestartsBefore`. That this is what the check saw has not been confirmed.

@@ -351,6 +351,26 @@ func TestAGatewayThatKeepsRestartingHoldsTheSealOnlyForItsVoters(t *testing.T) {
 	}
 }
 
+// Each process is heard once, and dies before it has learned of the poll. To the replicas that is one live gateway.
+func TestBugAGatewayThatRestartsBeforeItCanReleaseHoldsTheSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := newTrio()
+	r.record()
+	r.run(9 * time.Second)
+	delete(r.hears, b)
+	for at := 10 * time.Second; at <= 14*time.Second; at += time.Second {
+		for _, l := range r.listeners {
+			l.Heard(r.now, b)
+		}
+		if r.run(at) != "nothing" {
+			return
+		}
+	}
+	t.Error("4 s after the close there is no seal, though nobody is in line")
+}
+
 func TestNamedVotersDelayNoPollWhoseGatewaysAreWell(t *testing.T) {
 	r := withAVoterMissing()
 	r.release(b, 0, 1, 2)
