@@ -1,0 +1,11 @@
+# A quote raced with its own call to a slow gateway
+
+**Showed.** Once in two runs of the race detector over the whole suite, in `internal/net/client`.
+
+**Cause.** `Quote` wrote to its argument after it had an answer, while the attempt at another gateway could still read it.
+
+**Fix.** The attempts have their own copy of the request.
+
+**Cost.** None to speak of.
+
+**Test.** `go test -race -short ./internal/net/client`, which showed it only by chance. It has no test of its own.
