@@ -265,7 +265,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
-- [A gateway that trickles keeps the Go client waiting for a second word](trickler-delays-go.md)
+- [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)

@@ -20,3 +20,50 @@ test("a record is asked for at its last stage, so that a gateway doubts one repl
   await assert.rejects(new Gateways(["http://gateway"]).record(null, 1), /has not ended/);
   assert.match(decodeURIComponent(fetch.mock.calls[0].arguments[0]) + fetch.mock.calls[0].arguments[1]?.body, /STAGE_COMPLETE/);
 });
+
+/** Runs work in simulated time, with gateways that send {status, body} at so many bytes a second. One with no body never ends. */
+async function timed(t, serve, work) {
+  let now = 0;
+  t.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+    const { status, body, rate } = serve(url);
+    let left = body && new TextEncoder().encode(JSON.stringify(body));
+    const pull = async (stream) => {
+      await new Promise((resolve) => setTimeout(resolve, 1000));
+      signal.throwIfAborted();
+      stream.enqueue(left?.subarray(0, rate) ?? new Uint8Array(rate));
+      left = left?.subarray(rate);
+      if (left?.length === 0) stream.close();
+    };
+    return new Response(new ReadableStream({ pull }), { status });
+  });
+  let outcome;
+  work().then((value) => (outcome = { value }), (error) => (outcome = { error }));
+  for (; !outcome; now += 1000) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1000);
+  }
+  return { ...outcome, minutes: now / 60_000 };
+}
+
+const refuses = { status: 404, body: {}, rate: 100 };
+
+for (const order of [["http://honest", "http://liar"], ["http://liar", "http://honest"]]) {
+  test(`a gateway that trickles does not hold a refusal back, with ${order[0]} first`, async (t) => {
+    const { error, minutes } = await timed(t, (url) => (url.startsWith("http://liar") ? { rate: 2000 } : refuses), () => new Gateways(order).record(null, 1));
+    assert.match(error.message, /status 404/);
+    assert.ok(minutes < 5, `it took ${minutes} minutes`);
+  });
+}
+
+test("a liar's refusal does not beat a file that takes five minutes at 64 kbit/s", async (t) => {
+  const files = [30_000, 1_800_000].map((size) => new Uint8Array(size));
+  const unsent = [...files];
+  const serve = (url) => (url.startsWith("http://liar") ? refuses : { body: { blobs: [Buffer.from(unsent.shift()).toString("base64")] }, rate: 8000 });
+  const { error } = await timed(t, serve, async () => {
+    const gateways = new Gateways(["http://honest", "http://liar"]);
+    for (const file of files) await gateways.blob("a file", sha256(file), "wrong key");
+  });
+  assert.ifError(error);
+});

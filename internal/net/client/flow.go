@@ -35,6 +35,8 @@ var errNoFaster = errors.New("this gateway is no faster than another")
 type flow struct {
 	bytes atomic.Int64
 	last  atomic.Pointer[time.Time]
+	// busy is for how long they have been coming, in nanoseconds. An outage is no part of that.
+	busy  atomic.Int64
 	outer *flow
 }
 
@@ -54,9 +56,13 @@ func (f *flow) add(n int) {
 	now := time.Now()
 	for ; f != nil && n > 0; f = f.outer {
 		f.bytes.Add(int64(n))
-		f.last.Store(&now)
+		if before := f.last.Swap(&now); before != nil {
+			f.busy.Add(int64(min(now.Sub(*before), attemptTimeout)))
+		}
 	}
 }
+
+func (f *flow) busyFor() time.Duration { return time.Duration(f.busy.Load()) }
 
 // quietFor returns the time since the last byte.
 func (f *flow) quietFor() time.Duration { return time.Since(*cmp.Or(f.last.Load(), new(time.Time))) }

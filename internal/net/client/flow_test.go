@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 )
 
@@ -175,9 +174,6 @@ func TestALiarsQuickNoDoesNotBeatASlowDownload(t *testing.T) {
 
 // One gateway refuses, and the other never comes to an end. The JavaScript module waits two minutes for such a one.
 func TestBugATricklerHoldsARefusalBack(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := connectTo(new(Client), honest, honest)
 		c.link.client = &http.Client{Transport: slowlink.New(1_000_000, senders{{}, {rate: 2 * leastRate, floods: true}})}
@@ -194,5 +190,77 @@ func TestBugATricklerHoldsARefusalBack(t *testing.T) {
 			t.Errorf("after %v: %v", took, err)
 		}
 		time.Sleep(time.Minute) // for the attempts to end
+	})
+}
+
+// withFirstWord asks two gateways, of which the first sends so many bytes and then has its say, and the second sends.
+func withFirstWord(ctx context.Context, q question[int64], size int, word error, second sender, rate int) (time.Duration, error) {
+	c := connectTo(new(Client), honest, honest)
+	c.link.client = &http.Client{Transport: slowlink.New(rate, senders{{size: size}, second})}
+	q.put = func(ctx context.Context, g *gateway) (int64, error) {
+		n, err := fetchFrom(ctx, c, g)
+		if g == c.gateways[0] {
+			return n, word
+		}
+		return n, err
+	}
+	began := time.Now()
+	_, err := ask(ctx, c, q)
+	defer time.Sleep(time.Minute) // for the attempts to end
+	return time.Since(began), err
+}
+
+func TestTheWaitForASecondWordGoesByTheLink(t *testing.T) {
+	const kbit, record = 1000 / 8, 40_000
+	gone, trickles := api.Refuse(api.Reason_REASON_GONE, "so I say"), sender{rate: 2 * leastRate, floods: true}
+	bulk, doubted := question[int64]{patience: bulkPatience}, question[int64]{doubt: always[int64], grave: true}
+	for _, test := range []struct {
+		name     string
+		question question[int64]
+		size     int
+		word     error
+		second   sender
+		rate     int
+		// within is zero if the second's answer must be waited for.
+		within time.Duration
+	}{
+		{"a trickler after a refusal of a download", bulk, record, gone, trickles, 100_000 * kbit, 3 * time.Minute},
+		{"a trickler after an answer", doubted, record, nil, trickles, 100_000 * kbit, 3 * time.Minute},
+		{"a trickler after a refusal, on a slow link", question[int64]{}, record, gone, trickles, 64 * kbit, 3 * time.Minute},
+		{"a result after a liar's refusal, at 64 kbit/s", bulk, record, gone, sender{}, 64 * kbit, 0},
+		{"an audit's ballots after a liar's refusal, at 400 kbit/s", bulk, record, gone, sender{size: 7 << 20}, 400 * kbit, 0},
+		{"a long answer twice, at 64 kbit/s", doubted, resultSize, nil, sender{}, 64 * kbit, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
+				defer cancel()
+				took, err := withFirstWord(ctx, test.question, test.size, test.word, test.second, test.rate)
+				if (test.within == 0 && err != nil) || (test.within > 0 && took > test.within) {
+					t.Errorf("after %v: %v", took, err)
+				}
+			})
+		})
+	}
+}
+
+// The liar refuses at once, and the honest gateway has no ledger for ten minutes.
+func TestAnOutageIsNoPartOfTheWaitForASecondWord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, back := connectTo(new(Client), honest, honest), time.Now().Add(10*time.Minute)
+		c.link.client = &http.Client{Transport: slowlink.New(50_000, make(senders, 2))}
+		_, err := read(t.Context(), c, func(ctx context.Context, g *gateway) (int64, error) {
+			switch {
+			case g == c.gateways[0]:
+				return 0, api.Refuse(api.Reason_REASON_NOT_FOUND, "so I say")
+			case time.Now().Before(back):
+				return 0, api.Refuse(api.Reason_REASON_UNAVAILABLE, "no ledger")
+			}
+			return fetchFrom(ctx, c, g)
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -59,6 +59,9 @@ func (m *linkMeter) estimate(size int) voter.Link {
 	return voter.Link{RoundTrip: m.roundTrip, Upload: uploadFactor * m.perKB * time.Duration(size/1000)}
 }
 
+// timeFor returns how long so many bytes would take to come, or zero if that is not known.
+func (m *linkMeter) timeFor(size int) time.Duration { return m.estimate(size).Upload / uploadFactor }
+
 type timedBody struct {
 	io.ReadCloser
 	meter *linkMeter

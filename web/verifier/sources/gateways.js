@@ -1,6 +1,6 @@
 // Gateways' JSON API as the source of a quick audit. No gateway is believed: an answer
 // that does not hold counts as no answer, and the next gateway is asked.
-import { base64, equal, hex, need } from "../bytes.js";
+import { base64, equal, hex, Invalid, need } from "../bytes.js";
 import { eventsOfKind, provedRecord } from "../audit/record.js";
 import { blame, Finding, requiring, Unavailable } from "../audit/report.js";
 import { readGenesis } from "../log/network.js";
@@ -14,6 +14,10 @@ const patienceMs = 60_000;
 const leastBytesAMs = 1;
 /** Bounds a call that keeps just above it. */
 const mostPeriods = 40;
+/** How long one gateway's word waits for the others, on a good link. One of them may never stop sending. */
+const witnessWaitMs = 120_000;
+/** The smallest answer that says anything of a link's speed. */
+const leastTimed = 8 << 10;
 /** After an answer that took longer, the others go first. Or one gateway could spend all the patience on each call. */
 const slowMs = 2000;
 
@@ -26,6 +30,8 @@ export class Gateways {
   #job;
   /** The bytes so far from each gateway, whose calls share the link. */
   #received = new Map();
+  /** The best that any call has done, if one has been timed. */
+  #msPerByte;
   /** The answers that contradicted the log, each as {gateway, fault, detail}. They are the gateway's fault, and not the poll's. */
   falseAnswers = [];
 
@@ -46,8 +52,10 @@ export class Gateways {
     signal.addEventListener("abort", abort);
     try {
       const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: call.signal };
+      const began = performance.now();
       const response = await fetch(`${url}/quorumglass.v1.${method}`, options);
       const body = await readAtMost(response.body, longestAnswer, (length) => this.#received.set(url, received() + length));
+      if (body.length >= leastTimed) this.#msPerByte = Math.min((performance.now() - began) / body.length, this.#msPerByte ?? Infinity);
       need(response.ok, `it answered with status ${response.status}`);
       return parse(`${method.split("/")[1]}Response`, body);
     } finally {
@@ -63,18 +71,22 @@ export class Gateways {
   async *#replies(method, request) {
     const [unasked, underWay, hangUp] = [[...this.#urls], new Map(), new AbortController()];
     const abort = () => hangUp.abort();
-    let timer;
+    let [timer, longestWaitMs, lastAsked] = [undefined, Infinity, 0];
     this.#signal?.addEventListener("abort", abort);
     try {
       while (unasked.length + underWay.size > 0) {
         this.#signal?.throwIfAborted();
         const url = unasked.shift();
-        if (url) underWay.set(url, this.#reply(url, method, request, hangUp.signal));
+        if (url) {
+          underWay.set(url, this.#reply(url, method, request, hangUp.signal));
+          lastAsked = performance.now();
+        } else if (performance.now() - lastAsked >= longestWaitMs) return;
         const reply = await Promise.race([...underWay.values(), new Promise((resolve) => (timer = setTimeout(resolve, patienceMs)))]);
         clearTimeout(timer);
         this.#signal?.throwIfAborted();
         if (!reply) continue;
         underWay.delete(reply.url);
+        if (reply.answer || reply.error instanceof Invalid) longestWaitMs = this.#timeForSecond(method, reply.tookMs);
         yield reply;
       }
     } finally {
@@ -83,11 +95,19 @@ export class Gateways {
     }
   }
 
+  // How long an honest gateway could need, once another has had its say. It goes by what the
+  // link has shown: the same again, or for files, which are fetched side by side, the longest answer.
+  #timeForSecond(method, firstTookMs) {
+    const forFiles = method.endsWith("/GetBlobs") ? (this.#msPerByte ?? 0) * longestAnswer : 0;
+    return witnessWaitMs + 2 * Math.max(firstTookMs, forFiles);
+  }
+
   async #reply(url, method, request, signal) {
     const began = performance.now();
     const reply = await this.#call(url, method, request, signal).then((answer) => ({ url, answer }), (error) => ({ url, error }));
-    if (performance.now() - began > slowMs) this.#askLast(url);
-    return reply;
+    const tookMs = performance.now() - began;
+    if (tookMs > slowMs) this.#askLast(url);
+    return { ...reply, tookMs };
   }
 
   // Asks the gateways in turn, until `take` gives something for an answer. If it finds the answer false, it throws a Finding.
