@@ -216,7 +216,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
-- [A voter whose ticket is slow to come can be lost with its gateway (open)](slow-ticket.md)
+- [A voter whose ticket is slow to come can be lost with its gateway (partly mended)](slow-ticket.md)
 - [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)

@@ -10,7 +10,8 @@ so it need not be able to dial anybody. Refusals are not handed on: a refused vo
 
 **Cost.** A fifth method on streams. While a replica is down or slow, each round near a close is one more small call to two gateways, and a round at each. That was not measured in a rush.
 
-**What is left.** A gateway that only voters can reach, or a poll's own, which no gateway dials. To the replicas it is the same as a dead one, for which the seal is due after 4 s.
-`TestBugASlowVoterWhomNoGatewayCouldNameIsLost` is expected to fail. Such a voter is not told "in line", and the result has the warning.
+**What is left.** A gateway that only voters can reach, or a poll's own, which no gateway dials. Its voters now [set out sooner if their link is slow](slow-ticket.md), which covers round trips of 1.1 s, where it was 0.6.
+No fix can cover more. Three round trips of 1.2 s do not fit in 3.4 s, and the replicas hear just what they would of a dead gateway with no voters, for which the seal is due after 4 s (`TestBugASealThatWaitsForTicketsIsOverdue`).
+`TestBugASlowVoterWhomNoGatewayCouldNameIsLost`, now with round trips of 2 s, is expected to fail. Such a voter is not told "in line", and the result has the warning.
 
 **Test.** `go test ./internal/node/gateway ./internal/lab/sim -run 'CutOffGatewayCouldNotName|CutOffFromTheReplicasLosesNo'`. Both fail without the fix.

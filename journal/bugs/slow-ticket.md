@@ -1,13 +1,18 @@
 # A voter whose ticket is slow to come can be lost with its gateway
 
-**Open.**
+**Partly mended.**
 
 **Showed.** By reading, in [a review](review-2-casting.md). 240 simulated runs with a gateway that is slow and then dies did not show it, since no link there delays a ticket.
 
 **Cause.** A gateway names a voter at the close, gives a ticket, and fails. The answer is slow, so the voter has gone on to a second gateway, and is late there.
-After 2 s that one [takes the name back](seal-overdue-for-tickets.md), and the voter has only the 3.4 s for which a seal waits for anybody. They were not told "in line", and the result has the warning.
+After 2 s that one [takes the name back](seal-overdue-for-tickets.md), and the voter has only the 3.4 s for which a seal waits for anybody. Of those they spent up to 1.4 s waiting for a receipt, with the ticket in hand.
 
-**Fix.** None was made. This voter looks like one whose gateway died just before it gave the ticket, as some do whenever one dies in a surge. To wait for both would make that seal 11 s overdue.
-A client could gain 1.4 s by showing a ticket at once where it has been called late, at the price of more uploads in a rush.
+**Fix.** That wait now gets only the time that a slow answer or a slow link has left over, so that the ticket is at the next gateway 3 s after the ballot was at the first. Go and JavaScript have the same rule.
 
-**Test.** `STRICT=1 go test ./internal/node/ledger/holds -run TestBugAVoterWhoseTicketIsSlow`, which is expected to fail.
+**Cost.** A second upload comes sooner where round trips seem to take over 533 ms, or "in line" takes over 2 s. From round trips of 1 s it always comes. A prompt answer on a good link changes nothing.
+
+**What is left.** A ticket whose own way takes over 3.4 s. Until it comes, that voter looks like one whose gateway died just before it gave the ticket, as some do whenever one dies in a surge.
+To wait for both would make that seal 11 s overdue. The voter was not told "in line", and the result has the warning.
+
+**Test.** `go test ./internal/node/ledger/holds -run 'TestTheSealWaitsForA(Slow)?Voter'`. Both fail without the fix. They are the two former expected failures, which took the voter's 1.4 s as given, and now ask the voter's policy.
+`TestBugAVoterWhoseTicketIsSlowToComeIsLost` now has a ticket that takes 4 s, and is expected to fail.

@@ -19,6 +19,9 @@ const (
 	// receiptWait is how long a ballot is in line at only one gateway, on a perfect link. On any
 	// other it is longestAlone at most, since a seal waits only so long for its ticket.
 	receiptWait, longestAlone = time.Second, 1400 * time.Millisecond
+	// ticketTravel is how long a ticket may take, from the ballot's arrival at one gateway to its own at
+	// another. A seal waits 3.4 s for it. What a slow link or answer uses up is taken from the wait for a receipt.
+	ticketTravel = 3 * time.Second
 	// renewAfter is how long "in line" is believed, unless the gateway says it
 	// again: one that lost its power closes no connection.
 	renewAfter = 10 * time.Second
@@ -121,7 +124,8 @@ func New(order []int, link Link) *Policy {
 
 // InLine notes that a gateway has put the ballot in line.
 func (p *Policy) InLine(gateway int, now time.Time) {
-	alone := min(receiptWait+2*p.link.RoundTrip, longestAlone)
+	setsOutBy := p.attempts[gateway].sent.Add(p.link.Upload + ticketTravel - 2*p.link.RoundTrip)
+	alone := max(0, min(receiptWait+2*p.link.RoundTrip, longestAlone, setsOutBy.Sub(now)))
 	p.place(gateway, now, alone)
 	p.attempts[gateway].inLine = true
 	p.wasInLine, p.ticketAt = true, cmp.Or(p.ticketAt, now.Add(alone))

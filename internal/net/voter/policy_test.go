@@ -78,6 +78,8 @@ var stories = []struct {
 	{"two are busy, and the last is not", []conduct{busy, busy, busy, healthy}, 0, 0, "Receipt", 1110, 3},
 	{"one ends it falsely, and the other falls silent", []conduct{notCounted, swallows, healthy}, 0, 0, "Receipt", 7300, 3},
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},
+	{"it falls silent, and round trips take a second", []conduct{always(word{after: 1000, event: "inLine"}), healthy}, 1000, 0, "Receipt", 1300, 2},
+	{"its ticket is slow to come", []conduct{always(word{after: 2800, event: "inLine"}), until(2000, saysLate, healthy)}, 0, 0, "Receipt", 3300, 3},
 }
 
 func TestStories(t *testing.T) {

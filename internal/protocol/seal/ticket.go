@@ -16,8 +16,8 @@ const (
 	ticketLabel = "quorumglass/v2/ticket\n"
 	ticketSize  = 8 + 2 + 32 + ed25519.SignatureSize
 
-	// ticketWait covers the 1.4 s for which a voter waits at one gateway, three round trips of 600 ms
-	// to the next, and that one's word to the replicas. It leaves the seal within 4 s of the close.
+	// ticketWait covers the 3 s in which a voter takes a ticket to another gateway, over round trips of up
+	// to a second, and that one's word to the replicas. It leaves the seal within 4 s of the close.
 	ticketWait = 3400 * time.Millisecond
 	// voterWait covers round trips of 4 s, or a page that is loaded again.
 	voterWait = 15 * time.Second

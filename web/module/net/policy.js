@@ -10,6 +10,8 @@ const [stripeRate, leastStripe, mostStripe] = [40, 4096, 65536];
 const leastPatienceMs = 400;
 /** How long a ballot is in line at only one gateway: on a perfect link, and at most, since a seal waits only so long for its ticket. */
 const [receiptWaitMs, longestAloneMs] = [1000, 1400];
+/** How long a ticket may take to another gateway. What a slow link or answer uses up is taken from the wait for a receipt. */
+const ticketTravelMs = 3000;
 /** How long "in line" is believed, unless it is said again: a gateway that lost its power closes no connection. */
 const renewAfterMs = 10_000;
 /** Adds one more gateway, in case those that say "in line" all lie. */
@@ -94,7 +96,8 @@ export class Policy {
   }
 
   inLine(gateway, now) {
-    const aloneMs = Math.min(receiptWaitMs + 2 * this.#roundTrip, longestAloneMs);
+    const setsOutBy = this.#attempts[gateway].sent + this.#upload + ticketTravelMs - 2 * this.#roundTrip;
+    const aloneMs = Math.max(0, Math.min(receiptWaitMs + 2 * this.#roundTrip, longestAloneMs, setsOutBy - now));
     this.#place(gateway, now, aloneMs);
     this.#attempts[gateway].isInLine = true;
     this.#wasInLine = true;

@@ -255,7 +255,7 @@ func TestBugASealThatWaitsForTicketsIsOverdue(t *testing.T) {
 
 // A gateway says "in line" at the close, and dies. Its voter waits 1.4 s, and needs three round trips of 600 ms to reach the other.
 func TestBugTheSealDoesNotWaitForASlowVotersTicket(t *testing.T) {
-	const closes, onTheWay = 10 * time.Second, 1400*time.Millisecond + 3*600*time.Millisecond
+	const onTheWay = 1400*time.Millisecond + 3*600*time.Millisecond
 	r := newTrio()
 	r.record()
 	r.run(closes)
@@ -384,32 +384,5 @@ func TestBugTheSealIsOverdueForAVoterWhoHasLeft(t *testing.T) {
 	}
 	if r := withAVoterMissing(); r.run(14*time.Second) == "nothing" {
 		t.Errorf("a dead gateway's voter has left, and the seal comes at %s", r.run(time.Minute))
-	}
-}
-
-// The gateway was cut off from the replicas and from every other gateway, but not from its voter, whose round trips take a second.
-func TestBugASlowVoterWhomNoGatewayCouldNameIsLost(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	r := newTrio()
-	r.record()
-	delete(r.hears, b)
-	if sealed := r.run(10*time.Second + 1400*time.Millisecond + 3*time.Second); sealed != "nothing" {
-		t.Errorf("a voter with a ticket is on the way, and the seal came at %s", sealed)
-	}
-}
-
-// The ticket takes two seconds to reach its voter, whose second upload is meanwhile late at the
-// other gateway. They show it 1.4 s later, over round trips of a second.
-func TestBugAVoterWhoseTicketIsSlowToComeIsLost(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	r := withAVoterMissing()
-	r.run(10*time.Second + seal.TicketlessAfter)
-	r.name(a, nil, []uint32{9})
-	if sealed := r.run(12*time.Second + 1400*time.Millisecond + time.Second); sealed != "nothing" {
-		t.Errorf("a voter with a ticket is on the way, and the seal came at %s", sealed)
 	}
 }
