@@ -256,7 +256,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
-- [Some harsh schedules fail through the checker](harsh-seeds-fail-in-the-checker.md)
+- [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
 - [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
 - [One flipped bit in a key file gives a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)

@@ -9,7 +9,10 @@
 confirmed. Both a and c hold the same bytes in the two cases, so whatever opens in the first loses that entry in the second. A counter in the keys folder would tell them
 apart only until a whole machine is restored, and would then trade lost data for time. So it was not built.
 
+Nor may a majority with no leader open the gate. Its old leader may be alive, out of reach, and hold an acknowledgement that the newcomer has forgotten; one more would commit
+that entry. Only an entry that commits after the newcomer's start rules that out. So a fault during an election leaves it shut: seed 20233 of the simulation, with long faults.
+
 **Cost.** The ledger waits until the other replica is back, replaced or barred. The documents had said that five replicas do not stop.
 
 **Test.** `STRICT=1 go test ./internal/node/ledger/replica/core -run TestBugRestartsWithGoodDisksStopTheLedger` fails, as expected. `TestARestoredDiskLooksLikeAGoodOne`
-plays the two cases.
+plays the two cases. `TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader`, in the simulation, has the election.

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/lab/history"
@@ -15,6 +16,9 @@ type liveness struct {
 	live   map[string]spans
 	// troubled is when each gateway was under a fault of any kind.
 	troubled map[string]spans
+
+	// allowed is when each replica was live, and allowed to vote.
+	allowed map[string]spans
 
 	quorum      spans
 	ledgerWhole spans // no fault on any replica
@@ -45,7 +49,8 @@ func newLiveness(h *history.History) *liveness {
 		ledgerFaults = append(ledgerFaults, l.struck(replica, anyFault))
 	}
 	l.ledgerWhole = union(ledgerFaults...).complement()
-	l.quorum = l.quorumOf(byKind[history.Ledger], h.Run.Workload.Network.Quorum())
+	l.allowed = l.allowedOf(byKind[history.Ledger])
+	l.quorum = atLeast(h.Run.Workload.Network.Quorum(), slices.Collect(maps.Values(l.allowed))...)
 	for _, gateway := range byKind[history.Gateway] {
 		blind := l.withoutPolls(gateway)
 		l.live[gateway] = intersection(l.live[gateway], blind.complement())
@@ -93,44 +98,65 @@ func (l *liveness) anyOf(n int, nodes []string) spans {
 	return atLeast(n, sets...)
 }
 
-// quorumOf returns when so many replicas were live and allowed to vote. A
-// restarted replica is allowed again once it could reach all the others, or a
-// majority that is allowed: that is the ledger's documented recovery rule. It is
-// taken to need no time for that, unless the next fault says that it came too soon.
-func (l *liveness) quorumOf(replicas []string, signers int) spans {
+// gateTime is how long a replica may be excused for, once it could pass its recovery gate.
+const gateTime = 1.0
+
+// allowedOf returns when each replica was live and allowed to vote. A restarted replica is
+// allowed again once it could reach all the others, or a majority that is allowed: that is
+// the ledger's documented recovery rule. It is taken to need no time for that, unless the
+// next fault comes within gateTime, and says that it came too soon.
+func (l *liveness) allowedOf(replicas []string) map[string]spans {
 	moments := []float64{-forever}
-	restarts := map[float64][]string{}
+	restarts, atGate := map[float64][]string{}, map[float64][]string{}
+	answering := map[string]spans{}
 	for _, replica := range replicas {
+		answering[replica] = l.live[replica]
 		for _, fault := range l.faults[replica] {
 			moments = append(moments, fault.From, spanOf(fault).To)
 			if fault.Do.EndsProcess() {
 				restarts[fault.From] = append(restarts[fault.From], replica)
 			}
-			restarts[fault.From] = append(restarts[fault.From], fault.AtGate...)
+			if fault.Answers {
+				answering[replica] = union(answering[replica], spans{spanOf(fault)})
+			}
+			atGate[fault.From] = append(atGate[fault.From], fault.AtGate...)
 		}
 	}
 	moments = slices.Compact(slices.Sorted(slices.Values(append(moments, forever))))
 
-	majority := len(replicas)/2 + 1
-	recovering := map[string]bool{}
-	var quorum spans
+	// passed has the replicas that are through their gates, and since when.
+	passed, allowed := map[string]float64{}, map[string]spans{}
 	for i, now := range moments[:len(moments)-1] {
-		for _, replica := range restarts[now] {
-			recovering[replica] = true
+		maps.DeleteFunc(passed, func(replica string, _ float64) bool { return slices.Contains(restarts[now], replica) })
+		isThrough := func(replica string) bool {
+			since, ok := passed[replica]
+			return ok && (now-since >= gateTime || !slices.Contains(atGate[now], replica))
 		}
-		live := slices.DeleteFunc(slices.Clone(replicas), func(replica string) bool { return !l.live[replica].contains(now) })
-		voters := count(live, func(replica string) bool { return !recovering[replica] })
-		if voters >= majority || len(live) == len(replicas) {
-			for _, replica := range live {
-				recovering[replica] = false
+		canLead := func(replica string) bool { return isThrough(replica) && l.live[replica].contains(now) }
+		inReach := slices.DeleteFunc(slices.Clone(replicas), func(replica string) bool { return !answering[replica].contains(now) })
+		opens := len(inReach) == len(replicas) || (count(inReach, isThrough) > len(replicas)/2 && slices.ContainsFunc(inReach, canLead))
+		for _, replica := range replicas {
+			_, had := passed[replica]
+			switch passes := opens && slices.Contains(inReach, replica); {
+			case passes && !had:
+				passed[replica] = now
+			case !passes && !isThrough(replica):
+				delete(passed, replica)
 			}
-			voters = len(live)
-		}
-		if voters >= signers {
-			quorum = append(quorum, Span{now, moments[i+1]})
+			if _, has := passed[replica]; has && l.live[replica].contains(now) {
+				allowed[replica] = union(allowed[replica], spans{{now, moments[i+1]}})
+			}
 		}
 	}
-	return union(quorum)
+	return allowed
+}
+
+// KeptAtGate returns the longest stretch of a replica's time at the gate in which it should have been voting.
+func (l *liveness) KeptAtGate(replica string, shut Span) (longest float64) {
+	for _, span := range intersection(l.allowed[replica], spans{shut}) {
+		longest = max(longest, span.length())
+	}
+	return longest
 }
 
 // responsive reports whether the set holds enough of a window for an answer to
@@ -141,13 +167,12 @@ func responsive(set spans, window Span) bool {
 
 // members counts those that owed an answer to a task, and those that could possibly
 // have given one. One is owed after long enough from when the task could begin, or
-// after the whole of its window, unless the ledger admits that it left them too little.
+// after the whole of its window.
 func (l *liveness) members(committee []string, t task) (owed, possible int) {
 	for _, member := range committee {
 		inReach := intersection(l.live[member], l.quorum)
 		longEnough := inReach.within(Span{t.begins, t.window.To}) >= owedAfter-tolerance
-		throughout := inReach.within(t.window) >= t.window.length()-tolerance
-		if longEnough || (throughout && !t.squeezedOut) {
+		if longEnough || inReach.within(t.window) >= t.window.length()-tolerance {
 			owed++
 		}
 		if l.live[member].within(t.window) > 0 {

@@ -27,26 +27,11 @@ type task struct {
 	begins  float64
 	timeout string // the failure that it ends in
 	answers []history.Contribution
-	// squeezedOut is set if the ledger has rightly taken the blame for a window that was too short for the task.
-	squeezedOut bool
 }
 
-// leastKeyWindow is in seconds. At 80 ms round trips a key takes about that long, with no fault.
-const leastKeyWindow = 1.0
-
-func (j *judge) keyGen(p *Poll) task {
+func (p *Poll) keyGen() task {
 	drawn := *p.Record.Drawn
-	window := Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}
-	return task{"key", window, drawn, keyGenTimeout, p.Record.Dealings, j.squeezedOut(p)}
-}
-
-// squeezedOut reports whether an outage held a poll's draw up until too near its close for
-// any key to be made, and the ledger said so. A draw that was owed sooner excuses nothing.
-func (j *judge) squeezedOut(p *Poll) bool {
-	r := p.Record
-	waited := Span{r.Requested, *r.Drawn}
-	heldUp := !j.ledgerWhole.covers(waited) && j.quorum.within(waited) < owedAfter
-	return r.Failure == ledgerUnavailable && heldUp && p.Closes-*r.Drawn < leastKeyWindow
+	return task{"key", Span{drawn, min(drawn+p.Group.Windows.KeyGen, p.Closes)}, drawn, keyGenTimeout, p.Record.Dealings}
 }
 
 func (j *judge) decryption(p *Poll) task {
@@ -54,7 +39,7 @@ func (j *judge) decryption(p *Poll) task {
 	if p.Record.Sealed != nil {
 		begins = min(begins, *p.Record.Sealed)
 	}
-	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares, false}
+	return task{"decryption", Span{p.Closes, p.Deadline()}, begins, decryptionTimeout, p.Record.Shares}
 }
 
 // outcome checks promise 4: the poll went as far as its live members could take
@@ -63,13 +48,13 @@ func (j *judge) outcome(p *Poll) {
 	r := p.Record
 	before := len(j.Violations)
 	if r.Drawn != nil && r.Keyed != nil {
-		j.finished(p, j.keyGen(p))
+		j.finished(p, p.keyGen())
 	}
 	switch {
 	case r.Drawn == nil:
 		j.failedToDraw(p)
 	case r.Keyed == nil:
-		j.failedIn(p, j.keyGen(p))
+		j.failedIn(p, p.keyGen())
 	case len(p.Acknowledged) < p.Group.MinBallots || (len(p.Acknowledged) == 0 && lackedBallots(r)):
 		if r.Failure == committeeUnreachable && r.Sealed != nil {
 			j.namesTheUnreachable(p)

@@ -53,7 +53,7 @@ func (j *judge) able(p *Poll) spans {
 }
 
 func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
-	if cast.WasInLine() && !j.betrayed(cast) {
+	if cast.WasInLine() && !j.betrayed(p, cast) {
 		return true
 	}
 	if j.FirstGatewayStruck(cast) {
@@ -63,11 +63,18 @@ func (j *judge) cameInTime(p *Poll, cast history.Cast) bool {
 	return cast.WasInLine() || cast.Sent <= p.Closes-earlyBy-earlyRoundTrips*roundTrip
 }
 
-// betrayed reports whether a ballot was told "in line" by a gateway that did not mean it.
-func (j *judge) betrayed(cast history.Cast) bool {
-	return slices.ContainsFunc(cast.Tries, func(try history.Try) bool {
-		return try.InLine != nil && slices.ContainsFunc(j.faults[try.Gateway], func(f history.Fault) bool { return f.Betrays })
-	})
+// betrayed reports whether the only gateway that had a ballot in line before the close did not mean it.
+func (j *judge) betrayed(p *Poll, cast history.Cast) (betrayed bool) {
+	for _, try := range cast.Tries {
+		switch {
+		case try.InLine == nil:
+		case slices.ContainsFunc(j.faults[try.Gateway], func(f history.Fault) bool { return f.Betrays }):
+			betrayed = true
+		case *try.InLine < p.Closes:
+			return false
+		}
+	}
+	return betrayed
 }
 
 func (j *judge) hadItsChance(p *Poll, cast history.Cast, works spans) bool {

@@ -22,14 +22,11 @@ func (p *Poll) sealsBy() float64 { return p.Closes + min(p.Group.Windows.Decrypt
 
 // sealDue returns when the poll should have been sealed.
 func (j *judge) sealDue(p *Poll) float64 {
-	if slices.ContainsFunc(j.history.Faults, func(fault history.Fault) bool { return fault.Holds }) {
-		return p.sealsBy() // nobody can tell such a gateway from one that has a line
-	}
 	settled := p.Closes
 	for _, cast := range p.Acknowledged {
 		settled = max(settled, cast.Answered)
 	}
-	able := j.able(p)
+	able := intersection(j.able(p), j.heldOpen().complement())
 	due := able.firstStretch(settled, sealWithin)
 	for _, troubled := range j.troubled {
 		if troubled.touches(Span{p.Closes, due}) {
@@ -37,6 +34,17 @@ func (j *judge) sealDue(p *Poll) float64 {
 		}
 	}
 	return min(due, p.sealsBy())
+}
+
+// heldOpen returns when a gateway that never releases a poll was live. No replica can tell it from one that has a line.
+func (j *judge) heldOpen() spans {
+	var held spans
+	for _, fault := range j.history.Faults {
+		if fault.Holds {
+			held = union(held, intersection(spans{spanOf(fault)}, j.anyOf(1, fault.Nodes)))
+		}
+	}
+	return held
 }
 
 // seal checks that a poll with a key was sealed, not before its close, and was

@@ -52,6 +52,10 @@ func TestWhoIsOwedAReceipt(t *testing.T) {
 			w.strike(workload.Kill, first, 39.95, 50)
 			w.lose(39.9, gateways[:int(x)]...)
 		}},
+		{"one that releases falsely spoils no other's word", 2, 1, func(w *world, x float64) {
+			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: first, Betrays: true})
+			w.lose(39.5, gateways[:int(x)]...)
+		}},
 		{"a fault before its sending is no matter", 37.9, 38.1, func(w *world, x float64) {
 			w.strike(workload.Pause, first, 30, x)
 			w.lose(38)
@@ -162,6 +166,11 @@ func TestWhenTheSealIsDue(t *testing.T) {
 		}},
 		{"at the close + G with a gateway that holds for ever", 47, 46.9, func(w *world, x float64) {
 			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
+			w.tooFewAt(x)
+		}},
+		{"but only while that one is live", 46, 45.9, func(w *world, x float64) {
+			w.faults = append(w.faults, history.Fault{Do: workload.Slow, Nodes: gateways[2:], Holds: true})
+			w.strike(workload.Kill, gateways[2:], 30, 60)
 			w.tooFewAt(x)
 		}},
 		{"at the close + G at the latest", 47, 46.9, func(w *world, x float64) {

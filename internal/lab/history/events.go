@@ -179,6 +179,8 @@ type Fault struct {
 	Betrays bool `json:"betrays,omitempty"`
 	// Holds is set for a dishonest gateway that never releases a poll.
 	Holds bool `json:"holds,omitempty"`
+	// Answers is set for replicas that serve nobody, as if paused, but go on answering their peers.
+	Answers bool `json:"answers,omitempty"`
 	// AtGate has the replicas that had not yet had the time to pass their recovery gate when
 	// this fault came. Only the simulation can tell.
 	AtGate []string `json:"at_gate,omitempty"`

@@ -28,11 +28,9 @@ func (w *world) planFault(f Fault) {
 	})
 	w.unhealed++
 	w.at(f.At, func() {
-		logged := history.Fault{Do: asLogged[f.Do], From: w.seconds(), To: new(w.seconds() + f.For)}
+		logged := history.Fault{Do: asLogged[f.Do], From: w.seconds(), To: new(w.seconds() + f.For), Answers: f.Do == HungKeys || f.Do == Lag}
 		var mends []func()
-		victims := w.victims(f)
-		topples := logged.Do != workload.Slow && slices.ContainsFunc(victims, w.leads)
-		for _, m := range victims {
+		for _, m := range w.victims(f) {
 			w.tracef(m.name, "FAULT: %s for %.3f s", f.Do, f.For)
 			m.struck, m.everStruck = true, true
 			mend := w.harm(m, f.Do, backups)
@@ -43,12 +41,8 @@ func (w *world) planFault(f Fault) {
 				mend()
 			})
 		}
-		ofLedger := logged.Nodes != nil && (f.Whom == Leader || f.Whom == Replicas) && logged.Do != workload.Slow
-		if ofLedger {
+		if logged.Nodes != nil && (f.Whom == Leader || f.Whom == Replicas) && logged.Do != workload.Slow {
 			logged.AtGate = w.atGate()
-		}
-		if topples && logged.AtGate != nil {
-			w.gatesDue = w.now + electionTime + gateTime
 		}
 		w.history.Faults = append(w.history.Faults, logged)
 		w.after(history.Duration(f.For), func() {
@@ -57,9 +51,6 @@ func (w *world) planFault(f Fault) {
 			}
 			w.retransmit()
 			w.unhealed--
-			if ofLedger {
-				w.gatesDue = max(w.gatesDue, w.now+gateTime)
-			}
 		})
 	})
 }
@@ -78,23 +69,14 @@ func (w *world) setClocks() {
 	}
 }
 
-// gateTime is how long replicas that can reach each other may take over the recovery gate. While
-// some are down that needs a leader, so one that is lost within that time puts it off by electionTime.
-const gateTime, electionTime = time.Second, time.Second
-
-// atGate names the replicas that are still at the gate, unless they have had the time to pass it.
-// The checker takes all others to have passed it the moment that they could.
+// atGate names the replicas that are at the gate. The checker decides whether they have had the time to pass it.
 func (w *world) atGate() (names []string) {
 	for _, r := range w.replicas {
-		if !r.dead && !r.open() && w.now < w.gatesDue {
+		if !r.dead && !r.open() {
 			names = append(names, r.name)
 		}
 	}
 	return names
-}
-
-func (w *world) leads(m *machine) bool {
-	return m.kind == history.Ledger && w.replicas[m.index].leads()
 }
 
 // victims passes over machines that are under a fault already.
@@ -104,7 +86,7 @@ func (w *world) victims(f Fault) []*machine {
 		var fits bool
 		switch f.Whom {
 		case Leader:
-			fits = w.leads(m)
+			fits = m.kind == history.Ledger && w.replicas[m.index].leads()
 		case Replicas:
 			fits = m.kind == history.Ledger
 		case FirstGateway:

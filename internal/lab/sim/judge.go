@@ -35,7 +35,26 @@ func (w *world) judge() []*check.Poll {
 	for _, violation := range judgement.Violations {
 		w.violate("%s", violation)
 	}
+	w.checkGates(judgement)
 	return judgement.Polls
+}
+
+// noteShut begins again while a leader's disk hangs. The gate needs its word, which it gives only once that is durable.
+func (r *replica) noteShut() {
+	r.shut.To = r.w.seconds()
+	if slices.ContainsFunc(r.w.replicas, func(peer *replica) bool { return peer != nil && peer.data.on && peer.leads() }) {
+		r.shut.From = r.shut.To
+	}
+}
+
+// checkGates demands that the recovery gate keeps no replica for long once it could pass.
+func (w *world) checkGates(judgement *check.Judgement) {
+	const longest = 1.5 // seconds, in which it may need an election
+	for _, r := range w.restarted {
+		if kept := judgement.KeptAtGate(r.name, r.shut); kept > longest {
+			w.violate("the gate: %s could have passed it, and was kept for %.2f s", r.name, kept)
+		}
+	}
 }
 
 // checkCharges demands that polls cost what was quoted. There are too few here for the price to double.

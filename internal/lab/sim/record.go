@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -20,8 +19,8 @@ type record struct {
 	violations            []string
 	unhealed, unavailable int
 	warned                int
-	gatesDue              time.Duration // when every replica that can should be through its gate
-	liar                  *machine      // a replica
+	restarted             []*replica // every process of a replica but its first
+	liar                  *machine   // a replica
 
 	// log has each leaf as the first replica applied it, of which some replica has Q signatures for the first cosigned.
 	log      []*api.Event

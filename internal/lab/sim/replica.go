@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/cosign"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
@@ -70,6 +71,8 @@ type replica struct {
 	offset time.Duration
 	alarm  alarm
 	ledger *ledger
+	// shut is, for the judge, when it was at the gate.
+	shut check.Span
 
 	writes            []core.Write
 	applies           []core.Apply
@@ -98,7 +101,10 @@ type replica struct {
 func bootReplica(p *process) {
 	w := p.w
 	r := &replica{process: p, ledger: newLedger(w), proposals: map[uint64]func(rules.Result){}, reads: map[uint64]func(error){}}
-	w.replicas[p.index] = r
+	if w.replicas[p.index] != nil {
+		w.restarted = append(w.restarted, r)
+	}
+	w.replicas[p.index], r.shut = r, check.Span{From: w.seconds()}
 	for _, entry := range p.disk.applied {
 		r.ledger.apply(entry)
 	}
@@ -230,6 +236,9 @@ func (r *replica) publish() {
 			sendOn()
 		}
 		r.hurried = nil
+	}
+	if !wasOpen {
+		r.noteShut()
 	}
 	if r.open() && !wasOpen {
 		r.tracef("is through the gate")

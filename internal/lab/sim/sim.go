@@ -13,6 +13,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/check"
 	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/plan"
+	"github.com/quorumglass/quorumglass/internal/lab/workload"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica/core"
 )
 
@@ -104,8 +106,16 @@ func (w *world) switchOn() {
 
 // play runs until all faults have healed and all is over, which must come about with nobody's help.
 func (w *world) play() {
-	const patience = 2 * time.Minute
 	w.begin()
+	w.finish()
+	if w.violations == nil && !slices.ContainsFunc(w.polls, func(p *poll) bool { return p.job != 0 }) {
+		w.requestAnother()
+		w.finish()
+	}
+}
+
+func (w *world) finish() {
+	const patience = 2 * time.Minute
 	if !w.runUntil(patience, func() bool { return w.unfinished() == "" }) {
 		w.violate("after %v, %s", patience, w.unfinished())
 	}
@@ -113,16 +123,31 @@ func (w *world) play() {
 
 // begin plans the polls, the faults and the lie.
 func (w *world) begin() {
-	organiser := newPool(w.public, false)
-	for _, planned := range plan.New(w.history.Run.Workload).Polls {
-		p := w.newPoll(planned)
-		w.polls = append(w.polls, p)
-		w.at(p.Requested, func() { w.request(organiser, p) })
-	}
+	w.planPolls()
 	for _, f := range w.Faults {
 		w.planFault(f)
 	}
 	w.planLie()
+}
+
+// planPolls plans those of the history's workload that are new.
+func (w *world) planPolls() {
+	organiser := newPool(w.public, false)
+	for _, planned := range plan.New(w.history.Run.Workload).Polls[len(w.polls):] {
+		p := w.newPoll(planned)
+		w.polls = append(w.polls, p)
+		w.at(p.Requested, func() { w.request(organiser, p) })
+	}
+}
+
+// requestAnother follows an outage that let no poll begin. A run with none would not count.
+func (w *world) requestAnother() {
+	played, now := w.history.Run.Workload, math.Ceil(w.seconds())
+	again := played.Polls[0]
+	again.Requested = workload.Range{now + again.Requested[0], now + again.Requested[1]}
+	again.Closes = workload.Range{now + again.Closes[0], now + again.Closes[1]}
+	played.Polls = append(slices.Clip(played.Polls), again)
+	w.planPolls()
 }
 
 // unfinished names something that is not over yet.

@@ -3,7 +3,6 @@ package sim
 import (
 	"context"
 	"flag"
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -156,16 +155,23 @@ func TestAnEmptyPollWithDeadGatewaysFailsOnTime(t *testing.T) {
 // no least window takes it, though nobody could draw its committee or make its key in time.
 func TestARequestThatComesTooLateForAKeyIsRefused(t *testing.T) {
 	for _, seed := range []uint64{6270, 6966, 13385, 26898} {
-		s := Draw(seed).lengthened()
-		if got := Run(s, nil).Violations; !slices.Equal(got, []string{"run: too little traffic: no poll began"}) {
-			t.Errorf("%v%s", s, strings.Join(got, "\n"))
+		wantNoneToBegin(t, Draw(seed).lengthened())
+	}
+}
+
+// wantNoneToBegin is for a schedule whose own polls never begin, so that the run requests more.
+func wantNoneToBegin(t *testing.T, s *Schedule) {
+	t.Helper()
+	for _, p := range passes(t, s).Polls {
+		if another := p.Index >= s.Workload.Polls[0].Count; another != (p.Record != nil) || (another && p.Record.Keyed == nil) {
+			t.Errorf("%vpoll %d ended as %+v", s, p.Index, p.Record)
 		}
 	}
 }
 
 // Each of these once broke a promise. See journal/bugs/long-faults.md.
 func TestBugLongFaultsBreakAPromise(t *testing.T) {
-	for _, seed := range []uint64{20233, 20346, 2010018, 2013654, 2014228} {
+	for _, seed := range []uint64{20346, 2010018, 2013654, 2014228} {
 		passes(t, Draw(seed).lengthened())
 	}
 }
@@ -178,23 +184,22 @@ func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
 	passes(t, Draw(2000528).lengthened())
 }
 
-// The ledger is out from the start, so no poll begins, and the checker says that the run does not count.
-func TestBugAHarshScheduleInWhichNoPollBeginsFails(t *testing.T) {
+// A wiped replica returns, the leader loses its power 0.1 s later, and a third is paused before the election is over.
+func TestBugAReplicaStaysAtTheGateOfAMajorityWithNoLeader(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
+	passes(t, Draw(20233).lengthened())
+}
+
+func TestAnOutageFromTheStartIsFollowedByAnotherPoll(t *testing.T) {
 	for _, seed := range []uint64{426, 8200102} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { passes(t, DrawHarsh(seed)) })
+		wantNoneToBegin(t, DrawHarsh(seed))
 	}
 }
 
 // Four members of five are paused, and are blamed. Every replica's keys folder hangs, and five restart.
-func TestBugTheCheckerSeesNoQuorumWhileKeysFoldersHang(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
-	passes(t, DrawHarsh(8200146))
-}
+func TestReplicasWhoseKeysFoldersHangStillAnswerTheGate(t *testing.T) { passes(t, DrawHarsh(8200146)) }
 
 func TestBugALoneReplicaThatOutlivesEverybodyBlamesNobody(t *testing.T) {
 	if bugtest.Open(t) {
