@@ -158,6 +158,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
 - [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
+- [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)

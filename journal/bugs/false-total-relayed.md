@@ -7,7 +7,7 @@ The second verifier blames the gateway for such a total, and the explorer, which
 also named no stage, so that any true record would do, however old.
 
 **Fix.** A gateway always checks a key or a total. It asks the other replicas if a record is behind its own proof. The verifier and `result` ask for the last stage, as the Go client does.
-Also, by reading: a gateway put the agreed roll into an answer that another goroutine could still be measuring. It now changes a copy. That has no test.
+Also, by reading: a gateway put the agreed roll into an answer that another goroutine could still be measuring. [It now changes a copy](agreed-roll-raced.md).
 
 **Cost.** A proof with each key or total. A call to every replica for a result that is asked for too early.
 

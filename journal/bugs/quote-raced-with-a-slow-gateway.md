@@ -8,4 +8,4 @@
 
 **Cost.** None to speak of.
 
-**Test.** `go test -race -short ./internal/net/client`, which showed it only by chance. It has no test of its own.
+**Test.** `go test -race ./internal/net/client -run TestClient/slow_quote`, which failed six times in six without the fix. The client's other attempts that can outlast their calls were read for the same mistake: none reads what its caller then writes.
