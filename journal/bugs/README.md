@@ -212,6 +212,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One gateway made the second verifier's quick audit call an honest poll faulty](second-verifier-blames-the-ledger.md)
 - [A poll's secret stayed on the disk after a slow clock was set right](secret-kept-after-the-clock-is-set.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
+- [One replica could make up an overload, and so have shares put off](one-replica-made-up-an-overload.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)

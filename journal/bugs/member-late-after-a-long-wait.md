@@ -3,10 +3,14 @@
 **Showed.** In simulated time. After outages of under a minute its watch begins within 0.2 s of the ledger's return. After longer ones it often does not, and by reading takes up to 2 s.
 Ballots in line can be lost if the seal's last moment falls in that time.
 
-**Cause.** [The short pauses after a restart](members-slow-after-a-power-cut.md) last for a minute, `returnFor`. A poll can be held for five.
+**Cause.** [The short pauses after a restart](members-slow-after-a-power-cut.md) lasted for a minute, `returnFor`. A poll can be held for five.
 
-**Fix.** Open, and not tried. They could last for five minutes, at five to ten tries a second from each such operator.
+**Fix.** No fixed time would do, since a poll can close at any point of an outage, and 2,000 operators must not hurry through all of a long one. So a member notes its polls' closes in `keys/closes`,
+with each heartbeat. After a restart it hurries while one of them is between its close and its seal's last moment, however long it has waited. The note is not synced and can miss
+a poll, so the member still hurries blindly for the first minute.
 
-**Cost.** None so far.
+**Cost.** A small file. Five to ten tries a second from each restarted operator for up to five minutes at each of its closes that falls in the outage.
+A member that has lost its note is still up to 2 s late after a minute, as is a call to the ledger of one that never stopped. The simulation's members keep no note.
 
-**Test.** `go test ./internal/net/ledgerclient -run TestBugAMemberThatHasWaitedForAMinuteReturnsLate`, expected to fail.
+**Test.** `go test ./internal/net/ledgerclient -run AMemberThatHasWaited` and `go test ./internal/node/operator -run KnowsWhenItsPollsClose`.
+The first has the same outages and limit as when it was open, but its member now has a poll that is closing. One with none must ask seldom: see `TestADeadLedgerIsAskedSeldomAndFoundSoon`.

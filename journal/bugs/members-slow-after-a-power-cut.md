@@ -10,6 +10,6 @@ and for up to two once the outage had lasted 10 s. Those pauses are meant for id
 With 11 members and 3 replicas on three cores, the last member was back 0.6 to 0.9 s after the leader (1.6 s after an outage of 12 s), and is now back after 0.17 to 0.23 s.
 
 **Cost.** Five to ten tries a second from each such operator while the ledger is out, or a sixth of that if the replicas are swamped. Newcomers, and operators that kept running, ask as seldom as before.
-A member that has waited for over a minute is again up to 2 s late; see [the outage that outlasts the seal](outage-that-outlasts-the-seal.md).
+A member that had waited for over a minute was again up to 2 s late, which [has been mended since](member-late-after-a-long-wait.md).
 
 **Test.** `go test ./internal/net/ledgerclient -run TestBugAReturningMemberFindsTheLedgerAtOnce`.

@@ -8,8 +8,8 @@ from the close, up to five minutes before.
 
 **Fix.** A replica must also have said, since the poll's close, that it is swamped.
 
-**Cost.** In a true overload the promise is kept for a poll that has its anchors, whose shares now begin within 4 s. For one that lacks them it is still broken, and one lying
-replica can say that there is an overload. It gains at most three quarters of the time that is left, and a minute. To end that, the wait would have to be under 5 s, which
+**Cost.** In a true overload the promise is kept for a poll that has its anchors, whose shares now begin within 4 s. For one that lacks them it is still broken,
+though [no longer on one replica's word](one-replica-made-up-an-overload.md). The wait is at most three quarters of the time that is left, and a minute. To end that, the wait would have to be under 5 s, which
 is too short to take hundreds of such polls in turn: see `TestPollsSealedTogetherDoNotAllMissIfProcessorsFallShort`.
 It is broken for the spares of any poll too. They wait an eighth of the window, and at most a minute, before they ask whether they are needed, and the ledger may keep them until 30 s after the seal.
 

@@ -30,9 +30,9 @@ func (h held) Do(request *http.Request) (*http.Response, error) {
 	return h.client.Pool.Do(request)
 }
 
-// sitOut returns a replica that is serving, once there is one or ctx ends. If none
+// sitOut returns a replica that is serving, once there is one, or hurried holds, or ctx ends. If none
 // is at first, it holds back all calls and asks one replica every second or two.
-func (c *Client) sitOut(ctx context.Context) (server int) {
+func (c *Client) sitOut(ctx context.Context, hurried func() bool) (server int) {
 	back := c.Pool.Back()
 	for _, server := range c.Pool.Order(ctx) {
 		if c.serves(ctx, server) {
@@ -51,7 +51,7 @@ func (c *Client) sitOut(ctx context.Context) (server int) {
 			return c.Pool.Order(ctx)[0]
 		case <-time.After(c.Pool.Backoff(surveyPatience)):
 		}
-		if c.serves(ctx, server) {
+		if hurried() || c.serves(ctx, server) {
 			return server
 		}
 	}
