@@ -26,11 +26,15 @@ import (
 var web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}}
 
 func post(ctx context.Context, url, kind string, body []byte) (*http.Response, error) {
+	return postBy(ctx, web, url, kind, body)
+}
+
+func postBy(ctx context.Context, by *http.Client, url, kind string, body []byte) (*http.Response, error) {
 	request := must(http.NewRequestWithContext(ctx, "POST", url, bytes.NewReader(body)))
 	if kind != "" {
 		request.Header.Set("Content-Type", kind)
 	}
-	return web.Do(request)
+	return by.Do(request)
 }
 
 // call makes one call, and returns "" or the reason for its refusal.
@@ -90,7 +94,7 @@ func passing(reason string) bool { return reason == "Unavailable" || reason == "
 // persist repeats a call at one gateway after another, for up to a minute. While a replica lies to the gateways, it asks the real replicas.
 func (w *world) persist(method string, timeoutMs int64, request, response proto.Message) string {
 	nodes := w.gateways
-	if nodes[0].isMisled() {
+	if w.LyingReplica != "" && !w.replicaReformed.Load() {
 		nodes = w.replicas
 	}
 	for i, until := 0, now()+60_000; ; i++ {

@@ -20,6 +20,7 @@ import (
 
 func (b *booth) send(c Cast, data []byte, path string, gateway int) {
 	c.Digest, c.Path, c.Sent = digestOf(data), path, now()
+	b.record(func() { b.pollOf[c.Digest] = c.Job })
 	var receipt *api.Receipt
 	if path == "client" {
 		receipt, c.Outcome = b.cast(&c, data)
@@ -95,6 +96,9 @@ func (w *world) curl(c *Cast, data []byte, at int) (*api.Receipt, string) {
 	}
 	for until := now() + 90_000; ; at++ {
 		g := w.gateways[at%len(w.gateways)]
+		if *misuse && g.name == w.Liar { // its line is released behind its back
+			continue
+		}
 		receipt, reason := try(g)
 		if !passing(reason) && reason != "" {
 			c.Refusals = append(c.Refusals, Word{g.name, reason, now()})

@@ -75,6 +75,8 @@ func check(h *History) *checker {
 		c.checkpoint(head)
 	}
 	c.service()
+	c.settings()
+	c.editions()
 	due, jobs := maps.Clone(h.Funds), int64(0)
 	for _, p := range h.Polls {
 		c.request(p)
@@ -106,7 +108,7 @@ func check(h *History) *checker {
 		c.audit(p)
 	}
 	for _, e := range h.Errands {
-		jobs += c.errand(e)
+		jobs += c.errand(e, due)
 	}
 	if jobs != h.Jobs {
 		c.fail("P25: %d requests made %d jobs", jobs, h.Jobs)
@@ -229,8 +231,15 @@ func (c *checker) finality(p *Poll) {
 			c.fail("P1: job %d's record is not that of the log", p.ID)
 		}
 	}
+	for _, r := range p.Relayed {
+		for name, hash := range milestones(job) {
+			if r.Milestones[name] != hash {
+				c.fail("P41: on one replica's word, %s gave a record %s that has a false %s: job %d", r.Via, r.Asked, name, p.ID)
+			}
+		}
+	}
 	for _, watch := range []string{"a watch of ledgers", "a watch of gateways"} {
-		if p.Finals[watch] == "" && (c.LyingReplica == "" || watch == "a watch of ledgers") { // a gateway's watch is one replica's word
+		if p.Finals[watch] == "" && (c.LyingReplica == "" || watch == "a watch of ledgers") { // a gateway's watch is a list, and one replica's word
 			c.fail("P28: %s never gave job %d's final record, under %s", watch, p.ID, c.context(final.TimeMs))
 		}
 	}

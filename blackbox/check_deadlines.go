@@ -129,7 +129,7 @@ func (c *checker) sealedInTime(p *Poll, from, until int64) {
 	if slices.ContainsFunc(c.Gateways, func(g string) bool { return c.faulty(g, p.Close, from) }) {
 		due = 4000
 	}
-	if ms := c.works(p, last, from); p.Job.Sealed != nil && ms > due+seenWithin {
+	if ms := c.works(p, last, from); p.Job.Sealed != nil && ms > due+seenWithin && !p.Held { // SECURITY.md lets a liar hold it until the close + G
 		c.fail("P4: job %d's seal was overdue, by %d ms of a working network, under %s", p.ID, ms-due, c.context(p.Close))
 	}
 }

@@ -3,13 +3,14 @@
 package main
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 )
 
 // errand judges an organiser whose commands or console were killed and run again: P25 and P43. It returns how many polls that made.
-// The organiser's account is judged with all the others, and must have paid only the charges.
-func (c *checker) errand(e *Errand) (made int64) {
+// The organiser's account is judged with all the others, and must have paid only the charges, and the fee of a poll that was left to close.
+func (c *checker) errand(e *Errand, due map[string]int64) (made int64) {
 	name, revoked := fmt.Sprintf("%s (job %d) under %s", e.Title, e.Job, c.context(e.Began)), map[int64]bool{}
 	for _, event := range c.events {
 		if event.GetRequested().GetSpec().GetTitle() == e.Title {
@@ -20,6 +21,9 @@ func (c *checker) errand(e *Errand) (made int64) {
 				revoked[int64(serial)] = true
 			}
 		}
+	}
+	if e.Reminded {
+		c.errandsFee(e, due)
 	}
 	if e.Failure != "" {
 		c.fail("P43: in %s, %s", name, e.Failure)
@@ -33,6 +37,9 @@ func (c *checker) errand(e *Errand) (made int64) {
 	if e.Invited {
 		c.onePassEach(e, "the mail of "+name, e.Mailed, revoked)
 		c.repeats(e, name)
+	}
+	if e.Reminded {
+		c.reminders(e, name, revoked)
 	}
 	// A console that has been killed may finish a replacement just as its organiser asks for it again.
 	if e.RollSize != len(e.Voters) || (len(revoked) != e.Replaced && !e.ByConsole) {
@@ -65,11 +72,54 @@ func (c *checker) onePassEach(e *Errand, name string, passes []Pass, revoked map
 }
 
 func (c *checker) repeats(e *Errand, name string) {
+	if repeats := repeatsIn(e.Mailed) + repeatsIn(e.Reminders); repeats > e.MayRepeat {
+		c.fail("P43: in %s, %d messages were sent again, and only %d may have been", name, repeats, e.MayRepeat)
+	}
+}
+
+func repeatsIn(messages []Pass) int {
 	different := map[Pass]bool{}
-	for _, pass := range e.Mailed {
+	for _, pass := range messages {
 		different[pass] = true
 	}
-	if repeats := len(e.Mailed) - len(different); repeats > e.MayRepeat {
-		c.fail("P43: in %s, %d messages were sent again, and only %d may have been", name, repeats, e.MayRepeat)
+	return len(messages) - len(different)
+}
+
+// reminders checks that just those who had not voted were reminded, each with their own good link.
+func (c *checker) reminders(e *Errand, name string, revoked map[int64]bool) {
+	for _, pass := range e.Reminders {
+		if revoked[pass.Serial] || !slices.Contains(e.Mailed, pass) {
+			c.fail("P43: in %s, %s was reminded with pass %d, which is not theirs", name, pass.Voter, pass.Serial)
+		}
+	}
+	for _, voter := range e.Voters {
+		reminded := slices.ContainsFunc(e.Reminders, func(p Pass) bool { return p.Voter == voter })
+		if voted := slices.Contains(e.Voted, voter); voted == reminded {
+			c.fail("P43: in %s, %s had voted: %v, and was reminded: %v", name, voter, voted, reminded)
+		}
+	}
+}
+
+// errandsFee books the fee of a poll that was left to close.
+func (c *checker) errandsFee(e *Errand, due map[string]int64) {
+	var requester string
+	var held int64
+	for _, event := range c.events {
+		if int64(event.Job) != e.Job {
+			continue
+		}
+		if r := event.GetRequested(); r != nil {
+			requester, held = hex.EncodeToString(r.Requester), int64(r.Spec.Fee)
+			due[requester] -= held
+		}
+		refund := int64(event.GetPayment().GetRefund())
+		due[requester], held = due[requester]+refund, held-refund
+		for _, payout := range event.GetPayment().GetPayouts() {
+			due[hex.EncodeToString(payout.Account)] += int64(payout.Amount)
+			held -= int64(payout.Amount)
+		}
+	}
+	if held != 0 {
+		c.fail("P6: %d of the fee of %s was neither paid nor refunded", held, e.Title)
 	}
 }

@@ -53,7 +53,11 @@ func (c *checker) fee(p *Poll, due map[string]int64) {
 // P6, P25 and P26. Every account is known, so this also shows that money is conserved.
 func (c *checker) money(due map[string]int64) {
 	logged, charges := map[string][]int64{}, map[string]int{}
+	writeCharge := uint64(1)
 	for i, e := range c.events {
+		if a := e.GetAmended(); a != nil {
+			writeCharge = settingsOf(a).WriteCharge
+		}
 		if t := e.GetTransferred(); t != nil {
 			logged[hex.EncodeToString(t.WriteId)] = append(logged[hex.EncodeToString(t.WriteId)], int64(i))
 			logged[fmt.Sprintf("%x %d", t.From, t.Amount)] = append(logged[fmt.Sprintf("%x %d", t.From, t.Amount)], int64(i))
@@ -61,7 +65,7 @@ func (c *checker) money(due map[string]int64) {
 		if account := hex.EncodeToString(e.Charge.GetAccount()); e.Charge != nil {
 			due[account] -= int64(e.Charge.Amount)
 			charges[account]++
-			if e.GetRequested() == nil && e.Charge.Amount != 1 {
+			if e.GetRequested() == nil && e.Charge.Amount != writeCharge {
 				c.fail("P26: leaf %d charges %d", i, e.Charge.Amount)
 			}
 		}

@@ -29,8 +29,8 @@ type user struct {
 	skew   int64                    // of the clock of the last command, in seconds
 
 	mailPort int
-	mailed   map[int64][]Pass // by poll
-	mishaps  atomic.Int32     // kills and hang-ups, after each of which one message may be sent twice
+	mailed   map[int64]*mailbox // by poll
+	mishaps  atomic.Int32       // kills and hang-ups, after each of which one message may be sent twice
 }
 
 const notKnownYet = 4 // an exit code
@@ -80,7 +80,7 @@ func (u *user) once(args []string, killAfter time.Duration) (says string, code i
 }
 
 func (w *world) newUser(rng *rand.Rand) *user {
-	return &user{world: w, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), dir: w.root, lasted: map[string]time.Duration{}, mailed: map[int64][]Pass{}}
+	return &user{world: w, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), dir: w.root, lasted: map[string]time.Duration{}, mailed: map[int64]*mailbox{}}
 }
 
 // pay makes transfers of amounts that all differ, and reads a balance after each.

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -28,10 +29,25 @@ type fields = map[string]any
 
 const noAnswer = "the console gave no answer"
 
+// openConsoles returns the errand of each organiser who has one, by name. The consoles die with the checker.
+func (w *world) openConsoles(rng *rand.Rand) map[string]func(*Errand) {
+	errands := map[string]func(*Errand){}
+	if *withConsole {
+		errands["campaign"] = w.newUser(rng).newConsole("console").errand
+	}
+	if *twoConsoles {
+		errands["race"] = w.newUser(rng).newConsole("first-copy").withTwin().race
+	}
+	if *reminders {
+		errands["reminder"] = w.newUser(rng).newConsole("reminding").remind
+	}
+	return errands
+}
+
 // newConsole joins the network, and has its account funded.
-func (u *user) newConsole() *console {
+func (u *user) newConsole(folder string) *console {
 	c := &console{user: u}
-	u.dir = filepath.Join(u.root, "console")
+	u.dir = filepath.Join(u.root, folder)
 	c.start()
 	var home struct{ Network struct{ Account string } }
 	problem := c.ask("POST", "join", fields{"Address": u.gateways[len(u.gateways)-1].listedURL(), "ID": hex.EncodeToString(u.Network)}, nil) +
@@ -40,7 +56,7 @@ func (u *user) newConsole() *console {
 	if problem != "" {
 		panic("the console: " + problem)
 	}
-	gift := &Transfer{From: u.treasury, To: home.Network.Account, Amount: 1e8, Answers: []Answer{{Says: "0"}}}
+	gift := &Transfer{From: u.treasury, To: home.Network.Account, Amount: 1e8 + int64(len(u.Transfers)), Answers: []Answer{{Says: "0"}}}
 	u.mustCLI("transfer", gift.To, fmt.Sprint(gift.Amount), "--key", filepath.Join(u.root, "treasury.key"))
 	u.Funds[gift.To], u.Transfers = 0, append(u.Transfers, gift)
 	return c
@@ -131,7 +147,7 @@ func (c *console) press(path string, body any) (problem string) {
 func (c *console) backUp() (file string) {
 	c.kill()
 	defer c.start()
-	file = filepath.Join(c.root, fmt.Sprint("backup-", now(), ".sqlite"))
+	file = filepath.Join(c.root, fmt.Sprint(filepath.Base(c.dir), "-backup-", now(), ".sqlite"))
 	c.mustCLI("console", "backup", file, "--dir", c.dir)
 	return file
 }

@@ -17,11 +17,12 @@ type campaign struct {
 
 // A screen is what the console shows of a poll.
 type screen struct {
-	Stage    string
-	Number   int64
-	Unlisted int `json:"unlisted_voters"`
-	Messages map[string]int
-	voters   []listedVoter
+	Stage     string
+	Number    int64
+	Unlisted  int `json:"unlisted_voters"`
+	Messages  map[string]int
+	Reminders []struct{ Done bool }
+	voters    []listedVoter
 }
 
 type listedVoter struct {
@@ -35,18 +36,14 @@ const firstVoters = 8
 func (c *console) errand(e *Errand) {
 	p := &campaign{console: c, Errand: e}
 	e.ByConsole = true
-	p.draft()
+	p.draft("1h")
 	backup := c.backUp()
 	p.launch()
 	if c.rng.IntN(2) == 0 {
 		c.restore(backup, c.rng.IntN(2) == 0)
 		p.launch()
 	}
-	p.until("send a test", func(screen) (bool, string) {
-		problem := c.ask("POST", p.path+"/test", "me@example.org", nil)
-		return problem == "", problem
-	})
-	c.press(p.path+"/invite", nil)
+	p.invite()
 	backup = c.backUp()
 	for i := 0; i < 7 && e.Failure == ""; i++ {
 		switch x := c.rng.IntN(10); {
@@ -61,7 +58,19 @@ func (c *console) errand(e *Errand) {
 	p.mailAll()
 	c.collectMail(e)
 	e.RollSize = c.rollSize(e.Job)
-	p.until("cancel", func(s screen) (bool, string) { return s.Stage == "failed", c.ask("POST", p.path+"/cancel", nil, nil) })
+	p.cancel()
+}
+
+func (p *campaign) invite() {
+	p.until("send a test", func(screen) (bool, string) {
+		problem := p.ask("POST", p.path+"/test", "me@example.org", nil)
+		return problem == "", problem
+	})
+	p.press(p.path+"/invite", nil)
+}
+
+func (p *campaign) cancel() {
+	p.until("cancel", func(s screen) (bool, string) { return s.Stage == "failed", p.ask("POST", p.path+"/cancel", nil, nil) })
 }
 
 func (p *campaign) look() (s screen) {
@@ -86,13 +95,13 @@ func (p *campaign) until(what string, try func(screen) (done bool, problem strin
 	}
 }
 
-func (p *campaign) draft() {
+func (p *campaign) draft(closes string) {
 	roll := "email\n"
 	for range firstVoters {
 		roll += p.newVoter() + "\n"
 	}
 	var id string
-	plan := fields{"title": p.Title, "closes": "1h", "committee": 5, "spare": 30, "questions": []fields{{"kind": "pick", "text": "Which?", "options": []string{"a", "b"}}}}
+	plan := fields{"title": p.Title, "closes": closes, "committee": 5, "spare": 30, "questions": []fields{{"kind": "pick", "text": "Which?", "options": []string{"a", "b"}}}}
 	p.Failure = p.ask("POST", "polls", nil, &id)
 	p.path = "polls/" + id
 	p.Failure += p.ask("PUT", p.path+"/plan", plan, nil) + p.ask("PUT", p.path+"/roll?name=roll.csv", []byte(roll), nil)

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -28,6 +29,14 @@ type strike struct {
 	rng    *rand.Rand
 	target *Poll
 	hold   int64
+	once   sync.Once // for what all its victims share
+	change *change
+}
+
+func (w *world) newStrike(name string, closes int64, target *Poll, hold int64, rng *rand.Rand) *strike {
+	s := &strike{world: w, Strike: &Strike{Name: name, Close: closes}, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), target: target, hold: hold}
+	w.record(func() { w.Strikes = append(w.Strikes, s.Strike) })
+	return s
 }
 
 // A fault is named HOW-WHOM.
@@ -93,6 +102,8 @@ var how = map[string]func(*strike, *node) (heal func()){
 	"startahead":  skew(1, true),
 	"startbehind": skew(-1, true),
 	"amend":       amend,
+	"contest":     contest,
+	"lie":         lieToPeers,
 	"flood":       flood,
 	"wipe":        wipe,
 	"old":         tamper("disk", func(s *strike, n *node) { n.rollBack() }),
@@ -210,6 +221,7 @@ var menus = map[string]string{
 	"power":   "power-leader power-majority power-ledger power-committee power-ledger+power-committee",
 	"clocks":  "ahead-leader behind-leader startahead-leader startbehind-follower ahead-gateway behind-gateway startahead-gateway startbehind-gateway ahead-committee behind-committee startahead-committee startbehind-committee",
 	"floods":  "flood-gateway flood-gateways flood-leader flood-ledger",
+	"changes": "contest-leader contest-ledger contest-gateway contest-gateways contest-committee contest-follower",
 	"outages": "kill-ledger stop-ledger kill-majority stop-majority blackout-ledger kill-all",
 }
 
@@ -426,6 +438,10 @@ func (s *strike) run(verb, victims string, at int64) {
 		}
 		defer lock.Unlock()
 	}
+	s.land(verb, nodes, at, alone)
+}
+
+func (s *strike) land(verb string, nodes []*node, at int64, alone bool) {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.left.Load() || (alone && n.busy.Swap(true)) })
 	sleepUntil(at)
 	at = now()

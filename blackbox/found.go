@@ -35,6 +35,9 @@ func (w *world) found(script []*plan) {
 		n := w.newNode("gateway", i+1)
 		w.gateways, w.Gateways, args = append(w.gateways, n), append(w.Gateways, n.name), append(args, "--gateway", n.key+","+n.listedURL()+","+n.ip+membersPort)
 	}
+	if w.contested {
+		w.newcomer = w.newNode("gateway", *gateways+1)
+	}
 	for i := range *operators {
 		n := w.newNode("operator", i+1)
 		w.operators, w.Operators[n.key], w.Funds[n.key] = append(w.operators, n), n.name, 2000
@@ -64,6 +67,10 @@ func (w *world) found(script []*plan) {
 			must(0, os.Rename(filepath.Join(founding, fmt.Sprint("replica-", i+1), folder), n.path(folder)))
 		}
 		copyFolder(n.path("keys"), n.path("old-keys")) // the offline copy
+		n.key = public(n.secret())
+		if w.peersLie {
+			n.servePeers()
+		}
 	}
 	w.servers = slices.Concat(w.replicas, w.gateways)
 	if *lyingReplica {

@@ -14,6 +14,7 @@ type History struct {
 	Args         string
 	Began, Calm  int64 // Calm is when the last poll and fault were over
 	Upgraded     int64 // when the last node of an older build was gone
+	LastOldNode  int64 // and when it was told to stop
 	Edition      int   // of the genesis
 	Signers      int
 	Doomed       bool
@@ -32,6 +33,7 @@ type History struct {
 	Revokes   []*Revoke
 	Transfers []*Transfer
 	Errands   []*Errand
+	Proposals []*Proposal
 	Reads     []Read
 	ReadCount int
 	Spans     []*Span
@@ -66,12 +68,19 @@ type Poll struct {
 	Cancel                []Answer
 	Unopened              *Word             // why a voter could not open it
 	Finals                map[string]string // reader → hash of the final record
+	Relayed               []Relayed         // the different records that gateways gave once it had ended, while a replica lied
+	Held                  bool              // by a gateway that misuses its key
 	Job                   *api.Job
 	Batches               []*api.Batch
 	Audit                 int // exit code of "quorumglass audit"
 	AuditAt               int64
 	AuditSays             string
 	Result                *Result // from the public Go client
+}
+
+type Relayed struct {
+	Via, Asked string
+	Milestones map[string]string
 }
 
 type Result struct {
@@ -126,6 +135,17 @@ type Errand struct {
 	Invited   bool
 	Mailed    []Pass // one for each message
 	MayRepeat int    // messages: one for each kill or hang-up, and all for each restore
+
+	Reminded  bool     // and then left to close
+	Voted     []string // those who had a receipt when the reminder fell due
+	Reminders []Pass
+}
+
+// A Proposal is a change of the settings, known by its capacity, and what the command that submitted it said in the end.
+type Proposal struct {
+	Capacity, At int64
+	Exit         int
+	Says         string
 }
 
 type Pass struct {
@@ -133,7 +153,7 @@ type Pass struct {
 	Voter  string
 }
 
-// A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "ballots/ID" or "receipt/ID/SERIAL".
+// A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "ballots/ID", "listed/ID" or "receipt/ID/SERIAL".
 // It is recorded unless it equals the highest so far. A Floor is a confirmed write, which later reads must not fall below.
 type Read struct {
 	Key, Via        string

@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/ed25519"
-	crand "crypto/rand"
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
@@ -26,7 +25,7 @@ import (
 )
 
 // A liar answers at a gateway's listed address, so the command and the Go client take it for that gateway. The real one is behind it,
-// where the checker's own calls go. It has no key: it withholds, replays, edits and invents. Or it is a replica's: liar_replica.go.
+// where the checker's own calls go. It withholds, replays, edits and invents, and may have its key: liar_key.go. Or it is a replica's: liar_replica.go.
 type liar struct {
 	*node
 	memory     sync.Mutex
@@ -149,7 +148,7 @@ func (l *liar) refuse(w http.ResponseWriter, body []byte) {
 
 // cast says "in line" of a ballot that goes nowhere. Then it says nothing, refuses it, or gives it another's receipt.
 func (l *liar) cast(w http.ResponseWriter, r *http.Request, ballot []byte, lie string) {
-	w.Header().Set("Quorumglass-Ticket", crand.Text())
+	w.Header().Set("Quorumglass-Ticket", l.ticket(ballot))
 	w.WriteHeader(http.StatusAccepted)
 	w.Write(must(proto.Marshal(&api.CastResponse{InLine: true})))
 	w.(http.Flusher).Flush()

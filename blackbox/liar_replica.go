@@ -11,11 +11,13 @@ import (
 	"encoding/hex"
 	"io"
 	"log"
+	"maps"
 	"math/big"
 	"net"
 	"net/http"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,14 +32,64 @@ import (
 func (n *node) lieAsReplica() {
 	l := newLiar(n)
 	l.identity = n.secret()
-	config := &tls.Config{Certificates: certificateOf(l.identity), ClientAuth: tls.RequestClientCert}
-	server := &http.Server{Handler: l, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
-	go server.ServeTLS(must(net.Listen("tcp", n.ip+backPort)), "", "")
+	n.impersonate(backPort, l)
 }
 
-// isMisled is true of a gateway while a replica lies to it. What it passes on with no proof is then only that replica's word: SECURITY.md.
-func (n *node) isMisled() bool {
-	return n.role == "gateway" && n.LyingReplica != "" && !n.replicaReformed.Load()
+// impersonate serves on another of a replica's ports, with its key.
+func (n *node) impersonate(port string, handler http.Handler) {
+	config := &tls.Config{Certificates: certificateOf(n.secret()), ClientAuth: tls.RequestClientCert}
+	server := &http.Server{Handler: handler, TLSConfig: config, ErrorLog: log.New(io.Discard, "", 0)}
+	go server.ServeTLS(must(net.Listen("tcp", n.ip+port)), "", "")
+}
+
+// isMisled is true of a node that a replica has lied to since some instant. SECURITY.md then allows it false lists, and false progress within a stage.
+// A replica that its leader lies to has nothing but that leader's word, so only what Q have signed is judged there.
+func (n *node) isMisled(since int64) bool {
+	return since < n.peerLiedUntil.Load() || (n.role == "gateway" && n.LyingReplica != "" && !n.replicaReformed.Load())
+}
+
+// readRelayed notes what a gateway gives of polls that have ended, while a replica lies to it.
+func (w *world) readRelayed(g *node) {
+	for ; !w.calm.Load(); nap(40) {
+		var p *Poll
+		w.record(func() {
+			if any := anyOf(w.Polls...); any.Job != nil {
+				p = any
+			}
+		})
+		if p == nil {
+			continue
+		}
+		request, asked := &api.GetJobRequest{Id: uint64(p.ID)}, "with no proof"
+		if anyOf(true, false) {
+			request.WithProof, request.AtLeast, asked = true, api.Stage_STAGE_COMPLETE, "with its proof"
+		}
+		var r api.GetJobResponse
+		if !passing(call(g, "GetJob", 2000, request, &r)) {
+			w.noteRelayed(p, Relayed{g.name, asked, milestones(r.Job)})
+		}
+	}
+}
+
+func (w *world) noteRelayed(p *Poll, r Relayed) {
+	w.count("records relayed while a replica lies")
+	w.record(func() {
+		if !slices.ContainsFunc(p.Relayed, func(old Relayed) bool { return old.Asked == r.Asked && maps.Equal(old.Milestones, r.Milestones) }) {
+			p.Relayed = append(p.Relayed, r)
+		}
+	})
+}
+
+// milestones returns hashes of all that the log has of a poll's record.
+func milestones(job *api.Job) map[string]string {
+	hashes := map[string]string{"stage": job.GetStage().String()}
+	for name, m := range map[string]proto.Message{
+		"request": job.GetRequested(), "draw": job.GetDrawn(), "key": job.GetKeyed(), "seal": job.GetSealed(),
+		"total": job.GetClosed(), "result": job.GetFinal(), "payment": job.GetPayment(),
+	} {
+		hashes[name] = hashOf(m)
+	}
+	return hashes
 }
 
 func (n *node) secret() ed25519.PrivateKey {
@@ -127,11 +179,16 @@ func framed(message []byte) []byte {
 
 // nextMessage is false at a stream's end.
 func nextMessage(stream io.Reader) (message []byte, ok bool) {
+	kind, message, err := nextFrame(stream)
+	return message, err == nil && kind == 0
+}
+
+func nextFrame(stream io.Reader) (kind byte, message []byte, err error) {
 	head := make([]byte, 5)
-	if _, err := io.ReadFull(stream, head); err != nil || head[0] != 0 {
-		return nil, false
+	if _, err := io.ReadFull(stream, head); err != nil {
+		return 0, nil, err
 	}
 	message = make([]byte, binary.BigEndian.Uint32(head[1:]))
-	_, err := io.ReadFull(stream, message)
-	return message, err == nil
+	_, err = io.ReadFull(stream, message)
+	return head[0], message, err
 }

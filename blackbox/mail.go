@@ -25,6 +25,20 @@ func (u *user) serveMail() (port int) {
 	return listener.Addr().(*net.TCPAddr).Port
 }
 
+// A mailbox has what one poll's voters were sent.
+type mailbox struct {
+	invitations, reminders []Pass
+	links                  map[int64]string // by voter number
+}
+
+// mailbox is called within record.
+func (u *user) mailbox(job int64) *mailbox {
+	if u.mailed[job] == nil {
+		u.mailed[job] = &mailbox{links: map[int64]string{}}
+	}
+	return u.mailed[job]
+}
+
 type delivery struct {
 	*user
 	conn net.Conn
@@ -43,19 +57,24 @@ func (d *delivery) Data(r io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, body, _ := strings.Cut(string(raw), "quoted-printable")
+	head, body, _ := strings.Cut(string(raw), "quoted-printable")
 	text, _ := io.ReadAll(quotedprintable.NewReader(strings.NewReader(body)))
 	link := votingLink.FindSubmatch(text)
 	if link == nil { // a test
 		return nil
 	}
 	job, serial := termsOf(string(link[1]))
-	var isRepeat bool
+	kind, isRepeat := "invitations", false
+	if strings.Contains(head, "Subject: Reminder") {
+		kind = "reminders"
+	}
 	d.record(func() {
-		isRepeat = slices.Contains(d.mailed[job], Pass{serial, d.to})
-		d.mailed[job] = append(d.mailed[job], Pass{serial, d.to})
+		box := d.mailbox(job)
+		pile := map[string]*[]Pass{"invitations": &box.invitations, "reminders": &box.reminders}[kind]
+		isRepeat = slices.Contains(*pile, Pass{serial, d.to})
+		*pile, box.links[serial] = append(*pile, Pass{serial, d.to}), string(link[1])
 	})
-	d.count("invitations")
+	d.count(kind)
 	if !isRepeat && rand.IntN(25) == 0 { // a second hang-up would put the message off for minutes
 		d.mishaps.Add(1)
 		d.conn.Close()
@@ -65,7 +84,9 @@ func (d *delivery) Data(r io.Reader) error {
 
 // collectMail notes what an errand's voters were sent.
 func (u *user) collectMail(e *Errand) {
-	u.record(func() { e.Invited, e.Mailed = true, u.mailed[e.Job] })
+	u.record(func() {
+		e.Invited, e.Mailed, e.Reminders = true, u.mailbox(e.Job).invitations, u.mailbox(e.Job).reminders
+	})
 	e.MayRepeat += int(u.mishaps.Swap(0))
 }
 

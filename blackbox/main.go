@@ -45,12 +45,15 @@ var (
 	delay        = flag.Duration("delay", 0, "one way, between any two nodes")
 	doomed       = flag.Bool("doomed", false, "the first fault leaves no copy of the ledger: end 20 s after its close, and judge only that no answer was false")
 	lying        = flag.Bool("liar", false, "gateway 1 lies to the command and the Go client throughout")
+	misuse       = flag.Bool("misuse", false, "with -liar: it also signs false tickets, releases and counts, and lies to the replicas")
 	errands      = flag.Bool("errands", false, "an organiser also creates polls and issues passes, with commands that are killed halfway")
 	from         = flag.String("from", "", "the folder of an older build: found the network with that, and upgrade it under load")
 	userClocks   = flag.Bool("user-clocks", false, "transfers by command often have a wrong clock; see clock.go")
 	slowReads    = flag.Duration("slow-reads", 0, "added to each call by which a voter opens a poll")
 	lyingReplica = flag.Bool("lying-replica", false, "replica 1 lies to gateways and operators throughout, with its key")
 	withConsole  = flag.Bool("console", false, "an organiser also runs polls in the console, which is killed and restored from backups, and mails their links")
+	twoConsoles  = flag.Bool("two-consoles", false, "another organiser runs two copies of a console at once")
+	reminders    = flag.Bool("reminders", false, "another organiser's console reminds those who have not voted")
 	lostReplies  = flag.Bool("lost-replies", false, "half of the replies to the writes of commands and of the console are lost")
 	module       = flag.String("module", "", "the folder of the JavaScript module: some voters use it, in Node")
 	pages        = flag.Bool("pages", false, "some voters use the voting page, in Chromium")
@@ -62,12 +65,17 @@ type world struct {
 	History
 	bin, root, genesis, subnet, treasury        string
 	proxied, watchesDisks, watchesReads         bool
+	peersLie, contested                         bool
 	all, replicas, gateways, operators, servers []*node
 	names                                       map[string]string
 	locks                                       map[string]*sync.Mutex
 	making, mu                                  sync.Mutex
 	founded, calm, over, replicaReformed        atomic.Bool
+	peerLiedUntil                               atomic.Int64
+	leadersLied                                 atomic.Uint64 // so that each lie has its turn
+	newcomer                                    *node         // a gateway that changes of the settings add and drop
 	highest                                     map[string]int64
+	pollOf                                      map[string]int64 // by a ballot's digest
 	lastReceipt                                 *Cast
 	lastBallot                                  []byte // that got a receipt
 	passes                                      []string
@@ -122,11 +130,7 @@ func run() (file string) {
 	script := plans(rng)
 	w.found(script)
 	users := rand.New(rand.NewPCG(*seed, 2))
-	var desk *console
-	if *withConsole {
-		desk = w.newUser(users).newConsole()
-		defer desk.kill()
-	}
+	desks := w.openConsoles(users)
 	if *pages {
 		defer w.startBrowser()()
 	}
@@ -137,8 +141,13 @@ func run() (file string) {
 		go w.observe(n)
 	}
 	go w.watch(w.replicas)
-	if !*lyingReplica {
+	if *lyingReplica {
+		go each(w.gateways, len(w.gateways), w.readRelayed)
+	} else {
 		go w.watch(w.gateways)
+	}
+	if *misuse {
+		go w.node(w.Liar).misuseKey()
 	}
 	go w.probe()
 	bank.Go(w.newUser(users).pay)
@@ -151,8 +160,8 @@ func run() (file string) {
 		u.mailPort = u.serveMail()
 		bank.Go(func() { w.organise("errand", u.errand) })
 	}
-	if desk != nil {
-		bank.Go(func() { w.organise("campaign", desk.errand) })
+	for name, errand := range desks {
+		bank.Go(func() { w.organise(name, errand) })
 	}
 	for i := range w.payers {
 		payer := rand.New(rand.NewPCG(rng.Uint64(), 0))
@@ -165,7 +174,7 @@ func run() (file string) {
 		}
 	}
 	nap(5000)
-	if uses(menu, "old", "oldflap", "blackout") {
+	if *from != "" || uses(menu, "old", "oldflap", "blackout") {
 		w.keepOldDisks()
 	}
 	w.Doomed = *doomed
@@ -215,10 +224,11 @@ func uses(menu []string, verbs ...string) bool {
 func newWorld(menu []string) *world {
 	w := &world{
 		bin: must(filepath.Abs(filepath.Join(*bin, "quorumglass"))), root: must(filepath.Abs(*out)), subnet: fmt.Sprintf("127.%d.%d", 64+rand.IntN(128), rand.IntN(256)),
-		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}}, names: map[string]string{}, highest: map[string]int64{},
+		locks: map[string]*sync.Mutex{"ledger": {}, "gateway": {}, "settings": {}}, names: map[string]string{}, highest: map[string]int64{}, pollOf: map[string]int64{},
 		History: History{Args: strings.Join(os.Args[1:], " "), Signers: max(*signers, *replicas/2+1), Operators: map[string]string{}, Funds: map[string]int64{}, Holdings: map[string]int64{}, Heads: map[string]bool{}, Figures: map[string]int{}},
 	}
-	w.proxied = *delay > 0 || *lyingReplica || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky")
+	w.peersLie, w.contested = uses(menu, "lie"), uses(menu, "contest")
+	w.proxied = *delay > 0 || *lyingReplica || w.peersLie || uses(menu, "cut", "split", "blind", "hide", "mute", "deaf", "flaky")
 	w.watchesReads = uses(menu, "badread", "unread", "misread")
 	w.watchesDisks = w.watchesReads || uses(menu, "hang", "eio", "power")
 	if *lyingReplica {
@@ -257,9 +267,8 @@ func (w *world) aim(p *plan, menu []string, rng *rand.Rand, group *sync.WaitGrou
 			if name == "" {
 				continue
 			}
-			s := &strike{w, &Strike{Name: name, Close: w.Began + closeOf(p.round)}, rand.New(rand.NewPCG(rng.Uint64(), 0)), p.Poll, lasts}
+			s := w.newStrike(name, w.Began+closeOf(p.round), p.Poll, lasts, rng)
 			verb, victims, _ := strings.Cut(name, "-")
-			w.Strikes = append(w.Strikes, s.Strike)
 			if how[verb] == nil || whom[victims] == nil {
 				panic("no such fault: " + name)
 			}

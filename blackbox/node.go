@@ -28,7 +28,8 @@ type node struct {
 
 	busy, mayExit, leaving, left atomic.Bool
 	mute, deaf, flaky, upgraded  atomic.Bool
-	disk                         *disk // if the run has faults that need one
+	disk                         *disk                  // if the run has faults that need one
+	deceit                       atomic.Pointer[deceit] // of a replica, while it lies to its peers
 	cutFrom                      atomic.Pointer[[]*node]
 
 	life   sync.Mutex
@@ -87,6 +88,9 @@ func (n *node) configure(stake int64) {
 		text += fmt.Sprintf("listen = %s\nlisten-members = %s\n", n.listen(), n.ip+membersPort)
 	case "operator":
 		text += fmt.Sprintf("data = %s\nstake = %d\nepoch = %s\n", n.path("data"), stake, *epoch)
+	}
+	if n == n.newcomer {
+		text += "advertise = " + n.ip + membersPort + "\n"
 	}
 	if n.proxied {
 		text += "proxy = socks5://" + n.ip + socksPort + "\n"

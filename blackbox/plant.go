@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quorumglass/quorumglass/api"
 )
 
@@ -124,6 +126,40 @@ var lies = []struct {
 	{"a replaced link that is still good", "is not revoked", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Errands = append(h.Errands, &Errand{Withdrawn: []int64{1}})
 	}},
+	{"a voter reminded who had voted", "had voted: true", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Reminded: true, Voters: []string{"a"}, Voted: []string{"a"}, Reminders: []Pass{{1, "a"}}})
+	}},
+	{"a voter not reminded", "had voted: false", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Reminded: true, Voters: []string{"a"}})
+	}},
+	{"a reminder with another's link", "not theirs", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Errands = append(h.Errands, &Errand{Reminded: true, Mailed: []Pass{{1, "a"}}, Reminders: []Pass{{1, "b"}}})
+	}},
+	{"a false result relayed", "false result", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		job := proto.CloneOf(p.Job)
+		job.Final.Counts[0]++
+		p.Relayed = []Relayed{{Milestones: milestones(job)}}
+	}},
+	{"a change of the settings confirmed and lost", "was made 0 times", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Proposals = []*Proposal{{Capacity: 7}, {Capacity: 8, Exit: 3}}
+	}},
+	{"two changes with one number", "2 were made", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Proposals = []*Proposal{{Capacity: 7}, {Capacity: 8}}
+		addLeaf(h, amended(`{"capacity": 7}`))
+		addLeaf(h, amended(`{"capacity": 8}`))
+	}},
+	{"a poll with a gateway that was dropped", "other gateways", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addLeaf(h, amended(`{"gateways": []}`))
+		addLeaf(h, &api.Event{Kind: &api.Event_Requested{Requested: p.Job.Requested}})
+	}},
+	{"a write charged at the old price", "charges 1", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		addLeaf(h, amended(`{"write_charge": 2}`))
+		addLeaf(h, &api.Event{Charge: &api.Charge{Amount: 1}})
+	}},
+	{"an edition begun too soon", "before the last node", func(h *History, p *Poll, c *Cast, t *Transfer) {
+		h.Edition, h.LastOldNode = 1, h.Calm
+		addLeaf(h, &api.Event{Kind: &api.Event_Edition{Edition: &api.Edition{Number: 2, TimeMs: h.Began}}})
+	}},
 	{"ballots lost", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) { h.Spans, p.Audit = nil, 4 }},
 	{"a small committee's ballots lost with no fault", "P30", func(h *History, p *Poll, c *Cast, t *Transfer) {
 		h.Spans, p.T, p.Audit, p.AuditSays = nil, 3, 4, "ballots unavailable in 2 batches"
@@ -135,6 +171,12 @@ var lies = []struct {
 func refuseRequest(h *History, p *Poll, edition int, sent, done int64) {
 	h.Spans, h.Edition = nil, edition
 	h.Polls = append(h.Polls, &Poll{Close: p.Close, Answers: []Answer{{Says: "InvalidJob", Sent: p.Close - sent, Done: p.Close - done}}})
+}
+
+func addLeaf(h *History, e *api.Event) { h.Log = append(h.Log, must(proto.Marshal(e))) }
+
+func amended(settings string) *api.Event {
+	return &api.Event{Kind: &api.Event_Amended{Amended: &api.Amendment{Number: 1, Settings: settings}}}
 }
 
 func timeOut(h *History, p *Poll, late int64) {

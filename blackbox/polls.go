@@ -99,6 +99,7 @@ func (w *world) play(p *plan) {
 	}
 	w.saw(Read{"jobs", a.Via, a.Sent, a.Done, p.ID, true})
 	w.saw(Read{fmt.Sprint("stage/", p.ID), a.Via, a.Sent, a.Done, 1, true})
+	w.saw(Read{fmt.Sprint("listed/", p.ID), a.Via, a.Sent, a.Done, 1, true})
 
 	var group sync.WaitGroup
 	defer group.Wait()

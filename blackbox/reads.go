@@ -20,8 +20,12 @@ func leafHash(data []byte) string {
 	return fmt.Sprintf("%x", sha256.Sum256(append([]byte{0}, data...)))
 }
 
+func hashOf(m proto.Message) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(must(proto.MarshalOptions{Deterministic: true}.Marshal(m))))
+}
+
 func (w *world) noteFinal(p *Poll, job *api.Job, reader string) {
-	hash := fmt.Sprintf("%.8x", sha256.Sum256(must(proto.MarshalOptions{Deterministic: true}.Marshal(job))))
+	hash := hashOf(job)
 	w.record(func() {
 		if old := p.Finals[reader]; old != "" && old != hash {
 			reader += " again"
@@ -33,8 +37,9 @@ func (w *world) noteFinal(p *Poll, job *api.Job, reader string) {
 // readFinal notes the final record that one node gives, or that it gives none.
 func (w *world) readFinal(p *Poll, from *node, when string) (reason string) {
 	var r api.GetJobResponse
+	asked := now()
 	reason = call(from, "GetJob", 3000, &api.GetJobRequest{Id: uint64(p.ID)}, &r)
-	if reason == "" {
+	if reason == "" && !from.isMisled(asked) {
 		w.noteFinal(p, r.Job, from.name+" "+when)
 	}
 	return reason
@@ -50,80 +55,111 @@ func (w *world) saw(r Read) {
 	})
 }
 
-// observe asks one node, in turn, for things that only grow. It asks one that is down every few milliseconds, so as to have its first answers.
+// A sight is one value of something that only grows.
+type sight struct {
+	key   string
+	value int64
+}
+
+// An observer asks one node, in turn, for things that only grow.
+type observer struct {
+	*node
+	read map[*Poll]bool // whose final record it has asked for
+}
+
+// observe asks a node that is down every few milliseconds, so as to have its first answers.
 func (w *world) observe(n *node) {
-	read := map[*Poll]bool{}
-	asks := []func(saw func(key string, value int64)) string{
-		func(saw func(string, int64)) string {
-			var r api.GetAccountResponse
-			reason := call(n, "GetAccount", 15_000, &api.GetAccountRequest{Account: must(hex.DecodeString(w.Sink))}, &r)
-			if !passing(reason) {
-				saw("sink", int64(r.Balance))
-			}
-			return reason
-		},
-		func(saw func(string, int64)) string {
-			var r api.GetCheckpointResponse
-			reason := call(n, "GetCheckpoint", 15_000, &api.GetCheckpointRequest{}, &r)
-			if reason == "" && !w.over.Load() {
-				w.record(func() { w.Heads[r.Checkpoint] = true })
-				saw("log", sizeOf(r.Checkpoint))
-			}
-			return reason
-		},
-		func(saw func(string, int64)) string {
-			var c *Cast
-			w.record(func() { c = w.lastReceipt })
-			if c == nil {
-				return ""
-			}
-			reason := call(n, "GetReceipt", 15_000, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial)}, new(api.GetReceiptResponse))
-			if !passing(reason) {
-				saw(fmt.Sprint("receipt/", c.Job, "/", c.Serial), map[string]int64{"": 1}[reason])
-			}
-			return reason
-		},
-		func(saw func(string, int64)) string {
-			var id int64
-			w.record(func() { id = w.highest["jobs"] })
-			if id == 0 {
-				return ""
-			}
-			var r api.GetJobResponse
-			reason := call(n, "GetJob", 15_000, &api.GetJobRequest{Id: uint64(id)}, &r)
-			if !passing(reason) {
-				saw(fmt.Sprint("stage/", id), int64(r.Job.GetStage()))
-			}
-			return reason
-		},
-		func(saw func(string, int64)) string {
-			var r api.ListJobsResponse
-			reason := call(n, "ListJobs", 15_000, &api.ListJobsRequest{Brief: true, Limit: 500}, &r)
-			for i, job := range r.Jobs {
-				if i == 0 {
-					saw("jobs", int64(job.Id))
-				}
-				saw(fmt.Sprint("stage/", job.Id), int64(job.Stage))
-				saw(fmt.Sprint("ballots/", job.Id), int64(job.Turnout.GetBallots()))
-				if p := w.poll(job.Id); p != nil && job.Stage >= api.Stage_STAGE_COMPLETE && !read[p] {
-					read[p] = true
-					go w.readFinal(p, n, "at first sight")
-				}
-			}
-			return reason
-		},
-	}
-	if n.isMisled() { // a balance and a refusal are still the word of Q replicas
-		asks = append(asks[:1], asks[2])
-	}
+	o := observer{n, map[*Poll]bool{}}
+	// What a gateway gives of the first four is proved, or the word of Q replicas.
+	asks, agreed := []func() ([]sight, string){o.balance, o.checkpoint, o.receipt, o.organisersList, o.stage, o.list}, 4
 	for i := 0; !w.over.Load(); i++ {
-		from := now()
-		if reason := asks[i%len(asks)](func(key string, value int64) { w.saw(Read{key, n.name, from, now(), value, false}) }); passing(reason) {
+		at, from := i%len(asks), now()
+		isJudged := func() bool { return !n.isMisled(from) || (n.role == "gateway" && at < agreed) }
+		if at >= agreed && !isJudged() {
+			continue
+		}
+		sights, reason := asks[at]()
+		if passing(reason) {
 			nap(10)
-		} else {
-			nap(int64(12 * len(w.servers)))
+			continue
+		}
+		for _, s := range sights {
+			if isJudged() {
+				w.saw(Read{s.key, n.name, from, now(), s.value, false})
+			}
+		}
+		nap(int64(12 * len(w.servers)))
+	}
+}
+
+func (o observer) balance() ([]sight, string) {
+	var r api.GetAccountResponse
+	reason := call(o.node, "GetAccount", 15_000, &api.GetAccountRequest{Account: must(hex.DecodeString(o.Sink))}, &r)
+	return []sight{{"sink", int64(r.Balance)}}, reason
+}
+
+func (o observer) checkpoint() ([]sight, string) {
+	var r api.GetCheckpointResponse
+	reason := call(o.node, "GetCheckpoint", 15_000, &api.GetCheckpointRequest{}, &r)
+	if reason != "" || o.over.Load() {
+		return nil, reason
+	}
+	o.record(func() { o.Heads[r.Checkpoint] = true })
+	return []sight{{"log", sizeOf(r.Checkpoint)}}, ""
+}
+
+func (o observer) receipt() ([]sight, string) {
+	var c *Cast
+	o.record(func() { c = o.lastReceipt })
+	if c == nil {
+		return nil, ""
+	}
+	reason := call(o.node, "GetReceipt", 15_000, &api.GetReceiptRequest{Job: uint64(c.Job), Serial: uint32(c.Serial)}, new(api.GetReceiptResponse))
+	return []sight{{fmt.Sprint("receipt/", c.Job, "/", c.Serial), map[string]int64{"": 1}[reason]}}, reason
+}
+
+func (o observer) newest() (id int64) {
+	o.record(func() { id = o.highest["jobs"] })
+	return id
+}
+
+// organisersList sees 1 if the newest poll's organiser is listed as having just that one.
+func (o observer) organisersList() ([]sight, string) {
+	id := o.newest()
+	p := o.poll(uint64(id))
+	if id == 0 || p == nil {
+		return nil, ""
+	}
+	var r api.ListJobsResponse
+	reason := call(o.node, "ListJobs", 15_000, &api.ListJobsRequest{Requester: must(hex.DecodeString(p.Requester)), Brief: true}, &r)
+	isRight := len(r.Jobs) == 1 && int64(r.Jobs[0].Id) == id
+	return []sight{{fmt.Sprint("listed/", id), map[bool]int64{true: 1}[isRight]}}, reason
+}
+
+func (o observer) stage() ([]sight, string) {
+	id := o.newest()
+	if id == 0 {
+		return nil, ""
+	}
+	var r api.GetJobResponse
+	reason := call(o.node, "GetJob", 15_000, &api.GetJobRequest{Id: uint64(id)}, &r)
+	return []sight{{fmt.Sprint("stage/", id), int64(r.Job.GetStage())}}, reason
+}
+
+func (o observer) list() (sights []sight, reason string) {
+	var r api.ListJobsResponse
+	reason = call(o.node, "ListJobs", 15_000, &api.ListJobsRequest{Brief: true, Limit: 500}, &r)
+	for i, job := range r.Jobs {
+		if i == 0 {
+			sights = append(sights, sight{"jobs", int64(job.Id)})
+		}
+		sights = append(sights, sight{fmt.Sprint("stage/", job.Id), int64(job.Stage)}, sight{fmt.Sprint("ballots/", job.Id), int64(job.Turnout.GetBallots())})
+		if p := o.poll(job.Id); p != nil && job.Stage >= api.Stage_STAGE_COMPLETE && !o.read[p] {
+			o.read[p] = true
+			go o.readFinal(p, o.node, "at first sight")
 		}
 	}
+	return sights, reason
 }
 
 func (w *world) poll(id uint64) (p *Poll) {
@@ -139,13 +175,14 @@ func (w *world) poll(id uint64) (p *Poll) {
 func (w *world) watch(nodes []*node) {
 	var revision uint64
 	for i := 0; !w.over.Load(); i++ {
+		began := now()
 		ctx, cancel := context.WithCancel(context.Background())
 		silence := time.AfterFunc(1500*time.Millisecond, cancel)
 		request := must(proto.Marshal(&api.WatchJobsRequest{AfterRevision: revision, KeepaliveMs: 300}))
 		r, err := post(ctx, nodes[i%len(nodes)].url()+"/quorumglass.v1.LedgerService/WatchJobs", "application/connect+proto", framed(request))
 		for until := now() + 7000; err == nil && r.StatusCode == 200 && now() < until; {
 			body, ok := nextMessage(r.Body)
-			if !ok {
+			if !ok || nodes[0].isMisled(began) {
 				break
 			}
 			news := new(api.WatchJobsResponse)

@@ -29,6 +29,7 @@ func (w *world) settle(script []*plan, bank *sync.WaitGroup) {
 	w.calm.Store(true)
 	w.record(func() { w.Calm = now() })
 	bank.Wait()
+	w.locks["settings"].Lock() // the last change has been settled
 	if n := ready(w.servers, 30_000); n != nil {
 		w.alarm("P7: the network never came back; %s says: %s %s", n.name, n.readyz(), n.lastWords())
 		return
@@ -153,7 +154,7 @@ func (w *world) readFinals(polls []*Poll, when string) {
 	if n := ready(w.all, 30_000); n != nil {
 		w.alarm("P35: %s is not ready %s: %s %s", n.name, when, n.readyz(), n.lastWords())
 	}
-	each(slices.DeleteFunc(slices.Clone(w.servers), (*node).isMisled), 8, func(n *node) {
+	each(slices.DeleteFunc(slices.Clone(w.servers), func(n *node) bool { return n.isMisled(now()) }), 8, func(n *node) {
 		until := now() + 15_000
 		for _, p := range polls {
 			reason := w.readFinal(p, n, when)

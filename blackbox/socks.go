@@ -39,6 +39,8 @@ func (n *node) serveSocks(listener net.Listener) {
 			address := net.JoinHostPort(ip, fmt.Sprint(int(b[8])<<8|int(b[9])))
 			if to.name == n.LyingReplica && n.role != "ledger" {
 				address = ip + backPort
+			} else if n.peersLie && n.role == "ledger" {
+				address = ip + peersPort
 			}
 			out, err := net.Dial("tcp", address)
 			if err != nil {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -15,35 +14,84 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// upgrade moves every node from the older build to this one, in the runbook's order. But half are killed where it would stop them,
-// and killed again as they first start.
+// upgrade moves every node from the older build to this one, in the runbook's order. Some go back once, as the runbook allows until the edition begins.
 func (w *world) upgrade(rng *rand.Rand) {
-	for _, n := range slices.Concat(w.gateways, w.operators, w.replicas) {
-		nap(map[string]int64{"gateway": 2000, "operator": 500, "ledger": 5000 + rng.Int64N(3000)}[n.role])
-		release := n.claim()
-		n.upgraded.Store(true)
-		signal := pick(rng, syscall.SIGTERM, syscall.SIGKILL)
-		n.kill(signal)
-		n.start()
-		if signal == syscall.SIGKILL {
-			nap(rng.Int64N(400))
-			n.kill(signal)
-			n.start()
+	order := slices.Concat(w.gateways, w.operators, w.replicas)
+	rng.Shuffle(len(w.replicas), func(i, j int) {
+		replicas := order[len(order)-len(w.replicas):]
+		replicas[i], replicas[j] = replicas[j], replicas[i]
+	})
+	for i, n := range order {
+		pause, isLast := map[string]int64{"gateway": 2000, "operator": 500, "ledger": 5000 + rng.Int64N(3000)}[n.role], i == len(order)-1
+		if !isLast && rng.IntN(3) == 0 {
+			for _, upgraded := range []bool{true, false} {
+				nap(pause / 2)
+				release := n.claim()
+				n.install(upgraded, rng)
+				release()
+			}
+			w.count("nodes that went back to the older build")
 		}
-		if ready([]*node{n}, 30_000) != nil {
-			w.alarm("P40: %s is not ready 30 s after its upgrade: %s %s", n.name, n.readyz(), n.lastWords())
+		nap(pause)
+		release := n.claim()
+		w.record(func() { w.LastOldNode = now() })
+		n.install(true, rng)
+		if isLast { // it keeps other faults from the replicas, but not its own
+			n.busy.Store(false)
+			w.record(func() { w.Upgraded = now() })
+			w.crossOver(rng)
 		}
 		release()
 	}
-	w.record(func() { w.Upgraded = now() })
-	var status api.GetStatusResponse
-	for until := now() + 60_000; status.Edition == 0 || status.Edition < status.LatestEdition; nap(100) {
-		if now() > until {
-			w.alarm("P40: the edition is still %d, a minute after the last upgrade", status.Edition)
-			return
-		}
-		w.persist("GetStatus", 1000, &api.GetStatusRequest{}, &status)
+}
+
+// install restarts a node on one build or the other. But half are killed where the runbook would stop them, and killed again as they first start.
+func (n *node) install(upgraded bool, rng *rand.Rand) {
+	signal := pick(rng, syscall.SIGTERM, syscall.SIGKILL)
+	n.kill(signal)
+	n.upgraded.Store(upgraded)
+	n.start()
+	if signal == syscall.SIGKILL {
+		nap(rng.Int64N(400))
+		n.kill(signal)
+		n.start()
 	}
+	if ready([]*node{n}, 30_000) != nil {
+		n.alarm("P40: %s is not ready 30 s after it was given %s: %s %s", n.name, n.program(), n.readyz(), n.lastWords())
+	}
+}
+
+// crossOver strikes the ledger while it signs for the new edition, at the first sight of that, and once more. An old disk is one that the older build left.
+func (w *world) crossOver(rng *rand.Rand) {
+	hit := func(names ...string) {
+		s := w.newStrike(pick(rng, names...), now(), &Poll{ID: rng.Int64N(100)}, pick[int64](rng, 1, 300, 1000), rng)
+		verb, victims, _ := strings.Cut(s.Name, "-")
+		s.land(verb, whom[victims](s), now(), true)
+	}
+	if !w.awaitEdition(rng.Int64N(1500)) {
+		w.count("strikes before the edition")
+		hit("kill-leader", "kill-follower", "stop-leader", "kill-ledger")
+	}
+	if !w.awaitEdition(60_000) {
+		w.alarm("P40: the edition has not begun a minute after the last upgrade")
+		return
+	}
+	hit("kill-ledger", "kill-leader", "blackout-ledger", "flap-ledger")
+	nap(3000)
+	hit("old-leader", "old-follower", "wipe-leader", "wipe-follower")
+}
+
+// awaitEdition is true as soon as any replica is in its latest.
+func (w *world) awaitEdition(within int64) bool {
+	for i, until := 0, now()+within; now() < until; i++ {
+		var status api.GetStatusResponse
+		call(w.replicas[i%len(w.replicas)], "GetStatus", 200, &api.GetStatusRequest{}, &status)
+		if status.Edition != 0 && status.Edition >= status.LatestEdition {
+			return true
+		}
+		nap(2)
+	}
+	return false
 }
 
 func (w *world) isUpgraded() (done bool) {
@@ -66,37 +114,4 @@ func (n *node) program() string {
 		return filepath.Join(*from, "quorumglass")
 	}
 	return n.bin
-}
-
-// amend changes the settings as the runbook says, and kills its victims while the change is submitted.
-func amend(s *strike, n *node) (heal func()) {
-	if n.name != s.Nodes[0] {
-		nap(200)
-		n.kill(syscall.SIGKILL)
-		return n.start
-	}
-	file, capacity := filepath.Join(s.root, fmt.Sprint("change-", s.From, ".json")), fmt.Sprint(1_000_000+s.From%1_000_000)
-	step := func(args ...string) string {
-		says, code := s.cli(append([]string{"settings"}, args...)...)
-		if code != 0 {
-			s.alarm("P40: settings %s exits with %d: %.300s", args[0], code, says)
-		}
-		return says
-	}
-	step("propose", file, "--capacity", capacity)
-	for i := range s.Signers {
-		step("sign", file, "--key", filepath.Join(s.root, "founding", fmt.Sprint("replica-", i+1), "keeper.key"))
-	}
-	var submitting sync.WaitGroup
-	submitting.Go(func() { step("submit", file) })
-	nap(rand.Int64N(80))
-	n.kill(syscall.SIGKILL)
-	return func() {
-		n.start()
-		submitting.Wait()
-		step("submit", file) // again
-		if !strings.Contains(step("show", "--json"), capacity) {
-			s.alarm("P27: a change of the settings was confirmed, and settings show does not have it")
-		}
-	}
 }

@@ -59,10 +59,10 @@ func (w *world) submit(write *api.SubmitRequest, answers *[]Answer) Answer {
 		a := Answer{Says: "Unavailable", Sent: now(), Expires: signed.ExpiresMs}
 		var r api.SubmitResponse
 		for until := now() + 90_000; passing(a.Says) && now() < until; at++ {
-			n := w.servers[at%len(w.servers)]
+			n, asked := w.servers[at%len(w.servers)], now()
 			reason, refusal := callFor(n, "Submit", 1000+(now()-a.Sent)/4, write, &r)
 			a.Via, a.Says, a.Signers = n.name, cmp.Or(reason, "ok"), w.signers(write, refusal)
-			if a.Says == "ok" && n.isMisled() { // an outcome has no proof
+			if n.role == "ledger" && n.isMisled(asked) {
 				a.Says, r.Outcome = "Unavailable", nil
 			}
 			if passing(a.Says) {
