@@ -198,7 +198,9 @@ type KeepHoldsRequest struct {
 	// that show a ticket. Each message has the whole list.
 	Ticketed []uint64 `protobuf:"varint,3,rep,packed,name=ticketed,proto3" json:"ticketed,omitempty"`
 	// At most 1,024 serials in all. Each change is told once.
-	Lines         []*KeepHoldsRequest_Line `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	Lines []*KeepHoldsRequest_Line `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	// A number that changes when the gateway restarts, and so forgets those tickets.
+	Process       uint64 `protobuf:"varint,5,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *KeepHoldsRequest) GetLines() []*KeepHoldsRequest_Line {
 		return x.Lines
 	}
 	return nil
+}
+
+func (x *KeepHoldsRequest) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
 }
 
 type KeepHoldsResponse struct {
@@ -2826,12 +2835,13 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12=\n" +
 	"\vcertificate\x18\x02 \x01(\v2\x1b.quorumglass.v1.CertificateR\vcertificate\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\fR\x03sum\x12\x1a\n" +
-	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xb2\x03\n" +
+	"\bclashing\x18\x04 \x03(\fR\bclashing\"\xcc\x03\n" +
 	"\x10KeepHoldsRequest\x12E\n" +
 	"\breleased\x18\x01 \x03(\v2).quorumglass.v1.KeepHoldsRequest.ReleasedR\breleased\x12%\n" +
 	"\x0elatest_edition\x18\x02 \x01(\rR\rlatestEdition\x12\x1a\n" +
 	"\bticketed\x18\x03 \x03(\x04R\bticketed\x12;\n" +
-	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x1a\x8a\x01\n" +
+	"\x05lines\x18\x04 \x03(\v2%.quorumglass.v1.KeepHoldsRequest.LineR\x05lines\x12\x18\n" +
+	"\aprocess\x18\x05 \x01(\x04R\aprocess\x1a\x8a\x01\n" +
 	"\bReleased\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x121\n" +
 	"\arelease\x18\x02 \x01(\v2\x17.quorumglass.v1.ReleaseR\arelease\x12\x16\n" +

@@ -115,6 +115,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
+- [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
@@ -175,7 +176,6 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
 - [Two limits on a receipt are missed by under a tenth of a second](receipts-past-their-limits.md)
-- [A refused ballot with a ticket makes the seal overdue](refused-ticket-delays-the-seal.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
 - [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)

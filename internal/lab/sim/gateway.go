@@ -172,7 +172,7 @@ func (g *gateway) tellFellows(joined *api.KeepHoldsRequest_Line) {
 }
 
 func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered func(error)) {
-	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines}
+	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines, Process: uint64(g.started)}
 	g.unsent[to] = nil
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, request, reply) }
 	call(g.process, g.w.machines[to], keep, func(awaited []uint64, err error) {

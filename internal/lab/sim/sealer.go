@@ -69,7 +69,7 @@ func (r *replica) seal() {
 }
 
 func (r *replica) keepHolds(gateway []byte, request *api.KeepHoldsRequest, reply func([]uint64, error)) {
-	r.listener.Ticketed(r.now(), holds.Key(gateway), request.Ticketed)
+	r.listener.Ticketed(r.now(), holds.Key(gateway), request.Process, request.Ticketed)
 	r.listener.Named(holds.Key(gateway), request.Lines)
 	for _, said := range request.Released {
 		job := r.ledger.rules.Job(said.Job)

@@ -200,8 +200,5 @@ func TestTheSealWaitsForTicketsThatAreInLine(t *testing.T) {
 
 // Every gateway restarts across the close, and a voter's second ballot then comes by its ticket.
 func TestBugARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	passes(t, DrawHarsh(5004128))
 }

@@ -127,7 +127,7 @@ func namedIn(lines []*api.KeepHoldsRequest_Line) (voters int) {
 func (s *sealer) hearOfLines(gateway []byte, request *api.KeepHoldsRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.listener.Ticketed(s.replica.Now(), holds.Key(gateway), request.Ticketed)
+	s.listener.Ticketed(s.replica.Now(), holds.Key(gateway), request.Process, request.Ticketed)
 	s.listener.Named(holds.Key(gateway), request.Lines)
 }
 

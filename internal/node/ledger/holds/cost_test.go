@@ -21,7 +21,7 @@ func TestAGatewaysCallTouchesOnlyItsOwnClosedPolls(t *testing.T) {
 	}
 	l.byGateway[a][2], l.byGateway[b][0] = nil, nil
 	now := epoch.Add(time.Minute)
-	l.Ticketed(now, a, nil)
+	l.Ticketed(now, a, 0, nil)
 	if awaited := l.Heard(now, a); !slices.Equal(awaited, []uint64{4}) {
 		t.Errorf("it is told that %v await it", awaited)
 	}

@@ -25,8 +25,9 @@ type trio struct {
 	views     []View
 	// hears says which replicas the gateways reach.
 	hears map[Key][]int
-	// ticketed is what the first gateway says of tickets.
+	// ticketed is what the first gateway says of tickets, and process changes when it restarts.
 	ticketed []uint64
+	process  uint64
 	// counted is the ledger's bitmap of who has voted.
 	counted []byte
 }
@@ -57,7 +58,7 @@ func (t *trio) run(until time.Duration) string {
 				l.Counted(job.Id, t.counted)
 			}
 			if slices.Contains(t.hears[a], i) {
-				l.Ticketed(t.now, a, t.ticketed)
+				l.Ticketed(t.now, a, t.process, t.ticketed)
 			}
 			for key, replicas := range t.hears {
 				if slices.Contains(replicas, i) {
@@ -213,6 +214,7 @@ func TestTheSealWaitsForAFailedGatewaysVoters(t *testing.T) {
 		for when, then := range map[string]func(*trio){
 			"20.2s": func(r *trio) { r.ticketed = nil },
 			"21.5s": func(r *trio) { delete(r.hears, a) },
+			"22.5s": func(r *trio) { r.ticketed, r.process = nil, 1 },
 			"38.5s": func(*trio) {}, // just before time runs out
 		} {
 			r := newTrio()
@@ -343,7 +345,7 @@ func TestAGatewayThatKeepsRestartingHoldsTheSealOnlyForItsVoters(t *testing.T) {
 			}
 			r.restart()
 			for _, l := range r.listeners {
-				l.Ticketed(r.now, b, ticketed)
+				l.Ticketed(r.now, b, uint64(at), ticketed)
 			}
 			sealed = r.run(at + TickEvery)
 		}

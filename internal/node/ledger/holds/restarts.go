@@ -10,12 +10,8 @@ import (
 // A gateway that has restarted has lost its line, whose voters set out at once with their tickets. The
 // replicas wait for them. If the gateway did that itself, each new process would begin the wait again.
 
-const (
-	// retrying is ample for a voter whose connection has broken to reach some gateway.
-	retrying = time.Second
-	// returning is how long a voter may take to get back in line at a gateway that goes on restarting.
-	returning = seal.LapseAfter + seal.AfterLapse
-)
+// retrying is ample for a voter whose connection has broken to reach some gateway.
+const retrying = time.Second
 
 // Restarted takes the time, in milliseconds, that came with a release which [Listener.Released] has just taken.
 func (l *Listener) Restarted(job uint64, gateway Key, atMs int64) {
@@ -35,13 +31,4 @@ func (p *poll) takesEffect(gateway Key) time.Time {
 	wait := seal.TicketWait(time.Duration(sealsBy-closes) * time.Millisecond).Milliseconds()
 	least := since + min(retrying.Milliseconds(), (sealsBy-since)/2)
 	return time.UnixMilli(max(least, min(since+wait-retrying.Milliseconds(), closes+wait)))
-}
-
-// listingLasts returns how long a gateway's word that it has ballots with tickets outlives its
-// last saying so. One that has restarted at the close may have done so again, and forgotten them.
-func (p *poll) listingLasts(gateway Key) time.Duration {
-	if p.restarted[gateway] > p.record.Spec().ClosesMs-retrying.Milliseconds() {
-		return returning
-	}
-	return overtaking
 }

@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,13 +17,30 @@ import (
 const (
 	// overtaking is how far one of a gateway's messages may be behind a later one.
 	overtaking = 2 * TickEvery
+	// returning is how long a voter may take to get back in line, if the gateway that had their ticket restarts.
+	returning = seal.LapseAfter + seal.AfterLapse
 	// returnWait is how long after its close a poll that has lost all its gateways waits for one to return.
 	returnWait = 2800 * time.Millisecond
 )
 
+// A listing is a gateway's word that it has ballots with tickets in a poll.
+type listing struct {
+	at      time.Time
+	process uint64
+	// keptUntil is how long the voters of an earlier process are waited for.
+	keptUntil time.Time
+}
+
+// hear notes which of the gateway's processes speaks now. A new one does not list what it never knew.
+func (s *listing) hear(process uint64) {
+	if process != s.process {
+		s.process, s.keptUntil = process, s.at.Add(returning)
+	}
+}
+
 // Ticketed takes a gateway's list of the polls for which it has ballots that show a ticket.
 // The driver gives it before the releases of the same message.
-func (l *Listener) Ticketed(now time.Time, gateway Key, polls []uint64) {
+func (l *Listener) Ticketed(now time.Time, gateway Key, process uint64, polls []uint64) {
 	if _, known := l.quietSince[gateway]; !known {
 		return
 	}
@@ -32,12 +50,19 @@ func (l *Listener) Ticketed(now time.Time, gateway Key, polls []uint64) {
 			continue
 		}
 		if p.ticketed == nil {
-			p.ticketed = map[Key]time.Time{}
+			p.ticketed = map[Key]*listing{}
 		}
-		p.ticketed[gateway] = now
+		listed := cmp.Or(p.ticketed[gateway], new(listing))
+		listed.hear(process)
+		listed.at, p.ticketed[gateway] = now, listed
 	}
 	for _, p := range l.closedAt(now, gateway) {
-		if at, listed := p.ticketed[gateway]; listed && now.Sub(at) >= p.listingLasts(gateway) {
+		listed := p.ticketed[gateway]
+		if listed == nil {
+			continue
+		}
+		listed.hear(process)
+		if now.Sub(listed.at) >= overtaking && !now.Before(listed.keptUntil) {
 			delete(p.ticketed, gateway)
 		}
 	}
