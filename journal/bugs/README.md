@@ -116,6 +116,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
+- [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)

@@ -5,13 +5,18 @@ import (
 	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/ledgerclient"
+	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/gateway/line"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
@@ -43,4 +48,42 @@ func TestBugALostReleaseIsNeverSentAgainBehind256HeldPolls(t *testing.T) {
 	if !resent {
 		t.Errorf("the replica asked 600 times for the release of poll %d, and it was never sent", last)
 	}
+}
+
+// A slowed is an open connection to a replica, on which each way takes two seconds.
+type slowed struct{ replica http.Handler }
+
+func (s slowed) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	time.Sleep(2 * time.Second)
+	s.replica.ServeHTTP(w, r)
+	time.Sleep(2 * time.Second)
+	return w.Result(), nil
+}
+
+// No new connection is made in time over such a way.
+func TestAGatewayWhoseLinkHasSlowedIsStillHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lastHeard atomic.Pointer[time.Time]
+		replica := connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceKeepHoldsProcedure,
+			func(context.Context, *api.KeepHoldsRequest) (*api.KeepHoldsResponse, error) {
+				if last := lastHeard.Swap(new(time.Now())); last != nil && time.Since(*last) >= seal.LapseAfter {
+					t.Errorf("the replica heard nothing for %v", time.Since(*last))
+				}
+				return new(api.KeepHoldsResponse), nil
+			})
+		ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+		defer stop()
+		g := &gateway{ctx: ctx, genesis: genesis.New("test", "toy"), lines: line.New(line.Config{})}
+		g.genesis.Replicas = []genesis.Replica{{Key: make([]byte, ed25519.PublicKeySize)}}
+		g.ledger = ledgerclient.ViaGateways(g.genesis, []string{"https://replica"}, http.DefaultClient)
+		g.relayed = g.ledger
+		h := newHolder(g, 0, transport.Dialer{Proxy: &url.URL{Scheme: "socks5", Host: "127.0.0.1:0"}})
+		h.keep(&http.Client{Transport: slowed{replica}}, true)
+		h.run()
+		time.Sleep(time.Minute) // for the calls under way
+		if lastHeard.Load() == nil {
+			t.Error("the replica was never called")
+		}
+	})
 }

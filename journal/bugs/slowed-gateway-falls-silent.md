@@ -1,0 +1,13 @@
+# A gateway whose link to the ledger had slowed fell silent, and its holds lapsed
+
+**Showed.** By reading, and then with a stand-in replica whose round trips had gone up to 4 s. The replica heard the gateway in bursts, with silences of well over the 1.5 s that end a hold.
+Across a close that seals the poll over a live gateway's line. Its voters are lost if it is the only one, or if they have left.
+
+**Cause.** A gateway that had no answer for 0.75 s gave its connection up for dead, and spoke only on new ones. Those take three round trips, and are given 5 s.
+The old one, which would have carried every word, was used again only for a moment after each late answer.
+
+**Fix.** It goes on speaking on the connection that answered last, beside the new ones. So a replica hears a gap only once, as the delay begins.
+
+**Cost.** While a replica does not answer, each gateway makes four small calls a second to it, where it made two.
+
+**Test.** `go test ./internal/node/gateway -run TestAGatewayWhoseLinkHasSlowedIsStillHeard`, which fails without the fix. The simulation has no connections, and always did as the gateway does now.
