@@ -44,10 +44,10 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One gateway of two was believed about a balance](false-balance.md)
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
+- [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
 - [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
-- [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)

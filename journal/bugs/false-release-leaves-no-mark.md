@@ -1,13 +1,20 @@
 # A gateway that releases falsely leaves the result unmarked
 
-**Open.** Part of it is mended.
+**Open.** Part of it is mended. A fix for the rest was built, measured and undone.
 
 **Showed.** In [the review of tickets](review-casting.md), and now in the simulation. A lying gateway gives tickets in a poll's last second, and releases it. The others have nobody in line, so it is sealed at its close with no warning.
 
 **Cause.** The warning follows from the seal, and until then only the liar and the voter know of the ballot.
 
-**Fix.** A voter is [told "in line" only once two gateways hold the poll](slow-voter-lost-with-a-gateway.md), so a false release loses nobody who was told. Those who are lost get `NotCounted`, and keep a ticket that the liar signed.
-No seal can show them unless every poll waits some seconds after its close, where 2 s are promised. And a liar that only keeps silent for the last 0.4 s loses voters with no ticket at all.
-Not built: a gateway that is shown such a ticket could check the ballot's proof and log a note. Every result's warning would then be open to change for an hour, and a lying replica could hide the note.
+**Fix.** A voter is [told "in line" only once two gateways hold the poll](slow-voter-lost-with-a-gateway.md), so a false release loses nobody who was told. Those who are lost get `NotCounted`.
+For the rest, an honest gateway must hear of the ballot either before the seal or after it.
+
+*Before.* We had voters with no receipt go to a second gateway 0.4 s before the close. In 20 simulated surges of 300 ballots, the liar's victims fell from 901 to none, and the last second's uploads rose from 3,300 to 6,244.
+Then we ran surges of 3,000 ballots on real processes, on three cores, with two honest gateways, old and new alternately. `TooLate` went from 34, 14 and 51 ballots to 115, 66 and 108.
+That shuts voters out of every busy close, also unmarked, to save those of a rare liar. So it was undone.
+To hold every seal until such voters arrive would take 3.4 s, where 2 s are promised.
+
+*After.* A gateway that is shown the liar's ticket could log a note. That catches only a liar who signs against itself. One that gives a ticket that does not hold, or none, drops the same voters,
+and an honest gateway then gets just the bytes that a late voter sends. So a note would mark either no liar who takes care, or any poll that one late voter chose. It was not built.
 
 **Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestBugAFalseReleaseLeavesTheResultUnmarked` is expected to fail.
