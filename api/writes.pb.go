@@ -849,9 +849,12 @@ func (x *Cancel) GetJob() uint64 {
 // Revoke is signed by a job's registrar, before the close. It is refused whole
 // if one of the serials has voted, or if some are new but under half.
 type Revoke struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Serials       []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Serials []uint32               `protobuf:"varint,2,rep,packed,name=serials,proto3" json:"serials,omitempty"`
+	// Each of these voters is to get a spare serial, so the write is refused as InvalidJob
+	// if too few are left. Before edition 2 a write with this field is not taken.
+	Replaces      bool `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +901,13 @@ func (x *Revoke) GetSerials() []uint32 {
 		return x.Serials
 	}
 	return nil
+}
+
+func (x *Revoke) GetReplaces() bool {
+	if x != nil {
+		return x.Replaces
+	}
+	return false
 }
 
 // Enlarge is signed by a job's registrar, before the close. It raises the size
@@ -1497,10 +1507,11 @@ const file_quorumglass_v1_writes_proto_rawDesc = "" +
 	"HandedOver\x12$\n" +
 	"\x0ekeeps_until_ms\x18\x01 \x01(\x03R\fkeepsUntilMs\"\x1a\n" +
 	"\x06Cancel\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"4\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\"P\n" +
 	"\x06Revoke\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aserials\x18\x02 \x03(\rR\aserials\"8\n" +
+	"\aserials\x18\x02 \x03(\rR\aserials\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\bR\breplaces\"8\n" +
 	"\aEnlarge\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1b\n" +
 	"\troll_size\x18\x02 \x01(\rR\brollSize\"7\n" +

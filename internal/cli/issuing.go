@@ -73,7 +73,7 @@ func (u *issuing) revoke(ctx context.Context, c *client.Client, registrar ed2551
 	if err := save(); err != nil {
 		return err
 	}
-	if err := c.Revoke(ctx, registrar, job.GetId(), *u.Replaces); err != nil || !hasRoll(job) {
+	if err := c.RevokeToReplace(ctx, registrar, job, *u.Replaces); err != nil || !hasRoll(job) {
 		return err
 	}
 	u.First, err = c.NumberOfRevocation(ctx, job, *u.Replaces, u.First)

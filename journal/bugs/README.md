@@ -252,7 +252,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
 - [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
-- [The loser of a race for a poll's last spare number has no link (open)](last-spare-number.md)
+- [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
 - [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
 - [A leader that cannot hear its peers stops the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)

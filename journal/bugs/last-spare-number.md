@@ -1,12 +1,13 @@
-# The loser of a race for a poll's last spare number has no link (open)
+# The loser of a race for a poll's last spare number has no link
 
 **Showed.** With one spare number left, two copies of a console each replaced a link. Both revocations were made, and the second voter had no link that worked.
 
 **Cause.** A revocation does not say that it is for a replacement, so the ledger makes it though no number is left. No look beforehand can rule that out.
 
-**Fix.** None yet. A field in `Revoke` could have the ledger refuse it when no number is left. Replicas of version 2.0 and edition 1 do not know such a field, and a client
-cannot yet tell which edition is in force, so that was not tried. The hint no longer offers a spare link where there may be none.
+**Fix.** `Revoke` has a field, `replaces`. From edition 2 the ledger refuses such a write for good if too few spare numbers are left, so revoking and taking the number are one step.
+The console and `poll issue` set it. In edition 1 every replica refuses it, as version 2.0 must, so on a network that began in that edition they first ask which is in force.
 
-**Cost.** None.
+**Cost.** A field in a signed format, which the second verifier reads too. Until a network has gone over to edition 2 the race is as it was.
+An *addition* that loses the last number still raises the roll by one, and adds nobody. It takes no link away.
 
-**Test.** `STRICT=1 go test ./internal/cli/organiser -run TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink`
+**Test.** `go test ./internal/cli/organiser ./internal/protocol/rules -run 'TestBugTheLoserOfARace|TestARevocationThatReplaces'`

@@ -5,8 +5,9 @@ The count of voters left in line is then not known. The warning itself follows f
 
 **Cause.** A proof shows that a note is in the log, but not that none is left out. `judgeJob` takes a record for whole without its notes, and so asks no other replica.
 
-**Fix.** Open, and not tried. A gateway could ask every replica when the seal shows a lapsed gateway that has no note.
+**Fix.** A record whose seal shows a gateway with neither a release nor a note is not whole. The gateway then asks every replica, and passes on the one of Q with the most notes.
 
-**Cost.** None so far.
+**Cost.** A call to every replica for each read of a poll whose gateway never logged a note. With fewer than Q in reach the best answer is still given, since the result itself is proved, and the count may then show as not known.
+The test's seal now has the hold that a real one has, and its record matches its proof.
 
-**Test.** `go test ./internal/node/gateway -run TestBugAReplicaKeepsAGatewaysNoteBack`, expected to fail.
+**Test.** `go test ./internal/node/gateway -run TestBugAReplicaKeepsAGatewaysNoteBack`

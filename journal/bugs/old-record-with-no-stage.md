@@ -5,8 +5,12 @@ SECURITY.md allows a liar only false progress within a stage.
 
 **Cause.** `judgeJob` takes a record for whole once it has reached the stage that was asked for, and with none named any record has. [Readers of results name the last stage](false-total-relayed.md).
 
-**Fix.** Open, and not tried. A gateway could take the best of Q for every record that is not final, at a call to every replica for each.
+Besides, a gateway never compared a record with its proof, and asked for none unless its caller did. So one liar could show a false result to curl and to the explorer.
 
-**Cost.** None so far.
+**Fix.** A gateway always asks for the proof, and compares every milestone with it. A record that differs, or one of an open poll for a caller that names no stage, is passed on only as the best of Q.
+An honest replica's record outranks any that differs, and among any Q one that is honest is up to date.
 
-**Test.** `go test ./internal/node/gateway -run TestBugACallerThatNamesNoStageIsShownAnOldRecord`, expected to fail.
+**Cost.** Such a read of an open poll is a call to every replica, and is `Unavailable` while fewer than Q answer, though a majority may.
+So `TestAReadWithAProofTakesOneReplica` now names a stage, and its stand-in gives a record that matches its proof.
+
+**Test.** `go test ./internal/node/gateway -run 'TestBugACallerThatNamesNoStage|TestARecordIsHeldToItsProof'`

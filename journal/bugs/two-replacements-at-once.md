@@ -9,7 +9,7 @@ could never replace that voter's again. An addition that met a replacement raise
 paid for. A console or `poll issue` that finds the count beyond its plan reads its own leaf, and gives out those.
 
 **Cost.** A few bytes in those leaves, and one more read in such a race. In edition 1 the copy that loses still refuses, and says what to do.
-So does the second of two that race for a poll's [very last spare number](last-spare-number.md): its write is made, and there is no number left to give.
+The race for a poll's [very last spare number](last-spare-number.md) was mended later.
 
 **Test.** `go test ./internal/cli/organiser -run 'TestBugTwoConsolesThatReplaceLinksAtOnceLeaveAVoterWithNone|TestTwoConsolesThat'`, and
 `go test ./internal/cli -run TestARegisterThatIsOvertaken`. The first now also votes with the other copy's link.

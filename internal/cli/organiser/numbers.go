@@ -27,7 +27,8 @@ type addition struct {
 const (
 	errUnlisted = Problem("Voters have been added whom this console does not know of, as after a restore, so it cannot tell who has a link already. " +
 		"Restore a later backup, or open “Add a voter” again and say who they are.")
-	errOtherCopy = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
+	errNoSpareLink = Problem("This poll has used up its spare links, so no voter can be added and no link replaced.")
+	errOtherCopy   = Problem("Another copy of this console has given out links meanwhile, so this one cannot tell whose the next link is. Use only one copy. " +
 		"If neither has a link for this voter that works, and a spare link is left, add them there as a new voter, with no address and a name that is not on the list.")
 )
 
@@ -71,7 +72,7 @@ func freeSerial(p *Poll, voters []Voter, public client.Roll) (uint32, error) {
 	case p.Adding != nil:
 		return 0, Problem("A voter is still being added. Try again when the network has answered.")
 	case next >= p.job.Spec().GetMaxVoters():
-		return 0, Problem("This poll has used up its spare links, so no voter can be added and no link replaced.")
+		return 0, errNoSpareLink
 	}
 	return next, nil
 }
@@ -81,7 +82,7 @@ func freeSerial(p *Poll, voters []Voter, public client.Roll) (uint32, error) {
 func (p *Poll) isHopeless(err error) bool {
 	reason := api.ReasonOf(err)
 	refusedForGood := isFinal(err) && (reason == api.Reason_REASON_ALREADY_VOTED || reason == api.Reason_REASON_TOO_LATE)
-	return refusedForGood || err == errOtherCopy || (err != nil && p.hasClosed())
+	return refusedForGood || err == errOtherCopy || err == errNoSpareLink || (err != nil && p.hasClosed())
 }
 
 // members returns all whom the desk knows to have a link.

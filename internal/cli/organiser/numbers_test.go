@@ -19,7 +19,6 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -424,9 +423,6 @@ func TestThreeConsolesAtOnceEachGiveLinksOfTheirOwn(t *testing.T) {
 }
 
 func TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	o, network := newLoneOffice(t)
 	written := draft("1h")
 	written.Spare = new(uint32(1))

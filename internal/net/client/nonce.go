@@ -20,7 +20,7 @@ func (c *Client) SignRequestWith(ctx context.Context, key ed25519.PrivateKey, sp
 // RequestNonce returns the proved nonce of a poll's request, or zeros if the log has none.
 func (c *Client) RequestNonce(ctx context.Context, id uint64) (Nonce, error) {
 	return read(ctx, c, func(ctx context.Context, g *gateway) (nonce Nonce, err error) {
-		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+		job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
 		if err != nil {
 			return nonce, err
 		}

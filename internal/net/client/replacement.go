@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -28,6 +29,39 @@ func (c *Client) NumberForReplacing(ctx context.Context, job *api.Job, old, plan
 		return planned, err
 	}
 	return next, nil
+}
+
+// RevokeToReplace is [Client.Revoke] for a pass whose voter is to get a spare number. If another
+// copy of the registrar has taken the last, the pass stays good, and the error is [ErrOvertaken].
+func (c *Client) RevokeToReplace(ctx context.Context, registrar ed25519.PrivateKey, job *api.Job, old uint32) error {
+	revoke := &api.Revoke{Job: job.GetId(), Serials: []uint32{old}}
+	if job.Spec().GetRollSize() > 0 {
+		edition, err := c.edition(ctx)
+		if err != nil {
+			return err
+		}
+		revoke.Replaces = edition > 1
+	}
+	signed, err := c.Sign(ctx, registrar, &api.Write{Action: &api.Write_Revoke{Revoke: revoke}})
+	if err != nil {
+		return err
+	}
+	_, err = c.Settle(ctx, signed) // whose refusals, unlike those above, Q replicas have signed
+	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB {
+		return ErrOvertaken
+	}
+	return err
+}
+
+// edition is that of the rules in force. Only a network that began in the first has to be asked.
+func (c *Client) edition(ctx context.Context) (uint32, error) {
+	if c.genesis.Edition > 1 {
+		return c.genesis.Edition, nil
+	}
+	return read(ctx, c, func(ctx context.Context, g *gateway) (uint32, error) {
+		status, err := g.ledger.GetStatus(ctx, new(api.GetStatusRequest))
+		return status.GetEdition(), err
+	})
 }
 
 // NumberOfRevocation returns the voter number that revoking the pass old has paid for. That is

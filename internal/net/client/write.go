@@ -230,7 +230,7 @@ func (c *Client) proveEnlarge(ctx context.Context, g *gateway, w openWrite, leaf
 // proveRequest wants this very write in the poll's first leaf. An earlier poll may
 // have the same requester and the same spec.
 func (c *Client) proveRequest(ctx context.Context, g *gateway, w openWrite, id uint64) error {
-	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id})
+	job, err := c.jobFrom(ctx, g, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING})
 	if err != nil {
 		return err
 	}

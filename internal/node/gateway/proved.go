@@ -19,6 +19,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
+	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
 
 // A worth says how much a true answer shows. One that is not whole may be all that there is,
@@ -27,6 +28,8 @@ type worth struct {
 	whole bool
 	// shown ranks those that are not.
 	shown int64
+	// needsQuorum is set if it could mislead. It is then passed on only as the best of Q, of whom one is honest.
+	needsQuorum bool
 }
 
 // A judge fails for an answer that is false.
@@ -64,7 +67,8 @@ func passProved[Request, Response any](ctx context.Context, g *gateway, call pro
 		_, err = passAgreed(ctx, g, checked, request, func(*Response) bool { return true })
 	}
 	response, found := best.get()
-	if refused := err != nil && !api.ReasonOf(err).Retryable() && ctx.Err() == nil; response == nil || (refused && !found.whole) {
+	refused := err != nil && !api.ReasonOf(err).Retryable() && ctx.Err() == nil
+	if response == nil || (refused && !found.whole) || (err != nil && found.needsQuorum) {
 		return nil, err
 	}
 	return response, nil
@@ -91,7 +95,7 @@ func (b *bestAnswer[Response]) get() (*Response, worth) {
 	return b.response, b.worth
 }
 
-// judgeJob takes a record for whole if it has reached the stage that was asked for, and has the values that were.
+// judgeJob takes a record for whole if it has ended or reached the stage that was asked for, and lacks no value or note.
 func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobResponse) (worth, error) {
 	record, err := g.network.Record(request.Id, response.Proof)
 	if err != nil {
@@ -113,15 +117,40 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	if wanted == api.Stage_STAGE_PUBLISHING {
 		wanted = api.Stage_STAGE_DECRYPTING // publishing leaves no milestone
 	}
+	reached := record.Stage.Final() || (wanted != api.Stage_STAGE_UNSPECIFIED && record.Stage >= wanted)
 	lacksKey := request.WithKey && record.Keyed != nil && len(response.Key) == 0
 	lacksTotal := request.WithTotal && record.Closed != nil && len(response.Total) == 0
-	if response.Job.GetStage() < record.Stage || (record.Final != nil && response.Job.GetFinal() == nil) {
-		return worth{}, nil // its proof is true, but some readers look at the record first
+	lacksNote := len(seal.Examine(record, notes).Unknown) > 0
+	shown := int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1))
+	switch {
+	case response.Job.GetStage() < record.Stage:
+		return worth{shown: 2 * belowAll, needsQuorum: true}, nil
+	case !proto.Equal(settledIn(response.Job, record), settledIn(record, record)):
+		return worth{shown: belowAll + shown, needsQuorum: true}, nil // its proof is true, but most readers look only at the record
 	}
 	return worth{
-		whole: (record.Stage >= wanted || record.Stage.Final()) && !lacksKey && !lacksTotal,
-		shown: int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1)),
+		whole:       reached && !lacksKey && !lacksTotal && !lacksNote,
+		shown:       shown,
+		needsQuorum: !reached && wanted == api.Stage_STAGE_UNSPECIFIED, // the caller will take it for the latest
 	}, nil
+}
+
+// belowAll ranks an answer under any that an honest replica gives.
+const belowAll = -1 << 32
+
+// settledIn returns all of a record but its progress within the stage that is proved.
+func settledIn(job, proved *api.Job) *api.Job {
+	settled := &api.Job{
+		Id: job.Id, Stage: job.Stage, Leaves: job.Leaves,
+		Requested: job.Requested, Drawn: job.Drawn, Keyed: job.Keyed, Sealed: job.Sealed, Closed: job.Closed, Final: job.Final, Payment: job.Payment,
+	}
+	if job.Stage == api.Stage_STAGE_PUBLISHING {
+		settled.Stage = api.Stage_STAGE_DECRYPTING
+	}
+	if proved.Closed != nil || proved.Final != nil {
+		settled.Turnout = job.Turnout
+	}
+	return settled
 }
 
 func (g *gateway) judgeReceipt(request *api.GetReceiptRequest, response *api.GetReceiptResponse) (worth, error) {

@@ -17,7 +17,6 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 	"github.com/quorumglass/quorumglass/internal/protocol/checkpoint/checkpointtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
@@ -64,6 +63,13 @@ var history = func() *signedLog {
 }()
 
 func (l *signedLog) prove(leaves ...uint64) *api.LogProof { return l.Prove(l.latest, leaves...) }
+
+// record is poll 1 as a proof shows it.
+func (l *signedLog) record(proof *api.LogProof) *api.Job {
+	network, _ := evidence.NewNetwork(l.genesis)
+	record, _ := network.Record(1, proof)
+	return record
+}
 
 // at has a gateway check proofs against this log's signers.
 func (l *signedLog) at(g *gateway) *gateway {
@@ -182,29 +188,21 @@ func TestBugARecordThatIsBehindItsProofIsPassedOn(t *testing.T) {
 		})
 }
 
-// Any true record is taken for whole, so the gateway asks no other replica.
 func TestBugACallerThatNamesNoStageIsShownAnOldRecord(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	outlastsLies(t, apiconnect.LedgerServiceClient.GetJob, &api.GetJobRequest{Id: 1, WithProof: true},
 		&api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_VOTING}, Proof: history.prove(requested, drawn, keyed)}, map[string]*api.GetJobResponse{
 			"an old record": {Job: &api.Job{Stage: api.Stage_STAGE_KEYGEN}, Proof: history.prove(requested, drawn)},
 		})
 }
 
-// A record is taken for whole without the notes beside it.
 func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	log := &signedLog{genesis: genesis.New("test", "toy")}
 	keys := checkpointtest.Enrol(log.genesis, 2, 3)
 	for _, event := range []*api.Event{
-		{Kind: &api.Event_Requested{Requested: new(api.Requested)}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
-		{Kind: &api.Event_Keyed{Keyed: new(api.Keyed)}}, {Kind: &api.Event_Sealed{Sealed: &api.Sealed{CutShort: true}}},
+		{Kind: &api.Event_Requested{Requested: &api.Requested{Gateways: []*api.Gateway{{}}}}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
+		{Kind: &api.Event_Keyed{Keyed: new(api.Keyed)}}, {Kind: &api.Event_Sealed{Sealed: &api.Sealed{Holds: []*api.Hold{{}}, CutShort: true}}},
 		{Kind: &api.Event_Closed{Closed: new(api.Closed)}},
 		{Kind: &api.Event_LeftInLine{LeftInLine: new(api.LeftInLine)}},
 	} {
@@ -214,7 +212,8 @@ func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
 	}
 	log.latest = checkpointtest.Sign(log.genesis, log.Head(), keys...)
 	const seal, closed, note = keyed + 1, keyed + 2, keyed + 3
-	job, milestones := &api.Job{Stage: api.Stage_STAGE_DECRYPTING}, log.prove(requested, drawn, keyed, seal, closed)
+	milestones := log.prove(requested, drawn, keyed, seal, closed)
+	job := log.record(milestones)
 	liar := answering(&api.GetJobResponse{Job: job, Proof: milestones})
 	honest := slowly(answering(&api.GetJobResponse{Job: job, Proof: milestones, Notes: log.prove(note)}))
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, log.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
@@ -223,6 +222,38 @@ func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
 		if got.GetNotes() == nil {
 			t.Errorf("call %d gave no note, and the error is %v", call, err)
 		}
+	}
+}
+
+func TestARecordIsHeldToItsProofAndToTheLatest(t *testing.T) {
+	t.Parallel()
+	old, latest := history.prove(requested, drawn), history.prove(requested, drawn, keyed)
+	truth := history.record(latest)
+	altered := func(change func(*api.Job)) *api.GetJobResponse {
+		job := proto.CloneOf(truth)
+		change(job)
+		return &api.GetJobResponse{Job: job, Proof: latest}
+	}
+	down := refusing(api.Reason_REASON_UNAVAILABLE)
+	for name, lie := range map[string]*api.GetJobResponse{
+		"an old record":   {Job: history.record(old), Proof: old},
+		"a result":        altered(func(job *api.Job) { job.Final = &api.Final{Counts: []uint64{7}} }),
+		"another request": altered(func(job *api.Job) { job.Requested.TimeMs++ }),
+		"no draw":         altered(func(job *api.Job) { job.Drawn = nil }),
+	} {
+		honest := slowly(answering(&api.GetJobResponse{Job: truth, Proof: latest}))
+		g := history.at(standIns(t, 2, answering(lie), honest, honest))
+		for range 3 {
+			got, err := g.passJob(t.Context(), &api.GetJobRequest{Id: 1})
+			if !proto.Equal(got, &api.GetJobResponse{Job: truth}) {
+				t.Errorf("with a liar that gives %s: got %.100v, %v", name, got, err)
+			}
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		if got, err := history.at(standIns(t, 2, answering(lie), down, down)).passJob(ctx, &api.GetJobRequest{Id: 1}); err == nil {
+			t.Errorf("with only a liar that gives %s: got %.100v", name, got)
+		}
+		cancel()
 	}
 }
 
@@ -257,11 +288,30 @@ func TestTheLogProvesTheOutcomesOfAGatewaysWrites(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if id := response.Outcome.Job; id != 0 {
+			wantWholeOnceCancelled(t, g, network.Treasury, id)
+		}
 		for signed, want := range map[*api.SignedWrite]bool{made: true, other: false} {
 			opened, _ := records.OpenWrite(signed, g.network.ID)
 			if got := g.isLogged(t.Context(), opened, signed, response.Outcome); got != want {
 				t.Errorf("%T: proved is %v, want %v", w.Action, got, want)
 			}
 		}
+	}
+}
+
+// If a real record differed from its proof, every read of it would go to every replica.
+func wantWholeOnceCancelled(t *testing.T, g *gateway, requester ed25519.PrivateKey, id uint64) {
+	cancel, _ := records.SignWrite(requester, g.network.ID, time.Now().Add(5*time.Minute), &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: id}}})
+	if _, err := g.relayWrite(t.Context(), &api.SubmitRequest{Write: cancel}); err != nil {
+		t.Fatal(err)
+	}
+	request := &api.GetJobRequest{Id: id, WithProof: true}
+	response, err := g.passJob(t.Context(), request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if found, err := g.judgeJob(request, response); !found.whole {
+		t.Errorf("an honest replica's final record is not taken for whole: %v", err)
 	}
 }

@@ -158,7 +158,9 @@ func (b bookkeeper) GetQuote(context.Context, *api.GetQuoteRequest) (*api.GetQuo
 }
 
 func (b bookkeeper) GetJob(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
-	return &api.GetJobResponse{Job: &api.Job{Stage: api.Stage_STAGE_DRAWING, Roll: &api.Roll{Size: uint32(b.number)}}, Proof: history.prove(requested)}, nil
+	job := history.record(history.prove(requested))
+	job.Roll = &api.Roll{Size: uint32(b.number)}
+	return &api.GetJobResponse{Job: job, Proof: history.prove(requested)}, nil
 }
 
 func (b bookkeeper) ListJobs(context.Context, *api.ListJobsRequest) (*api.ListJobsResponse, error) {
@@ -209,15 +211,15 @@ func TestWhatClientsActOnIsNoOneReplicasWord(t *testing.T) {
 	}
 }
 
-// Pages, audits and commands all read polls so, and check the proof themselves.
+// Pages, audits and commands name the stage that they need, and check the proof themselves.
 func TestAReadWithAProofTakesOneReplica(t *testing.T) {
 	_, up := apiconnect.NewLedgerServiceHandler(bookkeeper{number: 7}, rpc.HandlerOptions())
 	down := refusing(api.Reason_REASON_UNAVAILABLE)
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, history.at(standIns(t, 4, up, up, up, down, down))), rpc.ClientOptions())
-	if _, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true}); err != nil {
+	if _, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_DRAWING}); err != nil {
 		t.Errorf("with a majority up: %v", err)
 	}
-	_, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, WithAgreedRoll: true})
+	_, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_DRAWING, WithAgreedRoll: true})
 	if api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
 		t.Errorf("a roll that only three replicas gave: %v", err)
 	}

@@ -62,7 +62,8 @@ func (c *Checker) Decode(data []byte) (*rulespb.Command, error) {
 	command := new(rulespb.Command)
 	err := wire.UnmarshalKnown(data, command)
 	// The library's errors differ on purpose from build to build, so none is passed on.
-	if err != nil || proto.Size(command) != len(data) {
+	// Nobody honest sends a write decoded, and version 2.0 cannot read one that replaces a pass.
+	if err != nil || proto.Size(command) != len(data) || command.GetWrite().GetWrite().GetRevoke().GetReplaces() {
 		return nil, api.Refuse(api.Reason_REASON_MALFORMED, "the command cannot be read, or has a field that this ledger does not know")
 	}
 	w := command.GetWrite()

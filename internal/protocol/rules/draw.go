@@ -61,10 +61,19 @@ func (s *State) request(requester []byte, spec *api.JobSpec, quote Quote) {
 
 func (s *State) drawAll(draw *rulespb.Draw) {
 	for _, entry := range draw.GetEntries() {
-		if j, ok := s.drawing[entry.GetJob()]; ok && len(entry.Beacon.GetSignature()) > 0 {
+		if j, ok := s.drawing[entry.GetJob()]; ok && len(entry.Beacon.GetSignature()) > 0 && !s.tooLateToDraw(j) {
 			s.draw(j, entry.Beacon)
 		}
 	}
+}
+
+// lastDrawMs is what a key takes if the ledger loses its leader meanwhile.
+const lastDrawMs = 2500
+
+// tooLateToDraw reports whether an outage has put a job's draw off until so near its close that
+// live members could not be sure of making the key. The job then fails undrawn, at its deadline.
+func (s *State) tooLateToDraw(j *openJob) bool {
+	return s.edition >= SecondEdition && j.lostMs > 0 && j.record.Spec().ClosesMs-s.step.now < lastDrawMs
 }
 
 // draw seats the committee, and pins the key that each member has now.

@@ -156,3 +156,27 @@ func TestANonceThatIsForgottenAndUsedAgainIsStored(t *testing.T) {
 		t.Errorf("got %v, %v and %v", first, second, third)
 	}
 }
+
+func TestARevocationThatReplacesTakesASpareSerialOrIsNotMade(t *testing.T) {
+	w := oldWorld(t)
+	spec := w.spec()
+	spec.RollSize = spec.MaxVoters - 2
+	id := w.must(w.request("alice", spec)).Job
+	replace := func(serials ...uint64) *rulespb.Command {
+		command := w.revoke("registrar", id, serials)
+		command.GetWrite().Write.GetRevoke().Replaces = true
+		return command
+	}
+	first := replace(1)
+	if err := w.submit(first, 0).Err; err == nil || rules.Lasts(err) {
+		t.Errorf("the first edition gave %v, which lasts: %v", err, rules.Lasts(err))
+	}
+	w.upgrade()
+	w.must(first)
+	if err := w.submit(replace(2, 3), 0).Err; api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB || !rules.Lasts(err) {
+		t.Errorf("two for the last spare serial got %v, which lasts: %v", err, rules.Lasts(err))
+	}
+	w.must(replace(2))
+	w.must(first)                                  // it was made, though none is left now
+	w.must(w.revoke("registrar", id, []uint64{3})) // a stolen pass can still be withdrawn
+}

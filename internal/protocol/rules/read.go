@@ -45,8 +45,10 @@ func (s *State) Record(id uint64) (Record, bool) {
 // OpenJobs returns the open jobs, oldest first.
 func (s *State) OpenJobs() []*api.Job { return oldestFirst(s.open) }
 
-// AwaitingBeacon returns the jobs that are drawing, oldest first.
-func (s *State) AwaitingBeacon() []*api.Job { return oldestFirst(s.drawing) }
+// AwaitingBeacon returns the jobs that can still be drawn, oldest first.
+func (s *State) AwaitingBeacon() []*api.Job {
+	return slices.DeleteFunc(oldestFirst(s.drawing), func(job *api.Job) bool { return s.tooLateToDraw(s.drawing[job.Id]) })
+}
 
 func oldestFirst(jobs map[uint64]*openJob) []*api.Job {
 	var records []*api.Job

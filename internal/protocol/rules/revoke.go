@@ -37,6 +37,8 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 		return plan{}, refusal
 	case len(revoke.Serials) > 2*len(serials): // the leaf keeps the list as it was signed
 		return refuse(api.Reason_REASON_MALFORMED, "over half of these serials are repeats, or revoked already")
+	case revoke.Replaces && int(s.numbersUsed(j.record))+len(serials) > int(spec.MaxVoters):
+		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)
 	}
 	return will(revoke.Job, func() { s.revoke(j, serials) }), nil
 }

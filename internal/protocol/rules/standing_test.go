@@ -382,3 +382,25 @@ func TestTheTimeOfAnOutageCountsTowardsNoMiss(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageLeavesAPollUndrawnAtItsClose(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		w := oldWorld(t)
+		for _, name := range []string{"op1", "op2", "op3"} {
+			w.must(w.register(name, 10, 1))
+		}
+		if upgraded {
+			w.upgrade()
+		}
+		spec := w.spec()
+		spec.ClosesMs = w.now.Add(20 * time.Second).UnixMilli()
+		late := w.must(w.request("alice", spec)).Job
+		w.now = w.now.Add(18 * time.Second)
+		w.apply(draw(late), 18*time.Second)
+		w.require(len(w.state.AwaitingBeacon()) == 0, "the leader would go on proposing the draw")
+		w.now = w.now.Add(2 * time.Second)
+		w.apply(nil, 0)
+		job := w.disk.job(late)
+		w.require((job.Drawn == nil) == upgraded && job.Final.GetFailure() == api.Failure_FAILURE_LEDGER_UNAVAILABLE, "upgraded is %v, and the poll is %v", upgraded, job)
+	}
+}

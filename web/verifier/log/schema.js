@@ -62,7 +62,7 @@ const messages = {
   Deal: "1 job uint64, 2 hash bytes",
   GiveShare: "1 job uint64, 2 value bytes, 3 proofHash bytes, 4 anchorHash bytes",
   Publish: "1 job uint64, 2 counts []uint64",
-  Revoke: "1 job uint64, 2 serials []uint32",
+  Revoke: "1 job uint64, 2 serials []uint32, 3 replaces bool",
   CountLine: "1 job uint64, 2 ballots uint32",
 
   LogProof: "1 checkpoint string, 2 leaves []Leaf",
