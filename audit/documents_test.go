@@ -58,6 +58,7 @@ var byTheDocuments = []tampering{
 	{"a batch that skips what it lacks", func(g *forgery) { g.batches[1].Skipped = []uint32{0} }, faults(audit.BrokenRule), false},
 
 	{"a revoked pass", func(g *forgery) { g.skipRevoked(g.network.Treasury) }, nil, false},
+	{"a replaced pass", func(g *forgery) { g.replaces = true; g.skipRevoked(g.network.Treasury) }, nil, false},
 	{"a revoked pass that is counted", func(g *forgery) { g.skipRevoked(g.network.Treasury, 1) }, faults(audit.BallotAdded), false},
 	{"a pass revoked by another", func(g *forgery) { g.skipRevoked(g.replicaKey(0)) }, faults(audit.BallotDropped), false},
 	{"a pass said to be revoked", func(g *forgery) {
@@ -142,7 +143,7 @@ func (g *forgery) skipRevoked(author ed25519.PrivateKey, others ...uint32) {
 	g.remove(ballotFile(serial))
 
 	at := g.job.Keyed.TimeMs
-	write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: g.id, Serials: serials}}}
+	write := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: g.id, Serials: serials, Replaces: g.replaces}}}
 	signed := must(records.SignWrite(author, g.network.Genesis.ID(), time.UnixMilli(at), write))
 	g.revoked = &api.Event{
 		Kind:   &api.Event_Revoked{Revoked: &api.Revoked{TimeMs: at, Serials: serials}},

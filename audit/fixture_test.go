@@ -109,6 +109,8 @@ type forgery struct {
 	batches []*api.Batch
 	// revoked, if set, is logged before the batches, and its proof goes with each batch that skips.
 	revoked *api.Event
+	// replaces goes into the write behind it.
+	replaces bool
 	// notes are logged after the end.
 	notes []*api.Event
 	// request and ending, if set, replace the writes that are behind the first leaf and behind Final.

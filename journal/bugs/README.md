@@ -264,6 +264,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One flipped bit in a key file gives a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
+- [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)

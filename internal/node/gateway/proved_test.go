@@ -267,6 +267,22 @@ func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
 	}
 }
 
+// The honest replicas refuse, but not for good, as they do a write that is dated too far ahead.
+func TestOneReplicasWordThatAWriteWasMadeIsNotPassedOn(t *testing.T) {
+	t.Parallel()
+	_, key, _ := ed25519.GenerateKey(nil)
+	transfer := &api.Write{Action: &api.Write_Transfer{Transfer: &api.Transfer{To: key.Public().(ed25519.PublicKey), Amount: 5}}}
+	write, _ := records.SignWrite(key, history.genesis.ID(), time.Now().Add(time.Hour), transfer)
+	honest := refusing(api.Reason_REASON_MALFORMED)
+	g := history.at(standIns(t, 2, answering(&api.SubmitResponse{Outcome: &api.Outcome{Leaf: 9}}), honest, honest))
+	for turn := range uint64(3) {
+		g.relayTurn.Store(turn)
+		if got, err := g.relayWrite(t.Context(), &api.SubmitRequest{Write: write}); api.ReasonOf(err) != api.Reason_REASON_UNAVAILABLE {
+			t.Errorf("got %v, %v", got, err)
+		}
+	}
+}
+
 // Were the proof never taken, every such write would go to every replica, and nothing else would show it.
 func TestTheLogProvesTheOutcomesOfAGatewaysWrites(t *testing.T) {
 	t.Parallel()

@@ -15,9 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 )
 
-// relayWrite passes a write on to the ledger. It takes one replica's word only if neither a proof nor
-// Q can be had, and only for an answer that the caller will have proved from the log. It passes on a replica's
-// refusal only with the signatures of Q.
+// relayWrite passes a write on to the ledger. It passes on an outcome only if the log proves it
+// or Q replicas give it, and a refusal only with the signatures of Q.
 func (g *gateway) relayWrite(ctx context.Context, request *api.SubmitRequest) (*api.SubmitResponse, error) {
 	// This refusal is of the bytes that came, which their sender can check for itself.
 	w, err := records.OpenWrite(request.Write, g.network.ID)
@@ -40,14 +39,10 @@ func (g *gateway) passWrite(ctx context.Context, w *api.Write, request *api.Subm
 	}
 	limit.Work(ctx, g.relayed.Pool.Len()*(limit.PerRequest+proto.Size(request)))
 	response, err := g.relayed.SubmitToAll(ctx, request)
-	provable := w.GetTransfer() != nil || w.GetRequest() != nil || w.GetCancel() != nil || w.GetRevoke() != nil
-	switch {
-	case !api.ReasonOf(err).Retryable():
-		return response, err
-	case first != nil && provable:
-		return first, nil
+	if api.ReasonOf(err).Retryable() {
+		return nil, notKnownYet(w, err)
 	}
-	return nil, notKnownYet(w, err)
+	return response, err
 }
 
 // isLogged reports whether the log proves the outcome of a transfer or a request. They are the common

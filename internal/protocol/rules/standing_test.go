@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
@@ -402,5 +403,47 @@ func TestAnOutageLeavesAPollUndrawnAtItsClose(t *testing.T) {
 		w.apply(nil, 0)
 		job := w.disk.job(late)
 		w.require((job.Drawn == nil) == upgraded && job.Final.GetFailure() == api.Failure_FAILURE_LEDGER_UNAVAILABLE, "upgraded is %v, and the poll is %v", upgraded, job)
+	}
+}
+
+// Each time, the ledger serves for twice the network's least window, and no member answers.
+func TestBugADeadCommitteeIsExcusedByTheLedgersOwnDelay(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	const served = 20 * time.Second
+	sealedLate := func(w workplace) *api.Job {
+		job := w.drawn(func(spec *api.JobSpec) { spec.MinBallots, spec.DecryptWindowMs = 1, 100_000 })
+		w.dealBy(job, "op1", "op2", "op3")
+		w.must(w.batch(job.Id, job.Spec(), []uint64{0}, nil, []uint64{1, 2, 3}))
+		w.now = time.UnixMilli(records.SealsBy(job.Spec()))
+		w.apply(nil, 0)
+		w.now = w.now.Add(30 * time.Second)
+		return job
+	}
+	for name, delay := range map[string]func(workplace){
+		"a draw that was held back": func(w workplace) {
+			spec := w.spec()
+			spec.ClosesMs, spec.KeygenWindowMs = w.now.Add(25*time.Second+served).UnixMilli(), 60_000
+			id := w.must(w.request("alice", spec)).Job
+			w.now = w.now.Add(25 * time.Second)
+			w.must(draw(id))
+		},
+		"an outage after a late seal": func(w workplace) {
+			sealedLate(w)
+			w.apply(nil, 30*time.Second)
+		},
+		"a jam after a late seal": func(w workplace) {
+			jam := &rulespb.Spell{SinceMs: records.SealsBy(sealedLate(w).Spec()), UntilMs: w.now.UnixMilli()}
+			w.must(&rulespb.Command{Kind: &rulespb.Command_Swamped{Swamped: &rulespb.Swamped{Spells: []*rulespb.Spell{jam}}}})
+		},
+	} {
+		w := newWorkplace(t, "a")
+		delay(w)
+		w.now = w.now.Add(served)
+		w.apply(nil, 0)
+		if final := w.disk.job(1).Final; len(final.GetAbsent()) == 0 {
+			t.Errorf("after %s, the poll ended as %v, and names nobody", name, final.GetFailure().Name())
+		}
 	}
 }
