@@ -115,6 +115,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
+- [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)

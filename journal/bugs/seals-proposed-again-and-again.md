@@ -10,4 +10,6 @@ though consensus sends that again by itself. So a slow ledger was given up to se
 **Cost.** None that the simulation's limits show. Each replica still proposes its own copy, since the leader may lack a release or be lying. Lapses are signed afresh at every tick
 and soon grow stale, so a seal that rests on them is news each time, and is repeated as before.
 
-**Test.** `go test ./internal/node/ledger/holds -run TestASealIsProposedAgainOnly`. The run on half a core was not repeated.
+Those copies are harmless. A follower sends one only if the log has lacked the seal for 1.5 s (less with a window under 6 s). The first to be applied seals the poll, and the rest change nothing, whatever holds they carry (`rules/testdata/sealing.txt`).
+
+**Test.** `go test ./internal/node/ledger/holds -run 'TestASealIsProposedAgainOnly|OneCopyOfASeal'`. The run on half a core was not repeated.

@@ -34,6 +34,7 @@ type gateway struct {
 	unsent [][]*api.KeepHoldsRequest_Released
 	// lastBeat is when it last spoke to the replicas, and resumed when it did so after standing still.
 	lastBeat, resumed time.Time
+	lastStep          time.Time
 	contact           line.Contact
 	// ticketed has the polls with ballots that show a ticket.
 	ticketed []uint64
@@ -48,6 +49,7 @@ type heldPoll struct {
 	id              uint64
 	record          *api.Job // nil until it is fetched
 	since           time.Time
+	woke            time.Time // set if the gateway stood still at the close
 	early           []time.Time
 	waiting         []func(error)
 	release, report *api.Release
@@ -86,7 +88,14 @@ func bootGateway(p *process) {
 }
 
 func (g *gateway) step(event func(now time.Time)) {
-	event(g.pool.now())
+	now := g.pool.now()
+	for _, p := range g.polls {
+		if p.record != nil && seal.SleptThroughClose(p.record, g.lastStep, now) {
+			p.woke = now
+		}
+	}
+	g.lastStep = now
+	event(now)
 	for _, action := range g.lines.Actions() {
 		g.start(action)
 	}
@@ -212,6 +221,9 @@ func (g *gateway) release(p *heldPoll, turnedAway uint32) {
 }
 
 func (g *gateway) servingSince(p *heldPoll) time.Time {
+	if !p.woke.IsZero() {
+		return seal.ServingSince(p.record, p.woke, p.woke)
+	}
 	return seal.ServingSince(p.record, g.pool.timeAt(bigBang.Add(g.started)), p.since)
 }
 

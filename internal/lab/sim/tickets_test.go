@@ -202,3 +202,15 @@ func TestTheSealWaitsForTicketsThatAreInLine(t *testing.T) {
 func TestBugARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
 	passes(t, DrawHarsh(5004128))
 }
+
+// The only gateway wakes before its hold has ended, and finds late those who came while it was paused.
+func TestAGatewayThatStoodStillAtTheCloseLeavesAWarning(t *testing.T) {
+	for wakes, warned := range map[float64]int{4.9: 0, 6.1: 1, 7: 1, 8.5: 1} {
+		s := Quiet(1, 2, 3, 10, 40)
+		s.Workload.Network.Gateways = 1
+		s.Faults = []Fault{{At: 3, For: wakes - 3, Do: Pause, Whom: FirstGateway, Count: 1}}
+		if got := passes(t, s).Warned; got != warned {
+			t.Errorf("%v%d results have a warning, and %d should", s, got, warned)
+		}
+	}
+}

@@ -66,7 +66,7 @@ export function shutOut({ record, spec }, notes) {
   return [
     "Voters who came in time may have been shut out.",
     naming("These gateways did not release the poll:", silent),
-    naming("These gateways began again while the poll was open:", restarted),
+    naming("These gateways began again while the poll was open, or stood still at its close:", restarted),
     left > 0 && `Ballots left in line, by the gateways' own counts: ${left}.`,
     naming("It is not known how many were left in line at", silent.filter((hold) => hold.left === undefined)),
     turnedAway > 0 && `Ballots turned away by a full line: ${turnedAway}.`,
