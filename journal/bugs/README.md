@@ -265,6 +265,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One flipped bit in a key file gives a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
+- [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
+- [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
 - [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
 - [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)

@@ -27,7 +27,8 @@ func TestNoReplicaHasTwoTurnsRunningWhileTheLedgerIsSwamped(t *testing.T) {
 	}
 }
 
-// A swallower answers every write as made, and passes none on.
+// A swallower answers every write as made, and passes none on. It passes its probes:
+// a call rightly leaves one that has just failed, and that would race with the answer.
 type swallower struct{ frozen }
 
 func (swallower) Submit(context.Context, *api.SubmitRequest) (*api.SubmitResponse, error) {
@@ -35,13 +36,15 @@ func (swallower) Submit(context.Context, *api.SubmitRequest) (*api.SubmitRespons
 }
 
 func (swallower) GetStatus(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
-	return new(api.GetStatusResponse), nil
+	id := network.ID()
+	return &api.GetStatusResponse{Network: id[:], Leader: 1, Open: true}, nil
 }
 
 func TestNoReplicaHasTwoTurnsRunningWhateverItSaysOfItsLoad(t *testing.T) {
 	for name, before := range map[string]func(p *hedge.Pool, call int){
 		"it is swamped at every other call":     func(p *hedge.Pool, call int) { p.Warn(call%2 == 1) },
 		"the others are shunned":                func(p *hedge.Pool, _ int) { p.Shun(1); p.Shun(2) },
+		"the others are suspect":                func(p *hedge.Pool, _ int) { p.Suspect(1); p.Suspect(2) },
 		"the client's home moves at every call": func(p *hedge.Pool, call int) { p.SetHome(2 * (call % 2)) },
 	} {
 		c := clientOf(t, swallower{}, swallower{}, swallower{})

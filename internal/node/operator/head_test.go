@@ -26,3 +26,17 @@ func TestTheHeadFile(t *testing.T) {
 		t.Error("a later version was taken for no head at all")
 	}
 }
+
+func TestBugAFlippedBitInTheHeadFileStopsTheOperator(t *testing.T) {
+	path, tree := filepath.Join(t.TempDir(), headFile), tlog.Tree{N: 7, Hash: tlog.Hash{1}}
+	for bit := range 8 * len(formatHead(tree)) {
+		text := []byte(formatHead(tree))
+		text[bit/8] ^= 1 << (bit % 8)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := readHead(path); got != (tlog.Tree{}) || err != nil {
+			t.Errorf("%q was read as %v, %v", text, got, err)
+		}
+	}
+}

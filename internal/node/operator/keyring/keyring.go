@@ -131,7 +131,7 @@ func (r *Ring) Answer(seat Seat, total bfv.Digest) error {
 }
 
 // Secure returns nil if a seat's secrets would survive a restart. A file that has
-// gone from under a running operator is written again from memory.
+// gone or been damaged under a running operator is written again from memory.
 func (r *Ring) Secure(seat Seat) error {
 	return r.each(seat, func(f *file) error {
 		_, err := f.mend()

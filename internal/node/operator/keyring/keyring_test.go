@@ -233,3 +233,29 @@ func TestAnswersThatAreRepeatedTakeNoMoreRoom(t *testing.T) {
 		t.Errorf("the key and one answer take %d slots", key.next/slotSize)
 	}
 }
+
+// The member still has the key in memory, and goes on signing ballots on the strength of Secure.
+func TestBugAKeyThatWouldNotSurviveARestartIsCalledSecure(t *testing.T) {
+	damages := map[string]func(now, earlier []byte) []byte{
+		"a bit of the secret":    func(b, _ []byte) []byte { b[80] ^= 1; return b },
+		"a bit of an answer":     func(b, _ []byte) []byte { b[slotSize+3] ^= 1; return b },
+		"a bit of the free room": func(b, _ []byte) []byte { b[len(b)-1] ^= 1; return b },
+		"cut short":              func(b, _ []byte) []byte { return b[:slotSize+40] },
+		"a byte more":            func(b, _ []byte) []byte { return append(b, 0) },
+		"an older copy":          func(_, earlier []byte) []byte { return earlier },
+	}
+	for name, damage := range damages {
+		ring := open(t.TempDir())
+		key := must(ring.Generate(1, time.Now()))
+		earlier := must(os.ReadFile(key.path))
+		check(t, ring.Answer(seatOf(key, 1), bfv.Digest{1}))
+		check(t, os.WriteFile(key.path, damage(must(os.ReadFile(key.path)), earlier), 0o600))
+		check(t, ring.Secure(seatOf(key, 2)))
+		if err := open(ring.dir).Answer(seatOf(key, 1), bfv.Digest{2}); !errors.Is(err, ErrOtherTotal) {
+			t.Errorf("%s: after a restart, another total got %v", name, err)
+		}
+		if again := must(ring.Mend()); len(again) > 0 {
+			t.Errorf("%s: a sound file was written again", name)
+		}
+	}
+}
