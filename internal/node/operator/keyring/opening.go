@@ -56,13 +56,16 @@ func (r *Ring) Keep(seat Seat, opening *bfv.Opening) error {
 	if err := r.Forget(seat.Job); err != nil { // a crash may have left half a file
 		return err
 	}
-	if err := k.create(); err != nil {
-		return err
+	err := k.create()
+	if err != nil {
+		// A disk that failed the writing may have failed the shredding too, so this counts as a damaged file.
+		clear(k.prefix)
+		k = nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.openings[seat.Job] = k
-	return nil
+	return err
 }
 
 func (r *Ring) newKept(seat Seat, opening *bfv.Opening) *kept {

@@ -3,8 +3,10 @@ package keyring
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -46,5 +48,46 @@ func TestBugAKeyFoundAtTheStartIsNotSynced(t *testing.T) {
 	}
 	if dirty := dirtyPages(t, path); dirty > 0 {
 		t.Errorf("the key is ready to be registered, and Secure passes, with %d of its pages only in memory", dirty)
+	}
+}
+
+// withFailingSyncs does some work on a thread of its own, on which fsync fails.
+func withFailingSyncs(t *testing.T, work func()) {
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	done := make(chan unix.Errno)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends with this goroutine
+		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+		_, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program)))
+		if errno == 0 {
+			work()
+		}
+		done <- errno
+	}()
+	if errno := <-done; errno != 0 {
+		bugtest.Lack(t, "seccomp filters: "+errno.Error())
+	}
+}
+
+// A member erases, at a poll's end, what Polls lists.
+func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
+	ring := open(t.TempDir())
+	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	var err error
+	withFailingSyncs(t, func() { err = ring.Keep(seat, testOpening()) })
+	if err == nil || ring.Keeps(seat) {
+		t.Fatal("an opening that was not synced counts as kept")
+	}
+	for _, job := range ring.Polls() {
+		check(t, ring.Forget(job))
+	}
+	if _, err := os.Stat(ring.path(pollFormat, seat.Job)); err == nil {
+		t.Error("the poll's file is still there")
 	}
 }
