@@ -20,6 +20,8 @@ const between = (least, value, most) => Math.min(Math.max(least, value), most);
 export async function connectOrganiser({ key, ...options }) {
   const digits = /^\s*QUORUMGLASS-SECRET-KEY-1-([0-9a-f]{64})\s*$/m.exec(key)?.[1];
   if (!digits) throw new TypeError("key must be the text of a key file");
+  const stated = /^\s*# public key: ([0-9a-fA-F]{64})\s*$/m.exec(key)?.[1].toLowerCase();
+  if (stated && stated !== toHex(getPublicKey(fromHex(digits)))) throw new TypeError("the key file is damaged: its secret key is not that of the public key that it names");
   return new Organiser(await settle(options), fromHex(digits));
 }
 

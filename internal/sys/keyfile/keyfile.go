@@ -12,7 +12,11 @@ import (
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
-const secretPrefix = "QUORUMGLASS-SECRET-KEY-1-"
+const (
+	secretPrefix = "QUORUMGLASS-SECRET-KEY-1-"
+	// publicPrefix begins a line that a file need not have.
+	publicPrefix = "# public key: "
+)
 
 // Generate makes a key and writes it to path, which must not exist.
 func Generate(path string) (ed25519.PrivateKey, error) {
@@ -25,26 +29,41 @@ func Generate(path string) (ed25519.PrivateKey, error) {
 
 // Write stores key at path, which must not exist: a lost key cannot be replaced.
 func Write(path string, key ed25519.PrivateKey) error {
-	text := fmt.Sprintf("# public key: %x\n%s%x\n", Public(key), secretPrefix, key.Seed())
+	text := fmt.Sprintf("%s%x\n%s%x\n", publicPrefix, Public(key), secretPrefix, key.Seed())
 	return durable.CreateFile(path, []byte(text), 0o600)
 }
 
-// Read loads the key at path.
+// Read loads the key at path. Any 32 bytes are a secret key, so only the public key
+// beside it can show that it has been damaged or misread.
 func Read(path string) (ed25519.PrivateKey, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(string(text)) {
-		if digits, ok := strings.CutPrefix(strings.TrimSpace(line), secretPrefix); ok {
-			seed, err := hex.DecodeString(digits)
-			if err != nil || len(seed) != ed25519.SeedSize {
-				return nil, fmt.Errorf("%s: the secret key is damaged", path)
-			}
-			return ed25519.NewKeyFromSeed(seed), nil
+	digits, ok := field(string(text), secretPrefix)
+	if !ok {
+		return nil, fmt.Errorf("%s is not a key file: no line starts with %s", path, secretPrefix)
+	}
+	seed, err := hex.DecodeString(digits)
+	if err != nil || len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("%s: the secret key is damaged", path)
+	}
+	key := ed25519.NewKeyFromSeed(seed)
+	digits, _ = field(string(text), publicPrefix)
+	if stated, err := ParsePublic(digits); err == nil && !stated.Equal(Public(key)) {
+		return nil, fmt.Errorf("%s is damaged: its secret key is that of %x, and not of the public key that it names; restore it from a backup", path, Public(key))
+	}
+	return key, nil
+}
+
+// field returns the rest of the first line that starts with prefix.
+func field(text, prefix string) (rest string, found bool) {
+	for line := range strings.Lines(text) {
+		if rest, ok := strings.CutPrefix(strings.TrimSpace(line), prefix); ok {
+			return rest, true
 		}
 	}
-	return nil, fmt.Errorf("%s is not a key file: no line starts with %s", path, secretPrefix)
+	return "", false
 }
 
 // Public returns the public half of key.

@@ -85,6 +85,8 @@ test("an app creates a poll, and a pass that it issues votes", async () => {
   await assert.rejects(organiser.createPoll({ ...plan, titel: "x" }), /titel/);
   await assert.rejects(organiser.createPoll({ ...plan, questions: [{ ...questions[1], kind: "vote" }] }), /vote/);
   const stranger = await connectOrganiser({ genesis, key: `QUORUMGLASS-SECRET-KEY-1-${"11".repeat(32)}` });
+  const damaged = `# public key: ${"22".repeat(32)}\nQUORUMGLASS-SECRET-KEY-1-${"11".repeat(32)}\n`;
+  await assert.rejects(connectOrganiser({ genesis, key: damaged }), /damaged/);
   await assert.rejects(stranger.createPoll(plan), { reason: "InsufficientFunds" });
   await assert.rejects(stranger.poll(created.id), { reason: "NotAllowed" });
 });
