@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -252,4 +256,48 @@ func TestABurstOutlivesEveryDisk(t *testing.T) {
 			t.Errorf("blob %x is down to %d copies", hash, holders)
 		}
 	}
+}
+
+// A keeper waits for MissingBlobs to be zero before the next replica's disk is replaced.
+func TestARestartRemembersThatABlobIsDamaged(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, func(cfg *Config) { cfg.ScrubRest = time.Hour })
+	data := randomBytes(100_000)
+	hash := c.put(1, data)
+	c.propose(1, verbKeep, hash[:])
+	for i := range 3 {
+		c.eventually("spreading", func() error { return c.holds(i, hash, data) })
+	}
+	c.stop(0, 2)
+	scribble(t, c.configs[1].Dir+"/blobs/*")
+	if c.processes[1].has(hash, data) {
+		t.Fatal("the blob is not damaged")
+	}
+	c.stop(1)
+	for i := range 3 {
+		c.start(i)
+	}
+	c.check()
+	if !c.processes[1].has(hash, data) {
+		t.Error("the gate took the damaged copy for a sound one")
+	}
+}
+
+func TestABlobWhoseFileDoesNotOpenIsRepaired(t *testing.T) {
+	t.Parallel()
+	var broken sync.Map
+	c := newCluster(t, 3, func(cfg *Config) {
+		cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if _, is := broken.Load(op.Path); is && op.Kind == errorfs.OpOpen {
+				return syscall.EIO
+			}
+			return nil
+		}))
+	})
+	data := randomBytes(100_000)
+	hash := c.put(1, data)
+	c.propose(1, verbKeep, hash[:])
+	segments, _ := filepath.Glob(c.configs[1].Dir + "/blobs/*")
+	broken.Store(segments[0], true)
+	c.eventually("repair", func() error { return c.holds(1, hash, data) })
 }

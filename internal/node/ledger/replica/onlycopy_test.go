@@ -382,3 +382,20 @@ func TestTheOnlySnapshotIsLost(t *testing.T) {
 	c.start(2)
 	c.check()
 }
+
+// For a moment a lone replica's folder of blobs is not there, as when it is being mounted again.
+func TestAFileThatSeemsGoneLosesNoBlob(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	data := randomBytes(50_000)
+	hash := c.put(0, data)
+	c.propose(0, verbKeep, hash[:])
+	dir := c.configs[0].Dir + "/blobs"
+	err := os.Rename(dir, dir+".away")
+	if c.processes[0].has(hash, data) || err != nil || os.Rename(dir+".away", dir) != nil {
+		t.Fatalf("the folder did not go and come back: %v", err)
+	}
+	if got, err := c.processes[0].GetBlob(t.Context(), hash); !bytes.Equal(got, data) {
+		t.Errorf("with its file back, the blob gives: %v", err)
+	}
+}

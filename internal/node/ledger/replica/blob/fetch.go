@@ -46,10 +46,10 @@ func (s *Store) serveBlob(w http.ResponseWriter, r *http.Request) {
 	defer serving.Release(size)
 	data, err := s.readLocal(Hash(hash))
 	switch {
-	case errors.Is(err, ErrNotFound), errors.Is(err, errDamaged), errors.Is(err, errUnread):
-		http.NotFound(w, r)
+	case errors.Is(err, errBusy):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case err != nil:
-		http.Error(w, err.Error(), http.StatusInternalServerError)
+		http.NotFound(w, r)
 	default:
 		w.Header().Set("Content-Length", strconv.Itoa(len(data)))
 		w.Write(data)

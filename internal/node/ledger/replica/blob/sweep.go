@@ -32,12 +32,12 @@ func (f *files) sweep(ctx context.Context, cfg Config) {
 		}
 		now, applied := cfg.Times() // first, or an entry could slip in between the two
 		if !cfg.Keeps(hash) {
-			until, seen := f.doomed[at]
+			until, seen := f.doomed[at.place()]
 			if seen && applied.After(until) {
 				f.forget(hash, at)
 				continue
 			}
-			doomed[at] = cmp.Or(until, now.Add(cfg.Lifetime))
+			doomed[at.place()] = cmp.Or(until, now.Add(cfg.Lifetime))
 		}
 		if _, sealed := live[at.segment]; sealed {
 			live[at.segment] += span(at.size)
@@ -66,11 +66,11 @@ func (f *files) vacate(ctx context.Context, segments map[uint64]bool) {
 		if errors.Is(err, ErrNotFound) {
 			continue // left to repair
 		}
-		if errors.Is(err, errUnread) || errors.Is(err, errDamaged) {
+		if err != nil {
 			delete(segments, at.segment)
 			continue
 		}
-		if err != nil || f.save(ctx, hash, data) != nil {
+		if f.save(ctx, hash, data) != nil {
 			return
 		}
 	}
