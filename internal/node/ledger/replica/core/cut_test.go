@@ -3,8 +3,6 @@ package core
 import (
 	"testing"
 	"time"
-
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // streamLife is how long package peer bears with a stream that is not read.
@@ -98,11 +96,8 @@ func TestADeafLeaderIsReplaced(t *testing.T) {
 	}
 }
 
-// Its heartbeats keep its followers loyal until it finds that it has no quorum. A poll's end must be seen within 2 s.
+// Its heartbeats once kept its followers loyal until raft found that it had no quorum. A poll's end must be seen within 2 s.
 func TestBugADeafLeaderStopsTheLedgerForOverTwoSeconds(t *testing.T) {
-	if bugtest.Open(t) {
-		return
-	}
 	scenario(t, 5, func(w *world) {
 		w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
 		deaf, began := w.leader(), w.now
@@ -110,6 +105,36 @@ func TestBugADeafLeaderStopsTheLedgerForOverTwoSeconds(t *testing.T) {
 		w.runUntil(time.Minute, func() bool { return w.leader() != nil && w.leader() != deaf })
 		if took := w.now - began; took > 2*time.Second {
 			violated("another led only after %v", took)
+		}
+	})
+}
+
+func TestTheLedgerGoesOnWithinTwoSecondsOfItsLeaderGoingDeaf(t *testing.T) {
+	for _, members := range []int{3, 5, 7} {
+		scenario(t, members, func(w *world) {
+			w.weather.distance = 40 * time.Millisecond
+			w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
+			deaf, due := w.leader(), genesisTime.Add(w.now+time.Second)
+			forFollowers(w, func(m *machine) { w.cut[m.id][deaf.id] = true })
+			if !w.runUntil(2*time.Second, func() bool { return w.judge.entries[len(w.judge.entries)-1].Time.After(due) }) {
+				violated("nothing new was applied")
+			}
+		})
+	}
+}
+
+// A leader's silence must not cost an election where its followers only stood still.
+func TestFollowersThatPauseForASecondKeepTheirLeader(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
+		leader := w.leader()
+		term := leader.node.vote.Term
+		forFollowers(w, func(m *machine) { m.paused = true })
+		w.run(time.Second)
+		forFollowers(w, (*machine).resume)
+		w.run(2 * time.Second)
+		if w.leader() != leader || leader.node.vote.Term != term {
+			violated("there was an election")
 		}
 	})
 }

@@ -20,6 +20,7 @@ const MaxApply = 128
 type pendingWrite struct {
 	awake time.Duration // Node.awake when it was issued
 	first uint64        // the index of its first entry, or zero
+	votes bool          // it changes the term or the vote
 	then  []Message     // promises that may be made only once it is durable
 }
 
@@ -32,7 +33,7 @@ type pendingApply struct {
 
 // write changes the Node's view at once, and asks for the disk to follow.
 func (n *Node) write(w Write) {
-	pending := pendingWrite{awake: n.awake}
+	pending := pendingWrite{awake: n.awake, votes: w.Vote != nil}
 	if w.Vote != nil {
 		n.vote, n.blank, n.owed = *w.Vote, false, Position{}
 	}
@@ -100,6 +101,9 @@ func (n *Node) Written(count int) {
 	done := n.writes[:count]
 	n.writes = n.writes[count:]
 	for _, w := range done {
+		if w.votes {
+			n.awaitOthersVotes(n.awake - w.awake)
+		}
 		for _, m := range w.then {
 			n.deliver(m)
 		}

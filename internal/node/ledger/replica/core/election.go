@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -24,6 +25,8 @@ const (
 	maxDistance = 300 * time.Millisecond
 	turn        = 120 * time.Millisecond
 	jitter      = 30 * time.Millisecond
+	// deafAfter is how long a leader goes on without hearing a majority.
+	deafAfter = 1200 * time.Millisecond
 	// giveUp is when callers are told that there is no leader.
 	giveUp = 2 * time.Second
 	// recoveryTime is how long after a start, or the end of a partition, a
@@ -160,6 +163,18 @@ func (n *Node) postponeCampaign() {
 	e.campaignAt = max(e.campaignAt, e.silence+n.distance+wait+n.upTo(wait))
 }
 
+// writingVote reports whether an election is waiting for this replica's disk. To begin
+// another would void that one, and on slow disks each would void the one before.
+func (n *Node) writingVote() bool {
+	return slices.ContainsFunc(n.writes, func(w pendingWrite) bool { return w.votes })
+}
+
+// awaitOthersVotes allows the other voters as long again as this one took to write its vote.
+func (n *Node) awaitOthersVotes(took time.Duration) {
+	e := &n.election
+	e.campaignAt = max(e.campaignAt, e.silence+n.distance+turn+min(took, patience)+n.upTo(turn))
+}
+
 // awaitCandidate gives one who has been granted a pre-vote the time to ask for
 // the vote. It is less than postponeCampaign's, so nobody can be held back for good.
 // Of two who canvass at once, the later in number withdraws, or they might split the vote.
@@ -180,13 +195,14 @@ func (n *Node) tickElection(elapsed time.Duration) {
 			e.nextHeartbeat = n.now.Mono + heartbeatInterval
 			n.raft.Tick()
 		}
+		n.stepDownIfDeaf()
 		return
 	}
 	e.silence += min(elapsed, maxStep)
 	if e.silence >= loyalty && n.leader >= 0 {
 		_ = n.raft.ForgetLeader() // fails for no follower
 	}
-	if e.silence >= e.campaignAt && !n.logStuck() {
+	if e.silence >= e.campaignAt && !n.logStuck() && !n.writingVote() {
 		n.postponeCampaign()
 		if e.favourite {
 			// Its request waits at the others' gates. To begin again would void their answers.
@@ -196,6 +212,23 @@ func (n *Node) tickElection(elapsed time.Duration) {
 		_ = n.raft.Campaign()
 		n.countEndorsements()
 	}
+}
+
+// stepDownIfDeaf frees the followers of a leader that does not hear them. Raft would
+// take up to two of its checks of the quorum, so those are brought forward. They send nothing: see route.
+func (n *Node) stepDownIfDeaf() {
+	if n.hears(n.majority()) {
+		n.leading.heardAt = n.awake
+	}
+	if n.awake-n.leading.heardAt <= deafAfter-loyalty {
+		return
+	}
+	for range 2 * quorumCheckInterval / heartbeatInterval {
+		if n.raft.BasicStatus().RaftState == raft.StateLeader {
+			n.raft.Tick()
+		}
+	}
+	n.drainEngine()
 }
 
 // endorse gives a pre-vote unasked, to the member that a poll has shown to have the

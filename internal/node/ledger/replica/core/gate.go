@@ -333,5 +333,8 @@ func (n *Node) spendVote() {
 	}
 	n.unlisted = unlisted{}
 	n.enter(spendingVote)
-	n.write(Write{Vote: &vote})
+	if vote != n.vote || n.blank || n.owed != (Position{}) {
+		n.write(Write{Vote: &vote})
+	}
+	n.tickGate()
 }

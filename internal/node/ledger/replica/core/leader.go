@@ -48,6 +48,7 @@ type leadership struct {
 	markers     [MaxMembers]uint64               // the latest that each member has asked for, until it is appended
 	readsSent   uint64                           // the most reads that a heartbeat has asked to have confirmed
 	enoughAt    time.Duration                    // on Node.awake: when Config.Signers members could last sign
+	heardAt     time.Duration                    // on Node.awake: when a majority last counted as answering
 
 	saving    bool // a savepoint of its own has yet to be handed out
 	begun     bool // it has stamped an entry

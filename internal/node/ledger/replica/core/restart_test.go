@@ -150,3 +150,21 @@ func TestABlankReplicaCopiesALongLogInTimeWhileWritesGoOn(t *testing.T) {
 		}
 	}
 }
+
+// Each campaign once voided the one before, whose votes were still being written.
+func TestSlowDisksElectALeaderAtTheFirstTry(t *testing.T) {
+	for _, members := range []int{3, 5, 7} {
+		scenario(t, members, func(w *world) {
+			term := w.leader().node.vote.Term
+			for _, m := range w.machines {
+				m.crash()
+			}
+			w.weather.diskLeast, w.weather.diskDelay = 300*time.Millisecond, 300*time.Millisecond
+			w.bootAll()
+			w.run(10 * time.Second)
+			if w.leader() == nil || w.leader().node.vote.Term != term+1 {
+				violated("it took %d terms", w.machines[0].node.vote.Term-term)
+			}
+		})
+	}
+}

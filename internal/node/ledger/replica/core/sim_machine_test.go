@@ -194,7 +194,7 @@ func (m *machine) afterDisk(hangs *bool, event func(*Node)) {
 	if *hangs {
 		m.later(tickInterval, func(*Node) { m.afterDisk(hangs, event) })
 	} else {
-		m.later(m.w.delay(m.w.weather.diskDelay), event)
+		m.later(m.w.weather.diskLeast+m.w.delay(m.w.weather.diskDelay), event)
 	}
 }
 

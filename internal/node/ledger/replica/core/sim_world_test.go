@@ -23,6 +23,7 @@ var genesisTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 type weather struct {
 	delay, diskDelay time.Duration // the usual most
 	distance         time.Duration // added to every delay on the network
+	diskLeast        time.Duration // and on the disks
 	loss, duplicate  float64
 	straggle         float64 // the chance that anything takes up to two seconds
 }
