@@ -255,14 +255,14 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
 - [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
 - [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
-- [A leader that cannot hear its peers stops the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
+- [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
 - [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
 - [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
-- [One flipped bit in a key file gives a node another identity](identity-has-no-checksum.md)
+- [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
@@ -276,6 +276,9 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
+- [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
+- [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
+- [A gateway that trickles keeps the Go client waiting for a second word](trickler-delays-go.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)

@@ -238,10 +238,15 @@ func TestLimitsWithOneMemberTooFew(t *testing.T) {
 var cutBeforeTheClose = Fault{At: 17, For: 2.8, Do: PowerCut, Whom: Replicas, Count: 5}
 
 func TestBugReplicasThatRestartOnSlowDisksLoseVoters(t *testing.T) {
+	losesNobody(t, 500*time.Millisecond, cutBeforeTheClose)
+}
+
+// A write here stands for two syncs of a real replica, and its start for none.
+func TestBugReplicasThatRestartOnVerySlowDisksLoseVoters(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	losesNobody(t, 500*time.Millisecond, cutBeforeTheClose)
+	losesNobody(t, 1200*time.Millisecond, cutBeforeTheClose)
 }
 
 func TestNeitherSlowDisksNorARestartAloneLosesVoters(t *testing.T) {

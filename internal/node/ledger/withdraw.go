@@ -48,7 +48,6 @@ func (n *node) openWithdrawing(keysDir string) {
 		n.log.Warn("could not keep the notes for a reset", "error", err)
 	}
 	n.withdrawing = w
-	n.replica.Listen(withdrawTopic, w.hear)
 }
 
 func (n *node) withdrawReports(ctx context.Context) {

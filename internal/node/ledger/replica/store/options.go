@@ -10,7 +10,7 @@ import (
 
 func (s *Store) pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:                          s.cfg.Disk,
+		FS:                          &tableSyncer{Disk: s.cfg.Disk},
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		CacheSize:                   192 << 20, // the memtables are taken out of it
 		MemTableSize:                32 << 20,

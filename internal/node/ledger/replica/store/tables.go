@@ -1,0 +1,68 @@
+package store
+
+import (
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A tableSyncer is the disk as Pebble sees it. Pebble syncs each table before it begins the next,
+// and writes some thirty small ones as it opens, which takes a slow disk many seconds. Here they are
+// synced side by side. None is part of the database until the manifest names it, so only that waits for them.
+type tableSyncer struct {
+	*Disk
+	// unsynced is held for reading by each table that Pebble has closed, until it is durable.
+	unsynced sync.RWMutex
+}
+
+func (t *tableSyncer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, _ := t.Disk.Create(name, category) // a failure stops the disk
+	switch base := t.PathBase(name); {
+	case strings.HasSuffix(base, ".sst"):
+		return tableFile{f, t}, nil
+	case strings.HasPrefix(base, "MANIFEST-"):
+		listing := new(sync.WaitGroup)
+		listing.Go(func() { t.SyncDir(t.PathDir(name)) })
+		return manifestFile{f, t, listing}, nil
+	}
+	return f, nil
+}
+
+// A tableFile is synced in the background, once it is closed.
+type tableFile struct {
+	vfs.File
+	syncer *tableSyncer
+}
+
+func (tableFile) Sync() error     { return nil }
+func (tableFile) SyncData() error { return nil }
+
+func (f tableFile) Close() error {
+	f.syncer.unsynced.RLock()
+	go func() {
+		f.File.SyncData() // a failure stops the disk, and the manifest waits for ever
+		f.syncer.Check(f.File.Close())
+		f.syncer.unsynced.RUnlock()
+	}()
+	return nil
+}
+
+type manifestFile struct {
+	vfs.File
+	syncer  *tableSyncer
+	listing *sync.WaitGroup // the sync of its folder
+}
+
+// Sync waits for the file's name too. Pebble syncs that only together with the marker
+// that points to it, and a power cut could keep the marker alone.
+func (f manifestFile) Sync() error {
+	defer f.listing.Wait()
+	return f.File.Sync()
+}
+
+func (f manifestFile) Write(p []byte) (int, error) {
+	f.syncer.unsynced.Lock()
+	defer f.syncer.unsynced.Unlock()
+	return f.File.Write(p)
+}
