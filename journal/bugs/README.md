@@ -278,7 +278,6 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
 - [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
 - [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
-- [A gateway that trickles keeps the Go client waiting for a second word](trickler-delays-go.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
