@@ -7,7 +7,7 @@ SECURITY.md allows a liar only false progress within a stage.
 
 Besides, a gateway never compared a record with its proof, and asked for none unless its caller did. So one liar could show a false result to curl and to the explorer.
 
-**Fix.** A gateway always asks for the proof, and compares every milestone with it. A record that differs, or one of an open poll for a caller that names no stage, is passed on only as the best of Q.
+**Fix.** A gateway always asks for the proof, and compares every milestone with it. A record that differs, or one of an open poll that has not reached a stage which the caller names, is passed on only as the best of Q.
 An honest replica's record outranks any that differs, and among any Q one that is honest is up to date.
 
 **Cost.** Such a read of an open poll is a call to every replica, and is `Unavailable` while fewer than Q answer, though a majority may.

@@ -131,7 +131,7 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	return worth{
 		whole:       reached && !lacksKey && !lacksTotal && !lacksNote,
 		shown:       shown,
-		needsQuorum: !reached && wanted == api.Stage_STAGE_UNSPECIFIED, // the caller will take it for the latest
+		needsQuorum: !reached, // the caller will take it for the latest
 	}, nil
 }
 

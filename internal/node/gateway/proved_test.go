@@ -249,11 +249,14 @@ func TestARecordIsHeldToItsProofAndToTheLatest(t *testing.T) {
 				t.Errorf("with a liar that gives %s: got %.100v, %v", name, got, err)
 			}
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		if got, err := history.at(standIns(t, 2, answering(lie), down, down)).passJob(ctx, &api.GetJobRequest{Id: 1}); err == nil {
-			t.Errorf("with only a liar that gives %s: got %.100v", name, got)
+		alone := history.at(standIns(t, 2, answering(lie), down, down))
+		for _, stage := range []api.Stage{api.Stage_STAGE_UNSPECIFIED, api.Stage_STAGE_COMPLETE} {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			if got, err := alone.passJob(ctx, &api.GetJobRequest{Id: 1, AtLeast: stage}); err == nil {
+				t.Errorf("with only a liar that gives %s: got %.100v", name, got)
+			}
+			cancel()
 		}
-		cancel()
 	}
 }
 
