@@ -257,7 +257,9 @@ type Job struct {
 	// The signatures of the dealings or shares that await their leaf.
 	Signed []*Signed `protobuf:"bytes,30,rep,name=signed,proto3" json:"signed,omitempty"`
 	// Between the close and the seal: the releases so far, if the seal is overdue.
-	Holds         []*Hold `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`
+	Holds []*Hold `protobuf:"bytes,19,rep,name=holds,proto3" json:"holds,omitempty"`
+	// The spare serials that have gone to revocations which said that they replace.
+	Replaced      uint32 `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Job) GetHolds() []*Hold {
 		return x.Holds
 	}
 	return nil
+}
+
+func (x *Job) GetReplaced() uint32 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
 }
 
 // Roll is how many may vote, as the registrar last said.
@@ -4377,7 +4386,7 @@ var File_quorumglass_v1_records_proto protoreflect.FileDescriptor
 
 const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\n" +
-	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\xf4\x06\n" +
+	"\x1cquorumglass/v1/records.proto\x12\x0equorumglass.v1\"\x90\a\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12+\n" +
@@ -4401,7 +4410,8 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\x06sealed\x18\x11 \x01(\v2\x16.quorumglass.v1.SealedR\x06sealed\x12(\n" +
 	"\x04roll\x18\x12 \x01(\v2\x14.quorumglass.v1.RollR\x04roll\x12.\n" +
 	"\x06signed\x18\x1e \x03(\v2\x16.quorumglass.v1.SignedR\x06signed\x12*\n" +
-	"\x05holds\x18\x13 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"4\n" +
+	"\x05holds\x18\x13 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\x12\x1a\n" +
+	"\breplaced\x18\x14 \x01(\rR\breplaced\"4\n" +
 	"\x04Roll\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x18\n" +
 	"\arevoked\x18\x02 \x01(\rR\arevoked\"G\n" +

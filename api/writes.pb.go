@@ -911,7 +911,7 @@ func (x *Revoke) GetReplaces() bool {
 }
 
 // Enlarge is signed by a job's registrar, before the close. It raises the size
-// of the roll, as far as the job's max_voters.
+// of the roll, as far as the job's max_voters less those that it has replaced.
 type Enlarge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`

@@ -5,9 +5,9 @@
 **Cause.** A revocation does not say that it is for a replacement, so the ledger makes it though no number is left. No look beforehand can rule that out.
 
 **Fix.** `Revoke` has a field, `replaces`. From edition 2 the ledger refuses such a write for good if too few spare numbers are left, so revoking and taking the number are one step.
-The console and `poll issue` set it. In edition 1 every replica refuses it, as version 2.0 must, so on a network that began in that edition they first ask which is in force.
+The record counts those numbers in `replaced`, and the roll cannot grow into them: an addition that lost the race had raised it, and added nobody.
+The console and `poll issue` set the field. In edition 1 every replica refuses it, as version 2.0 must, so on a network that began in that edition they first ask which is in force.
 
 **Cost.** A field in a signed format, which the second verifier reads too. Until a network has gone over to edition 2 the race is as it was.
-An *addition* that loses the last number still raises the roll by one, and adds nobody. It takes no link away.
 
-**Test.** `go test ./internal/cli/organiser ./internal/protocol/rules -run 'TestBugTheLoserOfARace|TestARevocationThatReplaces'`
+**Test.** `go test ./internal/cli/organiser ./internal/protocol/rules -run 'TestBugTheLoserOfARace|TestAnAdditionThatLoses|TestARevocationThatReplaces'`

@@ -436,6 +436,26 @@ func TestBugTheLoserOfARaceForTheLastSpareNumberHasNoLink(t *testing.T) {
 	wantALiveLink(o, 5, told)
 }
 
+// Turnout is published as a part of the roll, so that must not grow by a voter who was never added.
+func TestAnAdditionThatLosesTheLastSpareNumberLeavesTheRollAsItWas(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	written := draft("1h")
+	written.Spare = new(uint32(1))
+	o.must(o.SaveDraft(o.id, written))
+	o.open()
+	o.stop()
+	other := o.elsewhere()
+	before, err := other.witnessedRoll(t.Context(), o.id)
+	o.must(err)
+	rival := overtakenBy(o, network, func() error { return other.Replace(t.Context(), o.id, 6, address(6)) })
+	o.refused(o.AddVoter(t.Context(), o.id, roll.Voter{Name: "Late", Weight: 1}), "Another copy")
+	o.must(rival())
+	if after, err := other.witnessedRoll(t.Context(), o.id); err != nil || after.Size != before.Size {
+		t.Errorf("the roll had %d, and now has %d (%v)", before.Size, after.Size, err)
+	}
+}
+
 // The page offers to add a voter only if none is unlisted, and it is always the same gateway that shows a poll.
 func TestOneGatewaysRollDoesNotKeepThePageFromAdding(t *testing.T) {
 	t.Parallel()

@@ -56,7 +56,7 @@ func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.Privat
 	if e.Write != nil {
 		own, err := c.SettleEnlarge(ctx, e.Write)
 		if api.ReasonOf(err) != api.Reason_REASON_EXPIRED {
-			return own, err
+			return own, orOvertaken(err)
 		}
 	}
 	if err := c.signEnlargement(ctx, registrar, e); err != nil {
@@ -65,7 +65,17 @@ func (c *Client) settleEnlargement(ctx context.Context, registrar ed25519.Privat
 	if err := save(); err != nil {
 		return false, err
 	}
-	return c.SettleEnlarge(ctx, e.Write)
+	own, err := c.SettleEnlarge(ctx, e.Write)
+	return own, orOvertaken(err)
+}
+
+// orOvertaken names the refusal of a write for which no spare number was left. It is only for
+// the errors of settling, whose refusals Q replicas have signed.
+func orOvertaken(err error) error {
+	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB {
+		return ErrOvertaken
+	}
+	return err
 }
 
 func (c *Client) signEnlargement(ctx context.Context, registrar ed25519.PrivateKey, e *Enlargement) error {

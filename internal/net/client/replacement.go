@@ -46,11 +46,8 @@ func (c *Client) RevokeToReplace(ctx context.Context, registrar ed25519.PrivateK
 	if err != nil {
 		return err
 	}
-	_, err = c.Settle(ctx, signed) // whose refusals, unlike those above, Q replicas have signed
-	if api.ReasonOf(err) == api.Reason_REASON_INVALID_JOB {
-		return ErrOvertaken
-	}
-	return err
+	_, err = c.Settle(ctx, signed)
+	return orOvertaken(err)
 }
 
 // edition is that of the rules in force. Only a network that began in the first has to be asked.

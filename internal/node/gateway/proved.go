@@ -117,7 +117,7 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	if wanted == api.Stage_STAGE_PUBLISHING {
 		wanted = api.Stage_STAGE_DECRYPTING // publishing leaves no milestone
 	}
-	reached := record.Stage.Final() || (wanted != api.Stage_STAGE_UNSPECIFIED && record.Stage >= wanted)
+	reached := record.Stage.Final() || (wanted > api.Stage_STAGE_UNSPECIFIED && record.Stage >= wanted)
 	lacksKey := request.WithKey && record.Keyed != nil && len(response.Key) == 0
 	lacksTotal := request.WithTotal && record.Closed != nil && len(response.Total) == 0
 	lacksNote := len(seal.Examine(record, notes).Unknown) > 0

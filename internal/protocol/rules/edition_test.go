@@ -177,6 +177,10 @@ func TestARevocationThatReplacesTakesASpareSerialOrIsNotMade(t *testing.T) {
 		t.Errorf("two for the last spare serial got %v, which lasts: %v", err, rules.Lasts(err))
 	}
 	w.must(replace(2))
+	enlarge := w.write(keyOf("registrar"), &api.Write{Action: &api.Write_Enlarge{Enlarge: &api.Enlarge{Job: id, RollSize: spec.RollSize + 1}}})
+	if err := w.submit(enlarge, 0).Err; api.ReasonOf(err) != api.Reason_REASON_INVALID_JOB || !rules.Lasts(err) {
+		t.Errorf("a larger roll, with no spare serial left, got %v", err)
+	}
 	w.must(first)                                  // it was made, though none is left now
 	w.must(w.revoke("registrar", id, []uint64{3})) // a stolen pass can still be withdrawn
 }

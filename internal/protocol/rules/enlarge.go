@@ -14,13 +14,14 @@ func (s *State) planEnlarge(signer []byte, enlarge *api.Enlarge, now int64) (pla
 		return plan{}, err
 	}
 	spec, size := j.record.Spec(), enlarge.RollSize
+	most := spec.MaxVoters - j.record.Replaced
 	switch {
 	case !bytes.Equal(signer, spec.Registrar):
 		return refuse(api.Reason_REASON_NOT_ALLOWED, "only its registrar may enlarge the roll of job %d", enlarge.Job)
 	case size <= j.record.RollSize():
 		return done(enlarge.Job), nil
-	case size > spec.MaxVoters:
-		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has serials for %d voters, not %d", enlarge.Job, spec.MaxVoters, size)
+	case size > most:
+		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has serials for %d voters, not %d", enlarge.Job, most, size)
 	case now >= spec.ClosesMs:
 		return refuse(api.Reason_REASON_TOO_LATE, "job %d has closed, and its roll can no longer grow", enlarge.Job)
 	}

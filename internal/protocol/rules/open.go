@@ -71,6 +71,7 @@ func (s *State) edit(j *openJob) *api.Job {
 		Closed:        old.Closed,
 		Holds:         old.Holds,
 		Roll:          old.Roll,
+		Replaced:      old.Replaced,
 		Leaves:        slices.Clip(old.Leaves),
 		Dealings:      slices.Clip(old.Dealings),
 		Anchors:       slices.Clip(old.Anchors),

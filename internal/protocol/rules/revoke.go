@@ -40,11 +40,14 @@ func (s *State) planRevoke(signer []byte, revoke *api.Revoke, now int64) (plan, 
 	case revoke.Replaces && int(s.numbersUsed(j.record))+len(serials) > int(spec.MaxVoters):
 		return refuse(api.Reason_REASON_INVALID_JOB, "job %d has too few spare serials left to replace these", revoke.Job)
 	}
-	return will(revoke.Job, func() { s.revoke(j, serials) }), nil
+	return will(revoke.Job, func() { s.revoke(j, serials, revoke.Replaces) }), nil
 }
 
-func (s *State) revoke(j *openJob, serials []uint32) {
+func (s *State) revoke(j *openJob, serials []uint32, replaces bool) {
 	record := s.edit(j)
+	if replaces {
+		record.Replaced += uint32(len(serials))
+	}
 	if j.revoked == nil {
 		j.revoked = newSerialSet(record.Spec().MaxVoters)
 	}
