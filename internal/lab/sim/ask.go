@@ -75,8 +75,15 @@ func askBy[T any](pl *pool, by route, serve request[T], done func(T, error)) (ca
 	}
 	a.race.Enter(order...)
 	a.alarm = alarm{in: pl.process, ring: func() { a.step() }}
-	pl.listeners = append(pl.listeners, a.step)
-	a.step()
+	begin := func() {
+		pl.listeners = append(pl.listeners, a.step)
+		a.step()
+	}
+	if pl.sittingOut {
+		pl.held = append(pl.held, begin)
+	} else {
+		begin()
+	}
 	return func() { a.over = true }
 }
 

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -15,7 +14,7 @@ import (
 
 // This file and lane.go follow package gateway, and have its times.
 const heartbeat, checkEvery = 500 * time.Millisecond, 130 * time.Millisecond
-const catchingUp, longestRound = time.Second, 100 * time.Millisecond
+const catchingUp, unreadyAfter = time.Second, 5 * time.Second
 
 type gateway struct {
 	*process
@@ -32,6 +31,9 @@ type gateway struct {
 	streams []*member
 	// unsent has the releases that are to go to each replica.
 	unsent [][]*api.KeepHoldsRequest_Released
+	// answered is when each replica last did.
+	answered []time.Time
+	rounds
 	// lastBeat is when it last spoke to the replicas, and resumed when it did so after standing still.
 	lastBeat, resumed time.Time
 	lastStep          time.Time
@@ -53,6 +55,8 @@ type heldPoll struct {
 	early           []time.Time
 	waiting         []func(error)
 	release, report *api.Release
+	// again is set if the watch has named it during the fetch, which may have begun before it had its key.
+	again bool
 }
 
 func bootGateway(p *process) {
@@ -61,12 +65,12 @@ func bootGateway(p *process) {
 		process: p, key: public(w.gatewayKeys[p.index]), pool: newPool(p, true),
 		lines:   line.New(line.Config{Capacity: w.Line, Workers: 1}),
 		streams: make([]*member, len(w.members)), unsent: make([][]*api.KeepHoldsRequest_Released, len(w.replicas)),
-		cameInTime: map[string]bool{},
+		answered: make([]time.Time, len(w.replicas)), cameInTime: map[string]bool{},
 	}
 	w.gateways[p.index] = g
 	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}
 	g.trackLedger()
-	g.pool.learnTime(leastPause, g.setClock)
+	g.pool.learnTime(leastPause, func() { g.pool.survey(func(bool) { g.setClock() }) })
 	g.keepHolds()
 	g.every(heartbeat, g.keepHolds)
 	g.every(checkEvery, func() {
@@ -148,44 +152,41 @@ func (g *gateway) keepHolds() {
 	}
 	g.lastBeat = g.w.time()
 	for replica := range g.unsent {
-		g.callHolds(replica, nil, func(error) {})
+		g.beat(replica)
 	}
 }
 
-// round tells the replicas of a change in a line, and then told whether all have answered.
-// Unlike the gateway's own, it gathers no others.
-func (g *gateway) round(told func(all bool), lines ...*api.KeepHoldsRequest_Line) {
-	awaited, answers := len(g.unsent), 0
-	end := sync.OnceFunc(func() { told(answers == len(g.unsent)) })
-	g.after(longestRound, end)
-	for replica := range g.unsent {
-		g.callHolds(replica, lines, func(err error) {
-			awaited--
-			if err == nil {
-				answers++
-			}
-			if awaited == 0 {
-				end()
-			}
-		})
-	}
-}
-
-// tellFellows has the other gateways name a voter.
-func (g *gateway) tellFellows(joined *api.KeepHoldsRequest_Line) {
-	for _, fellow := range g.w.gateways {
-		if fellow != g {
-			g.send(fellow.process, func() { fellow.round(func(bool) {}, joined) })
+// beat also dials anew if the replica has restarted, or missed a turn. What it says was decided before that.
+func (g *gateway) beat(to int) {
+	request, began := g.take(to), g.w.now
+	if linked := g.answered[to].After(bigBang.Add(g.w.replicas[to].started)); linked {
+		g.callHolds(to, request, func(error) {})
+		if g.heardWithin(to, heartbeat*3/2) {
+			return
 		}
 	}
+	g.handshake(g.w.machines[to], func(err error) {
+		if err == nil && g.w.now-began < unreadyAfter {
+			g.callHolds(to, request, func(error) {})
+		}
+	})
 }
 
-func (g *gateway) callHolds(to int, lines []*api.KeepHoldsRequest_Line, answered func(error)) {
-	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Lines: lines, Process: uint64(g.started)}
+func (g *gateway) heardWithin(replica int, d time.Duration) bool {
+	return g.w.time().Sub(g.answered[replica]) <= d
+}
+
+func (g *gateway) take(to int) *api.KeepHoldsRequest {
+	request := &api.KeepHoldsRequest{Released: g.unsent[to], Ticketed: slices.Clone(g.ticketed), Process: uint64(g.started)}
 	g.unsent[to] = nil
+	return request
+}
+
+func (g *gateway) callHolds(to int, request *api.KeepHoldsRequest, answered func(error)) {
 	keep := func(reply func([]uint64, error)) { g.w.replicas[to].keepHolds(g.key, request, reply) }
 	call(g.process, g.w.machines[to], keep, func(awaited []uint64, err error) {
 		if err == nil {
+			g.answered[to] = g.w.time()
 			g.contact.Answered(g.w.time())
 		}
 		answered(err)
@@ -272,6 +273,11 @@ func (g *gateway) fetch(p *heldPoll, first int) {
 		})
 	}
 	askBy(g.pool, route{first: first, agreeing: g.w.genesis.Signers}, keyed, func(record *api.Job, err error) {
+		if err != nil && p.again {
+			p.again = false
+			g.fetch(p, first+1)
+			return
+		}
 		if err == nil {
 			g.step(func(now time.Time) { g.open(now, p, record) })
 		} else {
@@ -312,7 +318,7 @@ func (g *gateway) open(now time.Time, p *heldPoll, record *api.Job) {
 func (g *gateway) hear(news seat.News) {
 	switch job, p := news.Heard, g.poll(news.Heard.Id); {
 	case job.Stage == api.Stage_STAGE_VOTING:
-		g.seek(job.Id)
+		g.seek(job.Id).again = p != nil
 	case job.Stage > api.Stage_STAGE_VOTING && p != nil && p.record != nil:
 		g.step(func(now time.Time) { g.hearOfEnd(now, p, job) })
 	}

@@ -47,9 +47,17 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 			tell(said)
 		}
 	}
+	expected := sent.hasTicket && p.record != nil
+	expect := func(change int) {
+		if expected {
+			g.step(func(now time.Time) { g.lines.Expect(now, p.id, change) })
+		}
+	}
+	expect(1)
 	admit := func(timely bool) {
 		g.after(costPerBallot/4, func() {
 			g.step(func(now time.Time) { g.admit(now, timely, v, sent, placed, reply) })
+			expect(-1)
 		})
 	}
 	if p.record != nil {
@@ -85,13 +93,7 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 	placeOf(b).replies = append(placeOf(b).replies, reply)
 	switch {
 	case timely && b.InLine() && seal.NamesVoters(v.poll.spec, now):
-		joined := &api.KeepHoldsRequest_Line{Job: v.poll.job, Joined: []uint32{v.Serial}}
-		g.round(func(all bool) {
-			if !all {
-				g.tellFellows(joined)
-			}
-			placed(true, true)
-		}, joined)
+		g.nameVoter(v, joined, func() { placed(true, true) })
 	case b.InLine() || (!timely && b.Late()):
 		placed(b.InLine(), b.InLine() && !b.ByTicket())
 	}
@@ -142,7 +144,7 @@ func (g *gateway) start(action line.Action) {
 		g.ticketed = slices.DeleteFunc(g.ticketed, func(id uint64) bool { return id == a.Poll })
 		if a.Any {
 			g.ticketed = append(g.ticketed, a.Poll)
-			g.round(func(bool) {})
+			g.callRound()
 		}
 	case line.Report:
 		g.report(g.poll(a.Poll), a.Members)
@@ -150,12 +152,6 @@ func (g *gateway) start(action line.Action) {
 		if g.cutOff(g.poll(a.Poll), a.Seal) {
 			g.countLine(a, 0)
 		}
-	}
-}
-
-func (g *gateway) nameRefused(v *vote) {
-	if !g.lines.HasEnded(v.poll.job) && seal.NamesVoters(v.poll.spec, g.pool.now()) {
-		g.round(func(bool) {}, &api.KeepHoldsRequest_Line{Job: v.poll.job, Refused: []uint32{v.Serial}})
 	}
 }
 

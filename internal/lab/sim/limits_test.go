@@ -44,6 +44,7 @@ func holdTo(t *testing.T, sizes [][2]int, voters int, change func(*Schedule), li
 		for seed := range uint64(3 * len(sizes)) {
 			size := sizes[int(seed)%len(sizes)]
 			s := Quiet(seed, size[0], size[1], 1000*roundTrip, voters)
+			s.Warm = true
 			change(s)
 			result := passes(t, s)
 			unavailable += result.Unavailable
@@ -85,11 +86,10 @@ func TestLimitsWithNobodyInLine(t *testing.T) {
 	}
 	unavailable := holdTo(t, sizes, 1, alone,
 		limit{"a key", 0.2, 12, keyWait},
-		limit{"a receipt behind an anchor", loneReceipt.seconds + costToAnchor.Seconds(), loneReceipt.trips, loneReceipt.of},
+		loneReceipt,
 		limit{"the seal", 0.05, 0, early(sealWait)},
 		limit{"the tally", 0.08, 9, early(tallyWait)},
 	)
-	unavailable += holdTo(t, sizes, 1, func(s *Schedule) { alone(s); s.SecondProcessor = true }, loneReceipt)
 	if unavailable > 0 {
 		t.Errorf("with no fault, replicas were unavailable %d times", unavailable)
 	}
@@ -164,6 +164,7 @@ func afterOutages(t *testing.T, draws uint64, l limit) {
 	const roundTrip = 0.08
 	for seed := range draws {
 		s := Quiet(seed, 5, 7, 1000*roundTrip, 40)
+		s.Warm = true
 		totalOutage(s)
 		if took := l.of(passes(t, s).Polls[0]); took >= l.seconds+l.trips*roundTrip {
 			t.Errorf("seed %d: %s took %.3f s", seed, l.what, took)

@@ -39,6 +39,13 @@ func (m *member) tendLinks() {
 	}
 }
 
+// handshake takes a round trip for TCP and one for TLS.
+func (p *process) handshake(to *machine, done func(error)) {
+	p.after(2*p.w.oneWay(), func() {
+		call(p, to, func(reply func(struct{}, error)) { reply(struct{}{}, nil) }, func(_ struct{}, err error) { done(err) })
+	})
+}
+
 // dial takes a round trip for TCP and one for TLS, after which the member says hello.
 func (m *member) dial(to int) {
 	l := &m.links[to]

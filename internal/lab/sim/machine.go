@@ -99,9 +99,9 @@ type process struct {
 	dead    bool
 	called  bool // by anybody, since it last cleared this
 	// due has what came up while it was frozen.
-	due                   []func()
-	resets                []func()
-	busyUntil, asideUntil time.Duration
+	due       []func()
+	resets    []func()
+	busyUntil time.Duration
 }
 
 func (p *process) do(do func()) {
@@ -126,17 +126,12 @@ func (p *process) every(d time.Duration, do func()) {
 }
 
 // compute has the process's one worker spend some processor time, in its turn.
-func (p *process) compute(cost time.Duration, then func()) { p.occupy(&p.busyUntil, cost, then) }
-
-// computeAside is compute on a second processor.
-func (p *process) computeAside(cost time.Duration, then func()) { p.occupy(&p.asideUntil, cost, then) }
-
-func (p *process) occupy(until *time.Duration, cost time.Duration, then func()) {
+func (p *process) compute(cost time.Duration, then func()) {
 	if p.starved {
 		cost *= starvedShare
 	}
-	*until = max(*until, p.w.now) + cost
-	p.after(*until-p.w.now, then)
+	p.busyUntil = max(p.busyUntil, p.w.now) + cost
+	p.after(p.busyUntil-p.w.now, then)
 }
 
 // sync waits for the data folder's disk, and syncKeys for the keys folder's.

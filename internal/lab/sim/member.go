@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ type member struct {
 	pool  *pool
 	seats []*seating
 	links []link // by gateway
+	// boxes has the polls whose keys it has fetched, with no waiters, or is fetching.
+	boxes map[uint64][]func(error)
 	// returning is false in its first process.
 	returning bool
 }
@@ -39,7 +42,7 @@ type seating struct {
 }
 
 func bootMember(p *process) {
-	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways))}
+	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways)), boxes: map[uint64][]func(error){}}
 	m.returning, p.w.members[p.index] = p.w.members[p.index] != nil, m
 	m.pool.status(func(bool) {})
 	m.pool.watch(m.key, func(news seat.News) { m.seatOn(news.Heard.Id).step(news) }, m.noteMissed)
@@ -206,11 +209,7 @@ func (s *seating) read(a seat.Action, then func()) {
 }
 
 func (s *seating) write(a seat.Action, cost time.Duration, action *api.Write) {
-	compute := s.compute
-	if a.Kind == seat.Anchor && s.w.SecondProcessor {
-		compute = s.computeAside
-	}
-	compute(cost, func() {
+	s.compute(cost, func() {
 		write := s.w.newWrite(s.key, action)
 		if a.Kind == seat.Deal {
 			write.KeyPart = keyPart
@@ -225,15 +224,56 @@ func (m *member) mayCertify(job uint64) error {
 	if s := m.find(job); s != nil {
 		return s.core.MayCertify(m.pool.now())
 	}
-	return api.Refuse(api.Reason_REASON_NOT_FOUND, "this operator knows of no seat on that poll")
+	return api.Refuse(api.Reason_REASON_TOO_LATE, "this operator has no seat on that poll")
+}
+
+// withBox follows box.go: a member fetches a poll's key when its first batch comes.
+func (m *member) withBox(job uint64, then func(error)) {
+	waiting, known := m.boxes[job]
+	if m.w.Warm || (known && waiting == nil) {
+		then(nil)
+		return
+	}
+	m.boxes[job] = append(waiting, then)
+	if known {
+		return
+	}
+	m.fillBox(job, 0, func(err error) {
+		waiting := m.boxes[job]
+		m.boxes[job] = nil
+		if err != nil {
+			delete(m.boxes, job)
+		}
+		for _, then := range waiting {
+			then(err)
+		}
+	})
+}
+
+func (m *member) fillBox(job uint64, try int, done func(error)) {
+	ask(m.pool, m.pool.order(m.pool.home)[try], getJob(job, api.Stage_STAGE_VOTING), func(news seat.News, err error) {
+		switch stage := news.Proved.GetStage(); {
+		case stage == api.Stage_STAGE_VOTING:
+			m.seatOn(job).step(news)
+			done(nil)
+		case stage > api.Stage_STAGE_VOTING:
+			done(api.Refuse(api.Reason_REASON_TOO_LATE, "the poll takes no more ballots"))
+		case try+1 < m.w.genesis.Signers:
+			m.fillBox(job, try+1, done)
+		default:
+			done(cmp.Or[error](err, api.Refuse(api.Reason_REASON_TOO_EARLY, "the poll has no key")))
+		}
+	})
 }
 
 func (m *member) certify(job uint64, ballots int, reply func(error)) {
-	if err := m.mayCertify(job); err != nil {
-		reply(err)
-		return
-	}
-	m.compute(time.Duration(ballots)*costPerBallot, func() {
-		m.sync(func() { reply(m.mayCertify(job)) })
+	m.withBox(job, func(err error) {
+		if err := cmp.Or(err, m.mayCertify(job)); err != nil {
+			reply(err)
+			return
+		}
+		m.compute(time.Duration(ballots)*costPerBallot, func() {
+			m.sync(func() { reply(m.mayCertify(job)) })
+		})
 	})
 }

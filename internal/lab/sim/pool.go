@@ -13,6 +13,7 @@ const (
 	hedgeAfter, sealPatience            = 5 * time.Second, time.Second
 	leastDoubt, longestDoubt            = 250 * time.Millisecond, 30 * time.Second
 	returnPause, returnFor              = 200 * time.Millisecond, time.Minute
+	longOutage                          = 10 * time.Second
 	askAgainAfter, scoutPatience        = 250 * time.Millisecond, 20 * time.Second
 	keepalive, keepaliveSlack           = 2500 * time.Millisecond, time.Second
 )
@@ -28,6 +29,9 @@ type pool struct {
 	// listeners are told when a replica becomes suspect or fit, until they return false.
 	listeners []func() bool
 	watched   int
+	// sittingOut is set during a long outage, and held has the calls that wait for its end.
+	sittingOut bool
+	held       []func()
 	timekeeper
 }
 
@@ -135,6 +139,40 @@ func (pl *pool) anyPasses(peers []int, done func(bool)) {
 	}
 	pl.after(probeTimeout, func() { judge(false) })
 	pinned(pl, peers[0], (*replica).getStatus, func(status status, _ error) { judge(status.serving) })
+}
+
+// sitOut follows ledgerclient's. If no replica serves, it holds calls back, and asks one every second or two.
+func (pl *pool) sitOut(back func()) {
+	over := false
+	end := func() {
+		if over {
+			return
+		}
+		held := pl.held
+		over, pl.sittingOut, pl.held = true, false, nil
+		back()
+		for _, begin := range held {
+			begin()
+		}
+	}
+	var try func(peers []int, next int)
+	try = func(peers []int, next int) {
+		pl.anyPasses(peers, func(passes bool) {
+			if passes || over {
+				end()
+				return
+			}
+			pl.sittingOut = true
+			pl.after(pl.w.between(surveyPatience/2, surveyPatience), func() { try([]int{next % len(pl.peers)}, next+1) })
+		})
+	}
+	pl.listeners = append(pl.listeners, func() bool {
+		if pl.sittingOut && slices.ContainsFunc(pl.peers, func(s standing) bool { return !s.suspect }) {
+			end()
+		}
+		return !over
+	})
+	try(pl.order(pl.home), 0)
 }
 
 // expire waits in steps, so that a time in which the process was frozen counts for little.

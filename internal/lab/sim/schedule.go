@@ -28,8 +28,8 @@ type Schedule struct {
 	Disk time.Duration
 	// LeastWindow is the network's min-window, if over a millisecond. It changes the network's id, and so the draws.
 	LeastWindow time.Duration
-	// SecondProcessor gives each member one for its anchors, so that no batch waits behind one.
-	SecondProcessor bool
+	// Warm spares members two calls: for a poll's key at its first batch, and for a proof of the log at the start of a watch.
+	Warm bool
 	// Rush has gateways take a late answer for a queue, as they do in a rush.
 	Rush bool
 	// OverIssued gives a poll room for only two thirds of its voters' weight.

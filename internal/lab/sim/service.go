@@ -73,9 +73,26 @@ func getKeys(r *replica, reply func(seat.News, error)) {
 	lookUp(r, func() (seat.News, bool, error) { return seat.News{}, true, r.falseRefusal(nil) }, reply)
 }
 
+// sendsOn follows package ledger's unlessOutpaced. It reports whether it has done so at once.
+func sendsOn[T any](r *replica, reply func(*T, error)) bool {
+	sendOn := func() { reply(nil, errUnavailable) }
+	if r.status.Outpaced {
+		sendOn()
+		return true
+	}
+	r.hurried = append(r.hurried, sendOn)
+	return false
+}
+
+func getCheckpoint(r *replica, reply func(struct{}, error)) {
+	r.barrier(func(err error) { reply(struct{}{}, err) })
+}
+
 func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 	return func(r *replica, reply func(*evidence.Fates, error)) {
-		r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
+		if sendsOn(r, reply) {
+			return
+		}
 		withJob(r, id, api.Stage_STAGE_DECRYPTING, reply, func(job *api.Job) {
 			leaves := r.ledger.fateLeaves(job, r.shownOf(serials))
 			prove(r, leaves, r.ledger.fates(job, leaves), reply)
@@ -86,7 +103,9 @@ func getFates(id uint64, serials []uint32) request[*evidence.Fates] {
 func submitBatch(batch *rulespb.Batch) request[*evidence.Fates] {
 	command := &rulespb.Command{Kind: &rulespb.Command_Batch{Batch: batch}}
 	return func(r *replica, reply func(*evidence.Fates, error)) {
-		r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
+		if sendsOn(r, reply) {
+			return
+		}
 		if lie := r.falseRefusal(batch); lie != nil {
 			reply(nil, lie)
 			return
@@ -148,8 +167,8 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 			reply(nil, lie)
 			return
 		}
-		if write.Write.GetHeartbeat() == nil {
-			r.hurried = append(r.hurried, func() { reply(nil, errUnavailable) })
+		if sendsOn(r, reply) {
+			return
 		}
 		if r.drops(write) {
 			reply(new(api.Outcome), nil)

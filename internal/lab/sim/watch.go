@@ -26,7 +26,10 @@ type watch struct {
 	seen     map[uint64]api.Stage
 	stream   *stream // nil between two
 	attempts int
-	backoff  time.Duration
+	// worked is when a stream that had spoken last ended. It is waiting while it sits an outage out.
+	worked  time.Duration
+	waiting bool
+	backoff time.Duration
 }
 
 // A stream is a watch's stay at one replica.
@@ -35,6 +38,8 @@ type stream struct {
 	peer              int
 	wasSuspect, spoke bool
 	heardAt           time.Duration
+	// unread has what came while a member had the log proved, as it does at the start of each stream.
+	unread [][]seat.News
 
 	// These are the replica's.
 	sent   map[uint64]api.Stage
@@ -43,7 +48,7 @@ type stream struct {
 }
 
 func (pl *pool) watch(operator []byte, handle func(seat.News), begun func([]seat.News)) {
-	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, seen: map[uint64]api.Stage{}, backoff: leastPause}
+	wt := &watch{pool: pl, operator: operator, handle: handle, begun: begun, seen: map[uint64]api.Stage{}, backoff: leastPause, worked: pl.w.now}
 	if operator != nil && pl.w.members[pl.index].returning {
 		wt.hurriesUntil = pl.w.now + returnFor
 	}
@@ -69,7 +74,15 @@ func (wt *watch) healthChanged() bool {
 }
 
 func (wt *watch) connect() {
-	if wt.stream != nil {
+	if wt.stream != nil || wt.waiting {
+		return
+	}
+	if now := wt.w.now; wt.operator != nil && now >= wt.hurriesUntil && now-wt.worked > longOutage {
+		wt.waiting = true
+		wt.sitOut(func() {
+			wt.waiting, wt.worked, wt.backoff = false, wt.w.now, leastPause
+			wt.connect()
+		})
 		return
 	}
 	order := []int{wt.home}
@@ -124,6 +137,9 @@ func (s *stream) leave() {
 		return
 	}
 	s.stream = nil
+	if s.spoke {
+		s.worked = s.w.now
+	}
 	s.judge(s.peer, false)
 	if s.scouts {
 		s.after(2*heartbeat, s.connect)
@@ -142,13 +158,36 @@ func (s *stream) receive(updates []seat.News) {
 	}
 	s.heard()
 	s.backoff, s.hurriesUntil = leastPause/2, 0
+	first := !s.spoke
+	s.spoke = true
+	switch {
+	case s.operator == nil || (!first && s.unread == nil):
+		s.read(updates)
+	case first && s.w.Warm:
+		s.read(updates)
+		s.begun(updates)
+	case first:
+		s.unread = append(s.unread, updates)
+		askBy(s.pool, route{first: s.peer, insist: true}, getCheckpoint, func(struct{}, error) { s.readAll() })
+	default:
+		s.unread = append(s.unread, updates)
+	}
+}
+
+func (s *stream) readAll() {
+	unread := s.unread
+	s.unread = nil
+	s.read(unread[0])
+	s.begun(unread[0])
+	for _, updates := range unread[1:] {
+		s.read(updates)
+	}
+}
+
+func (s *stream) read(updates []seat.News) {
 	for _, news := range updates {
 		s.seen[news.Heard.Id] = max(s.seen[news.Heard.Id], news.Heard.Stage)
 		s.handle(news)
-	}
-	if !s.spoke {
-		s.spoke = true
-		s.begun(updates)
 	}
 }
 
