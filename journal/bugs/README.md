@@ -102,6 +102,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
 - [A liar's reason stood when the true one was not proved](liars-reason-when-none-is-proved.md)
+- [A member that had left a hung replica went back to it for a proof](log-proved-by-a-hung-replica.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that outlives every gateway and member blames nobody (open)](lone-replica-outlives-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
@@ -118,6 +119,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
+- [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)

@@ -52,6 +52,7 @@ type heldPoll struct {
 	record          *api.Job // nil until it is fetched
 	since           time.Time
 	woke            time.Time // set if the gateway stood still at the close
+	sought          time.Time
 	early           []time.Time
 	waiting         []func(error)
 	release, report *api.Release
@@ -252,7 +253,7 @@ func (g *gateway) seek(id uint64) *heldPoll {
 	if p := g.poll(id); p != nil {
 		return p
 	}
-	p := &heldPoll{id: id}
+	p := &heldPoll{id: id, sought: g.w.time()}
 	g.polls = append(g.polls, p)
 	g.turn++
 	if first := g.turn; g.clockSet {

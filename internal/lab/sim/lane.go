@@ -35,7 +35,11 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 		reply(nil, api.Refuse(api.Reason_REASON_MALFORMED, "this is no ballot"))
 		return
 	}
-	p, arrived := g.seek(v.poll.job), g.w.time()
+	g.arrive(v, g.w.time(), sent, tell, reply)
+}
+
+func (g *gateway) arrive(v *vote, arrived time.Time, sent sending, tell func(word), reply func(*api.LogProof, error)) {
+	p := g.seek(v.poll.job)
 	placed := func(inLine, holds bool) {
 		now, said := g.w.time(), word{inLine: inLine}
 		if holds {
@@ -66,11 +70,14 @@ func (g *gateway) cast(v *vote, sent sending, tell func(word), reply func(*api.L
 	}
 	p.early = append(p.early, arrived)
 	p.waiting = append(p.waiting, func(err error) {
-		if err != nil {
+		switch {
+		case err == nil:
+			admit(g.pool.timeAt(arrived).Before(time.UnixMilli(p.record.Spec().ClosesMs)))
+		case p.sought.Before(arrived) && !api.ReasonOf(err).Retryable():
+			g.arrive(v, arrived, sent, tell, reply)
+		default:
 			reply(nil, err)
-			return
 		}
-		admit(g.pool.timeAt(arrived).Before(time.UnixMilli(p.record.Spec().ClosesMs)))
 	})
 }
 

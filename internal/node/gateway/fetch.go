@@ -24,6 +24,7 @@ const maxFetching = 32
 // those. One that a caller names waits for nothing, and is charged to that caller. So
 // neither a stranger's false names nor a replica's can hold up a true one.
 type search struct {
+	began time.Time // by this machine's clock
 	// paid is closed once a caller is charged, and hold is that charge.
 	paid chan struct{}
 	hold *limit.Hold
@@ -67,7 +68,7 @@ func (g *gateway) seekFor(caller limit.Caller, id uint64) (*poll, error) {
 }
 
 func (g *gateway) newSearch() search {
-	s := search{paid: make(chan struct{})}
+	s := search{began: time.Now(), paid: make(chan struct{})}
 	s.ctx, s.stop = context.WithTimeout(g.ctx, callTimeout)
 	return s
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // sittingOn returns a gateway whose replica answers no question on a poll, and the polls that it is asked about.
@@ -85,4 +86,35 @@ func TestAStrangerWhoNamesAPollFirstCannotHaveItForgotten(t *testing.T) {
 		g.seekFor(aVoter, 2) // the stranger's oldest gives way
 	})
 	awaitAsked(t, asked, 1)
+}
+
+// The replica answers truly that there is no such poll. By the time that is heard a ballot for it has come, so there may be.
+func TestABallotIsNotRefusedOnAnAnswerFromBeforeItCame(t *testing.T) {
+	asked, answers := new(sync.Map), make(chan api.Reason, 2)
+	g := standIns(t, 1, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure,
+		func(ctx context.Context, request *api.GetJobRequest) (*api.GetJobResponse, error) {
+			asked.Store(request.Id, true)
+			select {
+			case reason := <-answers:
+				return nil, rpc.Error(api.Refuse(reason, "as it stands"))
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}))
+	close(g.clockSet)
+	g.step(func(time.Time) { g.seekFor(aStranger, 1) })
+	awaitAsked(t, asked, 1)
+	refusal := make(chan error, 1)
+	go func() {
+		_, _, err := g.arrive(t.Context(), 1)
+		refusal <- err
+	}()
+	for waiting := false; !waiting; time.Sleep(time.Millisecond) {
+		g.step(func(time.Time) { waiting = g.polls[1].arrivals > 0 })
+	}
+	answers <- api.Reason_REASON_NOT_FOUND
+	answers <- api.Reason_REASON_GONE
+	if err := <-refusal; api.ReasonOf(err) != api.Reason_REASON_GONE {
+		t.Errorf("the ballot got %v, and not the later answer", err)
+	}
 }
