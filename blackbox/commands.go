@@ -28,6 +28,8 @@ type user struct {
 	lasted map[string]time.Duration // the last time, by command
 	skew   int64                    // of the clock of the last command, in seconds
 
+	isOld bool // they still have the older build, whose commands are not killed
+
 	mailPort int
 	mailed   map[int64]*mailbox // by poll
 	mishaps  atomic.Int32       // kills and hang-ups, after each of which one message may be sent twice
@@ -37,7 +39,7 @@ const notKnownYet = 4 // an exit code
 
 func (u *user) run(name string, args ...string) (says string, code int) {
 	args = slices.Concat(strings.Fields(name), args, []string{"--json"})
-	if u.lasted[name] > 0 && u.rng.IntN(3) > 0 {
+	if !u.isOld && u.lasted[name] > 0 && u.rng.IntN(3) > 0 {
 		hangUps := u.mishaps.Load()
 		says, code = u.once(args, time.Duration(u.rng.Int64N(int64(u.lasted[name]))))
 		if code >= 0 && code != notKnownYet && u.mishaps.Load() == hangUps {
@@ -142,6 +144,7 @@ func (w *world) awaitKey(job int64) {
 
 // errand creates a poll with the command, adds voters, replaces passes and mails them, and then cancels it.
 func (u *user) errand(e *Errand) {
+	defer u.upgradeToo()
 	u.dir = must(os.MkdirTemp(u.root, "errand"))
 	step := func(name string, args ...string) bool {
 		says, code := u.run(name, append(args, "--key", filepath.Join(u.root, "organiser.key"))...)
@@ -162,6 +165,9 @@ func (u *user) errand(e *Errand) {
 	id := strings.Split(filepath.Base(register), "-")[1]
 	e.Job = must(strconv.ParseInt(id, 10, 64))
 	for i := 0; i < 8 && ok; i++ {
+		if i == 4 {
+			u.upgradeToo()
+		}
 		if i%2 == 0 {
 			ok = step("poll issue", id, "--roll", newVoter())
 		} else { // each voter only once, so that no command is the same as an earlier one

@@ -33,7 +33,7 @@ const noAnswer = "the console gave no answer"
 func (w *world) openConsoles(rng *rand.Rand) map[string]func(*Errand) {
 	errands := map[string]func(*Errand){}
 	if *withConsole {
-		errands["campaign"] = w.newUser(rng).newConsole("console").errand
+		errands["campaign"] = w.newOrganiser(rng).newConsole("console").errand
 	}
 	if *twoConsoles {
 		errands["race"] = w.newUser(rng).newConsole("first-copy").withTwin().race
@@ -130,7 +130,7 @@ func (c *console) ask(method, path string, body, reply any) (problem string) {
 // press is ask, for a button. Half of the time the console is killed meanwhile or soon after, and started again.
 func (c *console) press(path string, body any) (problem string) {
 	button, began := filepath.Base(path), time.Now()
-	if c.lasted[button] == 0 || c.rng.IntN(2) == 0 {
+	if c.isOld || c.lasted[button] == 0 || c.rng.IntN(2) == 0 {
 		problem = c.ask("POST", path, body, nil)
 		c.lasted[button] = time.Since(began)
 		return problem
@@ -148,7 +148,9 @@ func (c *console) backUp() (file string) {
 	c.kill()
 	defer c.start()
 	file = filepath.Join(c.root, fmt.Sprint(filepath.Base(c.dir), "-backup-", now(), ".sqlite"))
-	c.mustCLI("console", "backup", file, "--dir", c.dir)
+	if says, err := c.command("console", "backup", file, "--dir", c.dir).CombinedOutput(); err != nil {
+		c.alarm("P43: console backup fails: %.300s", says)
+	}
 	return file
 }
 

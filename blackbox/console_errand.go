@@ -39,12 +39,18 @@ func (c *console) errand(e *Errand) {
 	p.draft("1h")
 	backup := c.backUp()
 	p.launch()
-	if c.rng.IntN(2) == 0 {
+	if !c.isOld && c.rng.IntN(2) == 0 {
 		c.restore(backup, c.rng.IntN(2) == 0)
 		p.launch()
 	}
 	p.invite()
 	backup = c.backUp()
+	if c.isOld {
+		p.list(e.newVoter(), false)
+		p.replace(0)
+		c.upgradeToo()
+		c.restart()
+	}
 	for i := 0; i < 7 && e.Failure == ""; i++ {
 		switch x := c.rng.IntN(10); {
 		case x < 4:

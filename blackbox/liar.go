@@ -50,12 +50,14 @@ func newLiar(n *node) *liar {
 	return &liar{node: n, replies: map[string][]byte{}, transports: map[string]http.RoundTripper{}}
 }
 
-func (l *liar) choose(r *http.Request) (lie string) {
+func (l *liar) choose(r *http.Request, body []byte) (lie string) {
 	switch {
 	case l.role == "ledger":
 		return l.replicasLie(r)
 	case r.Method == "OPTIONS":
 		return "none"
+	case r.URL.Path == "/cast" && len(body) > 0 && digestOf(body)[2] < '3': // it strings some voters along, however often they come
+		return "swallow"
 	case r.URL.Path == "/cast":
 		return anyOf("none", "refuse", "do and refuse", "stall", "swallow", "swallow and refuse", "forge")
 	case strings.HasSuffix(r.URL.Path, "/WatchJobs"):
@@ -67,7 +69,7 @@ func (l *liar) choose(r *http.Request) (lie string) {
 func (l *liar) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
-	lie := l.choose(r)
+	lie := l.choose(r, body)
 	l.count("lies of a " + l.role + ": " + lie)
 	if lie != "none" && l.role == "gateway" { // or a browser would not show it to the page
 		w.Header().Set("Access-Control-Allow-Origin", "*")

@@ -72,8 +72,9 @@ type world struct {
 	making, mu                                  sync.Mutex
 	founded, calm, over, replicaReformed        atomic.Bool
 	peerLiedUntil                               atomic.Int64
-	leadersLied                                 atomic.Uint64 // so that each lie has its turn
-	newcomer                                    *node         // a gateway that changes of the settings add and drop
+	leadersLied                                 atomic.Uint64  // so that each lie has its turn
+	oldUsers                                    sync.WaitGroup // who have yet to do their part with the older build
+	newcomer                                    *node          // a gateway that changes of the settings add and drop
 	highest                                     map[string]int64
 	pollOf                                      map[string]int64 // by a ballot's digest
 	lastReceipt                                 *Cast
@@ -151,17 +152,16 @@ func run() (file string) {
 	}
 	go w.probe()
 	bank.Go(w.newUser(users).pay)
-	if *from != "" {
-		w.Upgraded = forever
-		group.Go(func() { w.upgrade(rand.New(rand.NewPCG(*seed, 3))) })
-	}
 	if *errands {
-		u := w.newUser(users)
+		u := w.newOrganiser(users)
 		u.mailPort = u.serveMail()
 		bank.Go(func() { w.organise("errand", u.errand) })
 	}
 	for name, errand := range desks {
 		bank.Go(func() { w.organise(name, errand) })
+	}
+	if *from != "" {
+		group.Go(func() { w.upgrade(rand.New(rand.NewPCG(*seed, 3))) })
 	}
 	for i := range w.payers {
 		payer := rand.New(rand.NewPCG(rng.Uint64(), 0))
@@ -233,6 +233,9 @@ func newWorld(menu []string) *world {
 	w.watchesDisks = w.watchesReads || uses(menu, "hang", "eio", "power")
 	if *lyingReplica {
 		w.LyingReplica = "ledger-1"
+	}
+	if *from != "" {
+		w.Upgraded = forever
 	}
 	if *lying {
 		w.Liar = "gateway-1"

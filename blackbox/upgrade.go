@@ -5,6 +5,7 @@ package main
 import (
 	"cmp"
 	"math/rand/v2"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 // upgrade moves every node from the older build to this one, in the runbook's order. Some go back once, as the runbook allows until the edition begins.
 func (w *world) upgrade(rng *rand.Rand) {
+	w.oldUsers.Wait()
 	order := slices.Concat(w.gateways, w.operators, w.replicas)
 	rng.Shuffle(len(w.replicas), func(i, j int) {
 		replicas := order[len(order)-len(w.replicas):]
@@ -92,6 +94,36 @@ func (w *world) awaitEdition(within int64) bool {
 		nap(2)
 	}
 	return false
+}
+
+// newOrganiser begins their first poll with the older build, if the run has one, before any node is upgraded.
+func (w *world) newOrganiser(rng *rand.Rand) *user {
+	u := w.newUser(rng)
+	if u.isOld = *from != ""; u.isOld {
+		w.oldUsers.Add(1)
+	}
+	return u
+}
+
+// upgradeToo has an organiser wait until the nodes are upgraded, and go on with this build, from the files that the older one left.
+func (u *user) upgradeToo() {
+	if !u.isOld {
+		return
+	}
+	u.oldUsers.Done()
+	for !u.isUpgraded() {
+		nap(100)
+	}
+	u.isOld = false
+	u.count("organisers who were upgraded in mid-poll")
+}
+
+func (u *user) command(args ...string) *exec.Cmd {
+	cmd := u.world.command(args...)
+	if u.isOld {
+		cmd.Path = filepath.Join(*from, "quorumglass")
+	}
+	return cmd
 }
 
 func (w *world) isUpgraded() (done bool) {
