@@ -10,7 +10,7 @@ with each heartbeat. After a restart it hurries while one of them is between its
 a poll, so the member still hurries blindly for the first minute.
 
 **Cost.** A small file. Five to ten tries a second from each restarted operator for up to five minutes at each of its closes that falls in the outage.
-A member that has lost its note is still up to 2 s late after a minute, as is a call to the ledger of one that never stopped. The simulation's members keep no note.
+A member that has lost its note is still up to 2 s late after a minute, as is a call to the ledger of one that never stopped. The simulation's members remember their closes too.
 
 **Test.** `go test ./internal/net/ledgerclient -run AMemberThatHasWaited` and `go test ./internal/node/operator -run KnowsWhenItsPollsClose`.
 The first has the same outages and limit as when it was open, but its member now has a poll that is closing. One with none must ask seldom: see `TestADeadLedgerIsAskedSeldomAndFoundSoon`.

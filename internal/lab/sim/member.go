@@ -28,6 +28,8 @@ type member struct {
 	boxes map[uint64][]func(error)
 	// returning is false in its first process.
 	returning bool
+	// remembered has the polls that its earlier processes knew to be open, as the file of closes does.
+	remembered []*api.JobSpec
 }
 
 // A seating drives one seat.
@@ -43,10 +45,29 @@ type seating struct {
 
 func bootMember(p *process) {
 	m := &member{process: p, key: p.w.operators[p.index], pool: newPool(p, false), links: make([]link, len(p.w.gateways)), boxes: map[uint64][]func(error){}}
-	m.returning, p.w.members[p.index] = p.w.members[p.index] != nil, m
+	if last := p.w.members[p.index]; last != nil {
+		m.returning, m.remembered = true, last.closes()
+	}
+	p.w.members[p.index] = m
 	m.pool.status(func(bool) {})
 	m.pool.watch(m.key, func(news seat.News) { m.seatOn(news.Heard.Id).step(news) }, m.noteMissed)
 	m.after(p.w.between(0, beat), func() { m.every(beat, m.tendLinks) })
+}
+
+func (m *member) closes() []*api.JobSpec {
+	specs := slices.Clone(m.remembered)
+	for _, s := range m.seats {
+		if job := s.core.Proved(); job != nil && job.Stage <= api.Stage_STAGE_VOTING {
+			specs = append(specs, job.Spec())
+		}
+	}
+	return specs
+}
+
+// pressing reports whether a poll that it remembers is between its close and its seal's last moment.
+func (m *member) pressing() bool {
+	now := m.pool.now().UnixMilli()
+	return slices.ContainsFunc(m.remembered, func(spec *api.JobSpec) bool { return spec.ClosesMs <= now && now <= records.SealsBy(spec) })
 }
 
 // noteMissed tells the seats of the polls that a new stream does not show, which may have ended.

@@ -142,7 +142,7 @@ func (pl *pool) anyPasses(peers []int, done func(bool)) {
 }
 
 // sitOut follows ledgerclient's. If no replica serves, it holds calls back, and asks one every second or two.
-func (pl *pool) sitOut(back func()) {
+func (pl *pool) sitOut(hurried func() bool, back func()) {
 	over := false
 	end := func() {
 		if over {
@@ -158,7 +158,7 @@ func (pl *pool) sitOut(back func()) {
 	var try func(peers []int, next int)
 	try = func(peers []int, next int) {
 		pl.anyPasses(peers, func(passes bool) {
-			if passes || over {
+			if passes || over || hurried() {
 				end()
 				return
 			}

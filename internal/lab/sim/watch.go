@@ -73,13 +73,17 @@ func (wt *watch) healthChanged() bool {
 	return true
 }
 
+func (wt *watch) hurried() bool {
+	return wt.hurriesUntil > 0 && (wt.w.now < wt.hurriesUntil || wt.w.members[wt.index].pressing())
+}
+
 func (wt *watch) connect() {
 	if wt.stream != nil || wt.waiting {
 		return
 	}
-	if now := wt.w.now; wt.operator != nil && now >= wt.hurriesUntil && now-wt.worked > longOutage {
+	if wt.operator != nil && !wt.hurried() && wt.w.now-wt.worked > longOutage {
 		wt.waiting = true
-		wt.sitOut(func() {
+		wt.sitOut(wt.hurried, func() {
 			wt.waiting, wt.worked, wt.backoff = false, wt.w.now, leastPause
 			wt.connect()
 		})
@@ -146,7 +150,7 @@ func (s *stream) leave() {
 		return
 	}
 	s.backoff = min(2*s.backoff, longestPause)
-	if s.w.now < s.hurriesUntil {
+	if s.hurried() {
 		s.backoff = min(s.backoff, returnPause)
 	}
 	s.after(s.w.between(s.backoff/2, s.backoff), s.connect)

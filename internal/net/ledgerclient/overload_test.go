@@ -1,6 +1,7 @@
 package ledgerclient
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 )
@@ -60,4 +62,19 @@ func TestBugOneReplicasWordIsTakenForAnOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A member asks for no status while its watch speaks.
+func TestAWatchBringsTheWordOfAnOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := scriptedClient(func(ctx context.Context, _ int32, send func(*api.WatchJobsResponse)) {
+			send(&api.WatchJobsResponse{Synced: true, Rush: true, Swamped: true})
+			<-ctx.Done()
+		})
+		closed := c.Now().Add(-time.Second).UnixMilli()
+		watchFor(t, c, time.Second, new(api.WatchJobsRequest))
+		if !c.OverloadedSince(closed) {
+			t.Error("k is one, and its word was not enough")
+		}
+	})
 }
