@@ -1,8 +1,10 @@
 package piecestore
 
 import (
+	"bytes"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 )
 
@@ -68,4 +70,61 @@ func TestBugATornRecordSwallowsTheNextPiece(t *testing.T) {
 	if _, err := s.Get(job, piece(2).Batch); err != nil {
 		t.Errorf("the piece that was confirmed gives: %v", err)
 	}
+}
+
+// A badDisk cannot read the bytes from one offset to another.
+type badDisk struct {
+	contents []byte
+	from, to int64
+}
+
+func (d badDisk) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < d.to && offset+int64(len(buffer)) > d.from {
+		return copy(buffer, d.contents[offset:max(offset, d.from)]), syscall.EIO
+	}
+	return bytes.NewReader(d.contents).ReadAt(buffer, offset)
+}
+
+func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
+	const pieces, sector = 6, 4096
+	s := open(t, t.TempDir())
+	for number := range pieces {
+		put(t, s, Piece{Batch: piece(number).Batch, Data: make([]byte, 11_000)})
+	}
+	contents := must(os.ReadFile(s.path(job)))
+	size := int64(len(contents))
+	for from := int64(0); from < size; from += sector {
+		found := 0
+		end, err := scan(badDisk{contents, from, from + sector}, size, func(int64, header) { found++ })
+		if err != nil || end != size || found < pieces-1 {
+			t.Errorf("with a bad sector at %d: found %d pieces, kept %d of %d bytes, and got %v", from, found, end, size, err)
+		}
+	}
+	for _, size := range []int64{100, size} {
+		if _, err := scan(badDisk{contents, 0, size}, size, func(int64, header) {}); err == nil {
+			t.Errorf("a file of %d bytes, of which none can be read, was taken to have no pieces", size)
+		}
+	}
+}
+
+// A spoiltStart cannot be written at its first byte. To write part of a sector, the kernel must read the rest.
+type spoiltStart struct{ *os.File }
+
+func (d spoiltStart) WriteAt(data []byte, offset int64) (int, error) {
+	if offset == 0 {
+		return 0, syscall.EIO
+	}
+	return d.File.WriteAt(data, offset)
+}
+
+func TestAPieceThatCannotBeMendedInPlaceIsAppended(t *testing.T) {
+	s, p := open(t, t.TempDir()), piece(0)
+	put(t, s, p)
+	misread(s, int(s.Size(job))-1, func() {
+		err := s.use(job, 0, func(j *jobFile) error { return j.file.write(spoiltStart{j.file.File}, headerOf(p), p.Data) })
+		s.Forget(job)
+		if err != nil || len(held(t, s, 1)) != 1 {
+			t.Errorf("the piece is still damaged: %v", err)
+		}
+	})
 }

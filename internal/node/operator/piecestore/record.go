@@ -28,6 +28,8 @@ const (
 	// noGateway marks a piece that was rebuilt, and counts toward no quota.
 	noGateway = 0xff
 	readTries = 4
+	// maxBadReads is enough to get past a few bad sectors. Each may take the disk seconds.
+	maxBadReads = 32
 )
 
 type header struct {
@@ -82,7 +84,8 @@ func decodeHeader(data []byte) (h header, ok bool) {
 // scan visits every whole record with a sound header, and returns where the file should end. That is
 // its size, unless a sound header shows that its last record is torn. Bytes that make no sense are
 // left where they are, since the disk may have them right.
-func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
+func scan(disk io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
+	r := &forgivingReader{disk: disk}
 	buffer, end := make([]byte, maxHeaderSize), size
 	for offset := int64(0); offset < size; {
 		h, ok, err := readHeader(r, offset, buffer)
@@ -102,7 +105,33 @@ func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end in
 			return 0, err
 		}
 	}
+	if !r.worked {
+		return end, r.failure
+	}
 	return end, nil
+}
+
+// A forgivingReader shows a few reads that fail as short ones. A bad sector then costs the
+// records that begin in it, and not the whole file. Some file systems give a flipped bit so too.
+type forgivingReader struct {
+	disk     io.ReaderAt
+	failures int
+	failure  error // the last
+	// worked is set once a read has not failed. If none does, it is the disk that is bad.
+	worked bool
+}
+
+func (r *forgivingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	n, err := r.disk.ReadAt(buffer, offset)
+	if err == nil || errors.Is(err, io.EOF) {
+		r.worked = true
+		return n, err
+	}
+	r.failures, r.failure = r.failures+1, err
+	if r.failures > maxBadReads {
+		return n, err
+	}
+	return n, io.EOF
 }
 
 // readHeader reads again, a few times, one that is not sound.

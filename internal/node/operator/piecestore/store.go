@@ -118,7 +118,7 @@ func (s *Store) Put(job uint64, p Piece) error {
 			return err
 		}
 		written = j.file
-		return j.file.write(h, p.Data)
+		return j.file.write(j.file, h, p.Data)
 	})
 	if err != nil {
 		return err
