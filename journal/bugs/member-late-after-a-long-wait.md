@@ -8,6 +8,7 @@ Ballots in line can be lost if the seal's last moment falls in that time.
 **Fix.** No fixed time would do, since a poll can close at any point of an outage, and 2,000 operators must not hurry through all of a long one. So a member notes its polls' closes in `keys/closes`,
 with each heartbeat. After a restart it hurries while one of them is between its close and its seal's last moment, however long it has waited. The note is not synced and can miss
 a poll, so the member still hurries blindly for the first minute.
+In one run of real processes, after an outage of 130 s, five members with their notes were back 0.35 to 0.46 s after the replicas were started, and five without them after 1.3 to 2.0 s.
 
 **Cost.** A small file. Five to ten tries a second from each restarted operator for up to five minutes at each of its closes that falls in the outage.
 A member that has lost its note is still up to 2 s late after a minute, as is a call to the ledger of one that never stopped. The simulation's members remember their closes too.
