@@ -75,8 +75,8 @@ func Examine(ctx context.Context, config Config) []Finding {
 	e.replicas(ctx)
 	e.ledger.AwaitMoves()
 	findings := e.replicas(ctx)
-	reachable := slices.ContainsFunc(findings, func(f Finding) bool { return f.OK })
-	if reachable {
+	serving := len(slices.DeleteFunc(slices.Clone(findings), func(f Finding) bool { return !f.OK }))
+	if serving >= max(config.Genesis.Attesters(), 1) { // fewer cannot tell ledger time, so it would compare this machine's clock with itself
 		findings = append(findings, e.clock())
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
@@ -85,7 +85,7 @@ func Examine(ctx context.Context, config Config) []Finding {
 	for _, url := range config.Gateways {
 		findings = append(findings, e.gateway(ctx, url))
 	}
-	if config.KeysDir != "" && reachable {
+	if config.KeysDir != "" && serving > 0 {
 		findings = append(findings, e.identity(ctx)...)
 	}
 	for _, dir := range []string{config.KeysDir, config.DataDir} {

@@ -75,3 +75,20 @@ func TestExamineSaysWhyAReplicaDoesNotServe(t *testing.T) {
 		}
 	}
 }
+
+// One replica's word is not ledger time, and until that is known the client goes by this machine's clock.
+func TestAClockIsNotFoundRightOnItsOwnWord(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Ledgers: 3})
+	config := doctor.Config{Genesis: network.Genesis, Now: time.Now}
+	ofClock := func(f doctor.Finding) bool { return f.Check == "clock" }
+	for deadline := time.Now().Add(time.Minute); !slices.ContainsFunc(doctor.Examine(t.Context(), config), ofClock); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the clock is not checked on a sound network")
+		}
+	}
+	config.Ledgers = []string{network.Ledgers[0].Address, "127.0.0.1:1", "127.0.0.1:1"}
+	if findings := doctor.Examine(t.Context(), config); slices.ContainsFunc(findings, ofClock) {
+		t.Errorf("got %+v", findings)
+	}
+}

@@ -35,7 +35,7 @@ func (m Message) encode(from *mail.Address) []byte {
 		{"MIME-Version", "1.0"},
 		{"Content-Type", "multipart/alternative; boundary=" + parts.Boundary()},
 	} {
-		fmt.Fprintf(&text, "%s: %s\r\n", field[0], field[1])
+		fmt.Fprintf(&text, "%s: %s\r\n", field[0], strings.ReplaceAll(field[1], "?= =?", "?=\r\n =?")) // servers refuse a long line
 	}
 	text.WriteString("\r\n")
 	for _, form := range [][2]string{{"text/plain", m.Body}, {"text/html", m.HTML}} {

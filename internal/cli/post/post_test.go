@@ -2,6 +2,7 @@ package post
 
 import (
 	"bytes"
+	"mime"
 	"net"
 	"net/mail"
 	"strings"
@@ -35,5 +36,22 @@ func TestNothingGoesToAnotherComputerInTheClear(t *testing.T) {
 	err = (&Connection{conn: conn}).greet(Server{Host: "mail.example.org", Port: 25})
 	if err == nil || !strings.Contains(err.Error(), "No encrypted connection") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestNoLineIsTooLongForAMailServer(t *testing.T) {
+	long := strings.Repeat("投票", 100)
+	text := Message{ID: "1", To: mail.Address{Name: long, Address: "li@example.org"}, Subject: long}.encode(&mail.Address{Address: "polls@example.org"})
+	for line := range bytes.Lines(text) {
+		if len(line) > 1000 {
+			t.Errorf("a line has %d bytes: %.20s", len(line), line)
+		}
+	}
+	parsed, err := mail.ReadMessage(bytes.NewReader(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if subject, err := new(mime.WordDecoder).DecodeHeader(parsed.Header.Get("Subject")); subject != long {
+		t.Errorf("got %q, %v", subject, err)
 	}
 }

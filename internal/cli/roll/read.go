@@ -23,6 +23,7 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 	}
 	r := reading{sheet: s, layout: layout, rowOf: map[string]int{}, groups: map[string]Voter{}}
 	r.ragged = slices.ContainsFunc(rows, func(row Row) bool { return len(row.Cells) != len(rows[0].Cells) })
+	r.shortest = len(slices.MinFunc(rows, func(a, b Row) int { return len(a.Cells) - len(b.Cells) }).Cells)
 	voters := make(Roll, len(rows))
 	for i, row := range rows {
 		voters[i] = r.voter(row)
@@ -40,6 +41,7 @@ type reading struct {
 	sheet    *Sheet
 	layout   Layout
 	ragged   bool // the voters' rows differ in length
+	shortest int  // and this is the least
 	problems Problems
 	rowOf    map[string]int   // by a voter's key
 	groups   map[string]Voter // each group's first voter, by its folded name
@@ -51,6 +53,10 @@ func (r *reading) voter(row Row) Voter {
 	if len(row.Cells) > width && r.mayHaveShifted(row, width) {
 		r.problems.add(v.Row, "give every column a heading, and put quotes around a cell that holds the separator",
 			"it has %d cells, and the first row has %d", len(row.Cells), width)
+		return v
+	}
+	if !r.layout.Header && len(row.Cells) > r.shortest && r.maySplitWeight(row) { // the first row is no measure, as it may be this one
+		r.problems.add(v.Row, "write the weight with no comma, or give every column a heading", "the weight could be %s or %[1]s,%s", row.Cell(r.layout.Weight), row.Cell(r.layout.Weight+1))
 		return v
 	}
 	r.checkIdentity(v)
@@ -70,11 +76,14 @@ var threeDigits = regexp.MustCompile(`^\d{3}$`)
 // mayHaveShifted reports whether a row that is too long may have been split within a cell. Some
 // programs end every row with a separator, and that moves nothing.
 func (r *reading) mayHaveShifted(row Row, width int) bool {
-	splitWeight := r.layout.Weight != 0 && r.sheet.Separator == "," && threeDigits.MatchString(row.Cell(r.layout.Weight+1))
 	// A cell that is split pushes the next ones along, so more than one must be filled.
 	first := slices.IndexFunc(row.Cells, isFilled)
 	several := slices.ContainsFunc(row.Cells[first+1:], isFilled)
-	return slices.ContainsFunc(row.Cells[width:], isFilled) || splitWeight || (r.ragged && several)
+	return slices.ContainsFunc(row.Cells[width:], isFilled) || r.maySplitWeight(row) || (r.ragged && several)
+}
+
+func (r *reading) maySplitWeight(row Row) bool {
+	return r.layout.Weight != 0 && r.sheet.Separator == "," && threeDigits.MatchString(row.Cell(r.layout.Weight+1))
 }
 
 // Checked returns a voter as it would be read from a row of a roll, or its [Problems].

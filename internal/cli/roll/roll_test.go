@@ -160,3 +160,18 @@ func TestBugAWeightWithACommaIsReadAsOne(t *testing.T) {
 		t.Errorf("a row of four cells under three headings is taken, with weight %d", voters[0].Weight)
 	}
 }
+
+func TestAWeightWithACommaIsRefusedInTheFirstRowToo(t *testing.T) {
+	voters, err := read("ann@example.org,1,200\nbob@example.org,800\n", roll.Choice{Email: "1", Weight: "2"})
+	if err == nil || !strings.Contains(err.Error(), "1 or 1,200") {
+		t.Errorf("got %q and %v", describe(voters), err)
+	}
+}
+
+func TestLeavingOutAWorkbooksFirstRowFaultsNoOther(t *testing.T) {
+	sheet := roll.NewSheet([][]string{{"Ann"}, {"Bob"}, {"Cy", "a note"}})
+	sheet.Take([]int{1})
+	if voters, err := sheet.Read(roll.Layout{Name: 1}); len(voters) != 2 {
+		t.Error(err)
+	}
+}

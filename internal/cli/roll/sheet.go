@@ -102,6 +102,9 @@ func (s *Sheet) Take(numbers []int) (taken []Row) {
 		}
 		return found
 	})
+	if s.Separator == "" {
+		s.widenFirst()
+	}
 	return taken
 }
 

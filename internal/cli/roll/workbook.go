@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,7 +44,20 @@ type richText struct {
 	Runs  []string `xml:"r>t"`
 }
 
-func (t richText) String() string { return t.Plain + strings.Join(t.Runs, "") }
+func (t richText) String() string { return unescape(t.Plain + strings.Join(t.Runs, "")) }
+
+// escape is how a workbook writes what XML cannot hold, such as the carriage return that ends a pasted address.
+var escape = regexp.MustCompile(`_x[[:xdigit:]]{4}_`)
+
+func unescape(text string) string {
+	if !strings.Contains(text, "_x") {
+		return text
+	}
+	return escape.ReplaceAllStringFunc(text, func(found string) string {
+		code, _ := strconv.ParseUint(found[2:6], 16, 16) // it is four such digits
+		return string(rune(code))
+	})
+}
 
 type workbookCell struct {
 	Place  string   `xml:"r,attr"`
@@ -234,7 +248,7 @@ func placeCells(stored []workbookCell, shared []string) (cells []string, err err
 		for _, letter := range strings.TrimRight(cell.Place, "0123456789") {
 			column = min(26*column+int(letter-'A'+1), maxColumns+1)
 		}
-		text := cell.Value
+		text := unescape(cell.Value)
 		switch cell.Type {
 		case "inlineStr":
 			text = cell.Inline.String()

@@ -105,6 +105,16 @@ func TestAWorkbooksProblemsTakeLittleRoom(t *testing.T) {
 	}
 }
 
+// That is how Excel writes a carriage return, and a text that only looks like one.
+func TestAWorkbooksEscapesAreNoPartOfAnAddress(t *testing.T) {
+	data := workbookOf("<s><si><t>ann@example.org_x000D_</t></si><si><t>b_x005F_x000D_@example.org</t></si></s>",
+		`<w><row><c t="s"><v>0</v></c></row><row><c t="s"><v>1</v></c></row></w>`)
+	voters, err := read(string(data), roll.Choice{})
+	if got := describe(voters); got != "1||ann@example.org|1| / 2||b_x000D_@example.org|1|" {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
 func workbookOf(shared, sheet string, otherParts ...string) []byte {
 	var data bytes.Buffer
 	archive := zip.NewWriter(&data)
