@@ -3,9 +3,11 @@ package console
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strconv"
 	"time"
 
@@ -161,5 +163,20 @@ func (c *Console) link(r call) (any, error) {
 
 func (c *Console) result(r call) (any, error) {
 	result, err := c.desk.Result(r.poll, "json")
-	return json.RawMessage(result), err
+	return json.RawMessage(withExactTotals(result)), err
+}
+
+// longTotal cannot match within a text, where its quotes would be escaped.
+var longTotal = regexp.MustCompile(`"total":(-?\d{16,})`)
+
+// withExactTotals gives the page a total that JavaScript would round as its digits, as the module does.
+func withExactTotals(result []byte) []byte {
+	const largestExact = 1<<53 - 1
+	return longTotal.ReplaceAllFunc(result, func(field []byte) []byte {
+		total, _ := strconv.ParseInt(string(field[len(`"total":`):]), 10, 64) // it was written from one
+		if max(total, -total) <= largestExact {
+			return field
+		}
+		return fmt.Appendf(nil, `"total":"%d"`, total)
+	})
 }

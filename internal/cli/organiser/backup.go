@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ncruces/go-sqlite3"
+
 	"github.com/quorumglass/quorumglass/internal/cli/roll"
 )
 
@@ -40,7 +42,7 @@ func (d *Desk) copyTo(pattern string) (string, error) {
 	defer file.Close()
 	_, err = d.db.Exec("VACUUM INTO ?", file.Name())
 	d.newDrafts.Clear()
-	return file.Name(), errors.Join(err, file.Sync())
+	return file.Name(), d.explainDamage(errors.Join(err, file.Sync()))
 }
 
 // Restore replaces everything with a backup, but keeps the voters who were added to its polls since, and the links that were replaced. What was here is first saved to a file, whose path it returns.
@@ -64,17 +66,26 @@ func (d *Desk) Restore(backup io.Reader) (saved string, err error) {
 		return "", errNotABackup
 	}
 	defer d.db.Exec("DETACH backup")
-	var found int
-	var health string
-	err = errors.Join(d.db.QueryRow("PRAGMA backup.user_version").Scan(&found), d.db.QueryRow("PRAGMA backup.integrity_check").Scan(&health))
-	if err != nil || found != edition || health != "ok" {
+	if !isBackup(d.db) {
 		return "", errNotABackup
 	}
 	saved, err = d.copyTo("before-restore-" + time.Now().Format(time.DateOnly) + "-*.sqlite")
 	if err != nil {
+		os.Remove(saved)
 		return "", err
 	}
 	return saved, d.transact(takeBackup)
+}
+
+// isBackup examines the attached file. One with no account, such as the file beside a register, would only wipe the desk.
+func isBackup(s source) bool {
+	var found, accounts int
+	var health string
+	err := errors.Join(
+		s.QueryRow("PRAGMA backup.user_version").Scan(&found),
+		s.QueryRow("PRAGMA backup.integrity_check").Scan(&health),
+		s.QueryRow("SELECT count(*) FROM backup.settings WHERE name = 'network'").Scan(&accounts))
+	return err == nil && found == edition && health == "ok" && accounts > 0
 }
 
 // checkNothingUnsettled keeps a restore from forgetting a write that may yet be made, or a revoked voter's new link.
@@ -93,6 +104,9 @@ func takeBackup(tx *sql.Tx) error {
 	}
 	for _, table := range tables {
 		_, err := tx.Exec(fmt.Sprintf("DELETE FROM main.%[1]s; INSERT INTO main.%[1]s SELECT * FROM backup.%[1]s", table))
+		if errors.Is(err, sqlite3.FULL) || errors.Is(err, sqlite3.IOERR) {
+			return err
+		}
 		if err != nil {
 			return errNotABackup
 		}

@@ -7,24 +7,22 @@ import (
 	"fmt"
 	"html/template"
 	"io"
-	"strings"
+	"regexp"
 
 	"github.com/skip2/go-qrcode"
 )
 
+// formula finds where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within our quotes.
+var formula = regexp.MustCompile(`(^|[;\t\r\n])([ "]*[=+\-@])`)
+
 // Cell keeps a spreadsheet from taking a stranger's text for a formula.
-func Cell(text string) string {
-	if text != "" && strings.ContainsRune("=+-@", rune(text[0])) {
-		return "'" + text
-	}
-	return text
-}
+func Cell(text string) string { return formula.ReplaceAllString(text, "$1'$2") }
 
 // WriteVoters writes CSV that says who has voted, and what became of their messages. It has no links.
 func WriteVoters(w io.Writer, voters []Voter) error {
 	rows := [][]string{{"number", "name", "email", "weight", "group", "voted", "message", "state", "detail"}}
 	for _, v := range voters {
-		rows = append(rows, append(v.cells(), map[bool]string{true: "yes", false: "no"}[v.Voted], v.Message.Kind, v.Message.State, v.Message.Detail))
+		rows = append(rows, append(v.cells(), map[bool]string{true: "yes", false: "no"}[v.Voted], v.Message.Kind, v.Message.State, Cell(v.Message.Detail)))
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

@@ -34,10 +34,11 @@ type Reading struct {
 
 // Import gives a draft its file of voters, and guesses its columns. A file that cannot be read changes nothing.
 func (d *Desk) Import(id, name string, content []byte) error {
-	sheet, err := parse(content)
+	sheet, err := roll.Parse(content)
 	if err != nil {
 		return err
 	}
+	sheet.DropTitles()
 	if len(sheet.Rows) == 0 {
 		return Problem("This file is empty. It needs one voter in each row.")
 	}
@@ -143,24 +144,31 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	if err != nil || content == nil {
 		return nil, err
 	}
-	sheet, err := parse(content)
+	sheet, err := roll.Parse(content)
 	if err != nil {
 		return nil, err
+	}
+	layout := p.Reading.Layout
+	if layout.Header { // or else what looks like a title may be a voter
+		sheet.DropTitles()
 	}
 	in := new(Import)
 	for _, row := range sheet.Rows[:min(shown, len(sheet.Rows))] {
 		in.Top = append(in.Top, roll.Row{Number: row.Number, Cells: slices.Clone(row.Cells)})
 	}
-	layout := p.Reading.Layout
 	if what := faultOf(layout); what != "" {
 		in.Faults = []Fault{{What: what}}
 		return in, nil
 	}
+	p.Reading.mend(sheet)
+	top := sheet.Rows[0].Number
+	in.LeftOut = sheet.Take(p.Reading.LeftOut)
+	if len(sheet.Rows) > 0 && sheet.Rows[0].Number != top && mayHaveAddress(sheet.Rows[0]) { // it is the headings that were left out
+		layout.Header = false
+	}
 	if sheet.HasUnclearTop() {
 		in.Warnings = append(in.Warnings, topWarning(sheet.Rows[0], layout))
 	}
-	p.Reading.mend(sheet)
-	in.LeftOut = sheet.Take(p.Reading.LeftOut)
 	in.roll, err = sheet.Read(layout)
 	if problems, ok := errors.AsType[roll.Problems](err); ok {
 		in.Faults = takeFaults(sheet, problems)
@@ -172,6 +180,8 @@ func readRoll(s source, p *Poll) (*Import, error) {
 	in.sumUp(cmp.Or(int(p.Plan.GroupMinimum), defaultGroupMinimum))
 	return in, nil
 }
+
+func mayHaveAddress(row roll.Row) bool { return strings.Contains(strings.Join(row.Cells, ""), "@") }
 
 func topWarning(top roll.Row, layout roll.Layout) string {
 	taken := "a voter"

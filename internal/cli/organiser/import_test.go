@@ -85,3 +85,27 @@ func TestBugOrganiserImportDropsTheFirstVoter(t *testing.T) {
 		})
 	}
 }
+
+func TestNoVoterIsTakenForATitleOrForHeadings(t *testing.T) {
+	t.Parallel()
+	o := &office{T: t}
+	var err error
+	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.must(err)
+	defer o.Close()
+	for file, reading := range map[string]Reading{
+		// The headings were shown as a row to mend, and left out, before the organiser said that they are headings.
+		"Courriel\nann@example.org\nbob@example.org\ncy@example.org\n": {Layout: roll.Layout{Header: true, Email: 1}, LeftOut: []int{1}},
+		"Ann,\nBob,\nIsmail,North\n":                                   {Layout: roll.Layout{Name: 1, Group: 2}},
+	} {
+		id, err := o.NewDraft(draft("1h"))
+		o.must(err)
+		o.must(o.Import(id, "list.csv", []byte(file)))
+		o.must(o.SetReading(id, reading))
+		in, err := o.ReadRoll(id)
+		o.must(err)
+		if in.Voters != 3 {
+			t.Errorf("%q has the voters %v", file, in.roll)
+		}
+	}
+}

@@ -72,3 +72,26 @@ func TestBugThoseWhoHaveVotedAreToldThatTheyHaveNot(t *testing.T) {
 		t.Errorf("20 have not voted, and %d were sent %q", len(sent), strings.Split(sent[0].Body, "\n")[2])
 	}
 }
+
+func TestAFullDiskRepeatsNoMessageAndIsShown(t *testing.T) {
+	t.Parallel()
+	o, _ := newLoneOffice(t)
+	o.open()
+	box := o.mailbox(func(m mailbox.Message) error {
+		if m.To == address(5) {
+			o.db.Exec("PRAGMA query_only = ON")
+		}
+		return nil
+	})
+	o.must(o.Invite(o.id))
+	o.await(func(s Status) bool { return s.MailTrouble != "" || len(box.Messages()) > 7 })
+	_, err := o.db.Exec("PRAGMA query_only = OFF")
+	o.must(err)
+	if sent := len(box.Messages()) - 1; sent != 6 {
+		t.Fatalf("%d messages have gone to 6 voters", sent)
+	}
+	o.await(func(s Status) bool { return s.Messages["sent"] == 30 && s.MailTrouble == "" })
+	if sent := len(box.Messages()) - 1; sent != 30 {
+		t.Errorf("%d messages have gone to 30 voters", sent)
+	}
+}

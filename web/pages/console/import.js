@@ -94,7 +94,7 @@ function findings(found, reading, apply) {
     ),
     repeats.length > 0 && faultCard("repeats", count(repeats.length, "duplicate"), "If one is left out, its voter keeps the earlier row.", repeats, reading, apply),
     others.length > 0 && faultCard("faults", `${count(others.length, "row")} to mend`, "Correct a row here, or empty its address to send a letter instead.", others, reading, apply),
-    found.warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
+    found.warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
     found.groups && groupsCard(found.groups.slice(0, shownRows), reading, apply),
     leftOut.length > 0 && leftOutCard(leftOut, reading, apply),
   ];

@@ -19,7 +19,7 @@ export async function launchTab({ home, poll, path }) {
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
     h("div.stack",
-      warnings?.map((warning) => notice("warn", "This could expose a vote", warning)),
+      warnings?.map((warning) => notice("warn", "Check this before you launch", warning)),
       card("Ready to launch", null,
         facts(
           ["Questions", number(poll.plan.questions.length)],

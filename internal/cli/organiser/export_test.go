@@ -1,0 +1,13 @@
+package organiser
+
+import "testing"
+
+func TestNoPartOfACellIsAFormula(t *testing.T) {
+	for text, want := range map[string]string{
+		"=1+1": "'=1+1", "Ann;=1+1;": "Ann;'=1+1;", " @SUM(1)": "' @SUM(1)", "Ann-Marie; Bo": "Ann-Marie; Bo", "ann@example.org": "ann@example.org",
+	} {
+		if got := Cell(text); got != want {
+			t.Errorf("%q gives %q, not %q", text, got, want)
+		}
+	}
+}
