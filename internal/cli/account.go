@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -57,6 +58,13 @@ func explainExisting(err error, path string) error {
 		return withHint(fmt.Errorf("%s exists already", path), "name another file, or move that one away")
 	}
 	return err
+}
+
+func checkAbsent(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return explainExisting(fs.ErrExist, path)
+	}
+	return nil
 }
 
 // publicKey returns the key that args name or, if they name none, the session's.
@@ -208,15 +216,15 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	if len(s.gateways) == 0 {
 		return errNoGateway
 	}
-	ctx, cancel := s.limit(ctx)
-	defer cancel()
-	g, err := client.FetchGenesis(ctx, s.gateways[0])
+	g, err := s.genesisFrom(ctx, s.gateways[0], args)
+	for _, next := range s.gateways[1:] {
+		if err != nil && ctx.Err() == nil {
+			s.warn("%v; trying %s", err, next)
+			g, err = s.genesisFrom(ctx, next, args)
+		}
+	}
 	if err != nil {
 		return err
-	}
-	fetched := newGenesisView(g)
-	if len(args) == 1 && args[0] != fetched.ID.String() {
-		return checkError{fmt.Errorf("the gateway offers network %s, not %s", fetched.ID, args[0])}
 	}
 	if err := durable.CreateFile(s.genesisPath, g.Marshal(), 0o644); err != nil {
 		return explainExisting(err, s.genesisPath)
@@ -224,5 +232,19 @@ func fetchGenesis(ctx context.Context, s *session, args []string) error {
 	if len(args) == 0 {
 		s.note("This is only the gateway's word. Compare the id with one from a source that you trust.")
 	}
-	return s.print(fetched)
+	return s.print(newGenesisView(g))
+}
+
+// genesisFrom wants the network whose id is in args, if one is.
+func (s *session) genesisFrom(ctx context.Context, gateway string, args []string) (*client.Genesis, error) {
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	g, err := client.FetchGenesis(ctx, gateway)
+	if err != nil {
+		return nil, err
+	}
+	if id := newGenesisView(g).ID; len(args) == 1 && args[0] != id.String() {
+		return nil, checkError{fmt.Errorf("the gateway offers network %s, not %s", id, args[0])}
+	}
+	return g, nil
 }

@@ -112,11 +112,23 @@ func proposeCommand() *cobra.Command {
 		}
 		id := c.Genesis().ID()
 		p := &proposal{Network: id[:], Number: next.Number, Settings: next.Settings}
+		if err := checkReplaceable(args[0], c.Genesis(), p.Number); err != nil {
+			return err
+		}
 		if err := p.write(args[0]); err != nil {
 			return err
 		}
 		return s.print(settingsView{next})
 	})
+}
+
+// checkReplaceable lets a proposal take the place only of another, which is unsigned or can no longer be put in force.
+func checkReplaceable(path string, g *genesis.Genesis, next uint64) error {
+	old, err := readProposal(path, g)
+	if err == nil && (len(old.Signatures) == 0 || old.Number < next) {
+		return nil
+	}
+	return checkAbsent(path)
 }
 
 func changeGateways(gateways []genesis.Gateway, added, dropped []string) ([]genesis.Gateway, error) {

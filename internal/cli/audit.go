@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -232,7 +233,7 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 		})
 		clear()
 		if err != nil {
-			return explainExisting(err, v.File)
+			return err
 		}
 		if err := s.print(v); err != nil || len(v.Unavailable) == 0 {
 			return err
@@ -243,23 +244,28 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 }
 
 // streamToNewFile never replaces a file, since an older archive may hold ballots
-// that the network no longer has. It leaves nothing behind if write fails.
+// that the network no longer has. The file gets its name only when it is whole.
 func streamToNewFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err := checkAbsent(path); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(fmt.Sprintf("%s.%.8s.part", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return err
 	}
+	defer os.Remove(file.Name())
+	defer file.Close()
 	buffered := bufio.NewWriterSize(file, 1<<20)
-	if err = write(buffered); err == nil {
-		err = errors.Join(buffered.Flush(), file.Sync(), durable.SyncDir(filepath.Dir(path)))
+	if err := write(buffered); err != nil {
+		return err
 	}
-	if closeErr := file.Close(); err == nil {
-		err = closeErr
+	if err := errors.Join(buffered.Flush(), file.Sync(), file.Close(), checkAbsent(path)); err != nil {
+		return err
 	}
-	if err != nil {
-		os.Remove(path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
 	}
-	return err
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 func writeShutOut(w io.Writer, signs client.ShutOut) {

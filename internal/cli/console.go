@@ -58,7 +58,10 @@ func backupCommand(dir *string) *cobra.Command {
 		Short: "Save a stopped console's keys, drafts and rolls to a new file",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			return withDesk(*dir, func(desk *organiser.Desk, _ string) error {
+			return withDesk(*dir, func(desk *organiser.Desk, dir string) error {
+				if network, err := desk.Network(); err == nil && network == nil { // it may have been made just now
+					return withHint(fmt.Errorf("the console in %s has no account, so there is nothing to back up", dir), "if yours is in another folder, name that with --dir")
+				}
 				var backup bytes.Buffer
 				if err := desk.Backup(&backup); err != nil {
 					return err

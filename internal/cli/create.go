@@ -145,6 +145,9 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if printErr := s.print(created); printErr != nil {
 		return cmp.Or(err, printErr)
 	}
+	if errors.Is(err, client.ErrFalseAnswer) {
+		return withHint(err, "poll %d is paid for; run this command again with another gateway, which does not pay twice", id)
+	}
 	if api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) {
 		return withHint(err, "poll %d is paid for; run this command again to see it open, which does not pay twice", id)
 	}

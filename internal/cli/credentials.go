@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,8 +38,8 @@ func (i *issuer) addFlags(flags *pflag.FlagSet) {
 
 // checkFile finds what would stop the passes from being written, while that still costs nothing.
 func (i *issuer) checkFile() error {
-	if _, err := os.Lstat(i.path); err == nil {
-		return explainExisting(fs.ErrExist, i.path)
+	if err := checkAbsent(i.path); err != nil {
+		return err
 	}
 	probe, err := os.CreateTemp(filepath.Dir(i.path), ".tmp-*")
 	if err != nil {

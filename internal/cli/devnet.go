@@ -1,14 +1,20 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/sys/durable"
+	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
 
 func devnetCommand() *cobra.Command {
@@ -30,7 +36,15 @@ This one machine is every party and holds every key, so it could read any ballot
 			config.Priced = true
 			config.Stakes = devnet.EqualStakes(max(operators, 0))
 			config.Address = devnet.FreePorts(loopback, port)
+			unlock, err := lockDevnet(cmd.Context(), config.Dir)
+			if err != nil {
+				return err
+			}
+			defer unlock()
 			network, err := devnet.New(config)
+			if errors.Is(err, fs.ErrExist) {
+				return withHint(err, "an earlier founding there did not finish: delete what it left, or name another --dir")
+			}
 			if err != nil {
 				return err
 			}
@@ -51,6 +65,18 @@ This one machine is every party and holds every key, so it could read any ballot
 	flags.IntVar(&operators, "operators", 20, "how many operators")
 	flags.IntVar(&port, "port", 8080, "the first gateway's port; the other nodes take the free ones after it")
 	return cmd
+}
+
+// lockDevnet keeps a second command from starting the same nodes again.
+func lockDevnet(ctx context.Context, dir string) (unlock func(), err error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, "devnet")
+	if lockfile.IsHeld(path) {
+		return nil, withHint(fmt.Errorf("the network in %s is running already", dir), "stop it, or name another --dir")
+	}
+	return lockfile.Lock(ctx, path)
 }
 
 func describeDevnet(w io.Writer, network *devnet.Network) {

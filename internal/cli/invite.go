@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -252,6 +254,10 @@ func whenDue(ctx context.Context, due time.Time, do func() error) error {
 
 // sendAll runs the desk until it has nothing more to send, or the mail server gives trouble.
 func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
+	before, err := desk.Status(desk.id)
+	if err != nil {
+		return err
+	}
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -271,12 +277,25 @@ func sendAll(ctx context.Context, s *session, desk *lentDesk) error {
 			return withHint(organiser.Problem(status.MailTrouble), `nobody is lost: "poll invite" goes on from here`)
 		case !status.HasMailToSend():
 			clear()
-			return s.print(turnoutView{status: status})
+			return cmp.Or(s.print(turnoutView{status: status}), checkAllSent(before, status))
 		}
 		report(status.Voters-status.Messages["waiting"], status.Voters)
 		time.Sleep(time.Second / 2)
 	}
 	return ctx.Err()
+}
+
+// checkAllSent is for when no message is waiting any more.
+func checkAllSent(before, after organiser.Status) error {
+	isMissed := func(r organiser.Reminder) bool { return r.Missed }
+	if after.Unsent > before.Unsent || slices.ContainsFunc(after.Reminders, isMissed) {
+		return api.Refuse(api.Reason_REASON_TOO_LATE, "the poll closed before all the messages were sent")
+	}
+	if refused := after.Messages["failed"] - before.Messages["failed"]; refused > 0 {
+		return withHint(fmt.Errorf("the mail server refused %s", count(refused, "message")),
+			`"quorumglass poll voters %d --only failed" says why; "poll invite" tries them again, and "poll issue --replace" with --address corrects an address`, after.Number)
+	}
+	return nil
 }
 
 func votersCommand() *cobra.Command {

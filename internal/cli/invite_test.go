@@ -4,13 +4,18 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
 // waitingReminder starts "poll remind --at", and returns once it waits.
@@ -98,4 +103,25 @@ func TestAVoterWhoIsAdoptedLateIsMarked(t *testing.T) {
 	if listed := s.run("poll voters 1 --only voted"); !strings.Contains(listed, "Dee") {
 		t.Errorf("Dee has a receipt, and is not listed as having voted:\n%s", listed)
 	}
+}
+
+func TestInviteFailsIfAMessageIsNotSent(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	start := func(admit func(mailbox.Message) error) string {
+		box, err := mailbox.Start(admit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { box.Close() })
+		return fmt.Sprint("poll invite 1 --smtp-port ", box.Port)
+	}
+	s.refused(exitError, "refused 3 messages", start(func(mailbox.Message) error { return errors.New("relaying denied") }))
+
+	var once sync.Once
+	s.refused(exitRefused, "closed before", start(func(mailbox.Message) error {
+		once.Do(func() { s.try("poll cancel 1") })
+		return nil
+	})+" --per-minute 1")
 }

@@ -311,3 +311,22 @@ func TestARegisterThatIsOvertakenGivesOutTheNumberThatItPaidFor(t *testing.T) {
 		s.run("vote " + s.pass(theirs) + " For")
 	}
 }
+
+func TestIssueDoesNotGuess(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.write("members.csv", "name,Shares\n1,10\n2,20\n3,30\n")
+	s.run(createPoll + "--weight-column Shares --spare 4")
+
+	// Member 2 has voter number 1. They would be sent member 3's new pass, and keep their own.
+	s.refused(exitUsage, `"#1"`, "poll issue 1 --replace 2")
+	s.run("poll issue 1 --replace #1")
+	if shown := s.run("poll show 1"); !strings.Contains(shown, "3 voter numbers") {
+		t.Errorf("one of four spare numbers is used:\n%s", shown)
+	}
+
+	s.write("late.csv", "name,Shares\n4,40\n")
+	s.refused(exitUsage, "--weight-column", "poll issue 1 --roll late.csv")
+	s.run("poll issue 1 --roll late.csv --weight-column Shares")
+	s.refused(exitUsage, "--address", "poll issue 1 --voters 1 --address dee@example.org")
+}

@@ -123,7 +123,7 @@ func (l *lateIssue) finish(ctx context.Context, s *session, c *client.Client, jo
 		return err
 	}
 	r.Unfinished = nil
-	return r.save()
+	return withHint(r.save(), "the passes in %s are good all the same, and are not to be asked for again", issued.File)
 }
 
 // explainUnclaimed adds what to do next to an error of claim, and drops the issuing if nothing can be done.

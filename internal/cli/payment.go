@@ -229,5 +229,6 @@ func (p *payment) forget() error {
 		return err
 	}
 	p.write = nil
-	return durable.SyncDir(filepath.Dir(p.path))
+	durable.SyncDir(filepath.Dir(p.path)) // an error now would have the command run again, and that would pay
+	return nil
 }

@@ -118,3 +118,33 @@ func TestAKeyWithNoFolderPaysOnce(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+// The hint for a false answer is to use another gateway.
+func TestAGatewayThatLiesOnceAPollIsPaidForCostsNoSecond(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	liar := s.proxy(0, func(job *api.Job) {
+		if _, err := os.Stat(filepath.Join(s.dir, "poll-1-credentials.csv")); err == nil {
+			job.Stage = api.Stage_STAGE_COMPLETE
+		}
+	})
+	s.refused(exitCheckFailed, "", createPoll+"--gateway "+liar)
+	if again := s.run(createPoll); !strings.Contains(again, "Poll 1 is open") {
+		t.Error(again)
+	}
+}
+
+// The folder of the payment can no longer be synced by the time that the transfer has been reported.
+func TestATransferThatIsForgottenDoesNotFail(t *testing.T) {
+	t.Parallel()
+	// The path leads through the file itself, so its folder cannot be opened once that is gone.
+	dir := t.TempDir()
+	link := filepath.Join(dir, "saved")
+	if err := os.Symlink(dir, link); err != nil {
+		t.Fatal(err)
+	}
+	p := &payment{path: filepath.Join(link, "saved")}
+	if err := p.forget(); err != nil {
+		t.Errorf("the command would fail, and pay twice when it is run again: %v", err)
+	}
+}

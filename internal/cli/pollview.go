@@ -91,7 +91,7 @@ func newPollView(job *api.Job) pollView {
 		Opened:          ledgerTime(job.GetKeyed().GetTimeMs()),
 		Ended:           ledgerTime(job.GetFinal().GetTimeMs()),
 		Deadline:        ledgerTime(job.GetDeadlineMs()),
-		Spare:           spec.GetMaxVoters() - min(job.RollSize(), spec.GetMaxVoters()),
+		Spare:           spec.GetMaxVoters() - min(job.RollSize()+job.GetRoll().GetRevoked(), spec.GetMaxVoters()),
 		DecryptWindowMs: spec.GetDecryptWindowMs(),
 		MinBallots:      spec.GetMinBallots(),
 		Threshold:       spec.GetThreshold(),

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -128,7 +129,14 @@ func resetApplyCommand() *cobra.Command {
 	return cmd
 }
 
-func saveIndented(path string, value any) error {
+// saveIndented replaces only a file of the same kind. With a name left out, the next is that of a floor.
+func saveIndented[T any](path string, value T) error {
+	old, _ := os.ReadFile(path) // one that cannot be read is of no kind
+	decoder := json.NewDecoder(bytes.NewReader(old))
+	decoder.DisallowUnknownFields()
+	if err := checkAbsent(path); err != nil && decoder.Decode(new(T)) != nil {
+		return err
+	}
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
@@ -138,8 +139,9 @@ func (s *session) print(v view) error {
 	if s.json {
 		return writeJSON(s.out, v)
 	}
-	v.writeText(s.out)
-	return nil
+	buffered := bufio.NewWriter(s.out) // which keeps the first error
+	v.writeText(buffered)
+	return buffered.Flush()
 }
 
 // writeJSON writes one line, so that a stream of values can be read line by line.

@@ -3,6 +3,7 @@
 package devnet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
@@ -166,7 +167,7 @@ func (n *Network) found(config Config) ([]*Node, error) {
 		}
 	}
 	if output, err := exec.Command(config.Binary, append(args, config.FoundFlags...)...).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("%w: %s", err, output)
+		return nil, fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
 	}
 	return nodes, nil
 }

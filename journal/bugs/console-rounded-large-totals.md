@@ -1,0 +1,11 @@
+# The console still rounded totals beyond 2^53
+
+**Showed.** By reading: [the public page was mended](page-rounded-large-totals.md), but the console draws the same charts from JSON numbers.
+
+**Cause.** Its result comes from Go, and not through the module.
+
+**Fix.** The console gives such a total as its digits, as the module does. Results that were saved earlier are mended too.
+
+**Cost.** None.
+
+**Test.** `go test ./internal/cli/console -run TestThePageGetsNoTotalThatItWouldRound`
