@@ -29,12 +29,12 @@ import (
 
 // These go by the site's clock.
 const (
-	// A poll starts, and so later closes, at least once for each node that restarts.
 	pace      = 600 * time.Millisecond
 	voters    = 6
 	voteEvery = 500 * time.Millisecond
 	// No poll starts while a key, a receipt or a tally has been awaited for longer than this. A machine
-	// that falls behind would otherwise be given ever more work, and never catch up.
+	// that falls behind would otherwise be given ever more work, and never catch up. But one starts,
+	// and so later closes, for each node that is stopped or replaced, whatever is being awaited.
 	keepingUp = 3 * time.Second
 	// replacing is how much longer than that a blank replica may take before the polls wait for it too.
 	replacing = 10 * time.Second
@@ -68,13 +68,16 @@ func TestRunbook(t *testing.T) {
 	}
 	for _, m := range s.machines() {
 		m.stop()
+		p.start()
 		m.start()
 		m.awaitReady()
 		s.clock.sleep(pace)
 	}
 	began := s.clock.now()
 	replaced := p.waitFrom(time.Now().Add(replacing))
+	p.start()
 	s.replaceReplica(0)
+	p.start()
 	replaced()
 	// Three replicas at once will have to go through the same log.
 	outlastsOutage := max(openForOutage, 4*(s.clock.now()-began))
@@ -129,7 +132,7 @@ func (s *site) replaceReplica(i int) {
 	must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
 	s.ledgers[i] = m
 	m.start()
-	m.awaitReady()
+	m.awaitReadiness(ready, hung)
 }
 
 // totalOutage also loses three disks. The last replica to return must be missed
@@ -144,8 +147,11 @@ func (s *site) totalOutage() {
 	for _, m := range s.ledgers[:6] {
 		m.start()
 	}
-	s.ledgers[5].awaitReadiness(`waiting for replicas \[7\]`)
+	s.ledgers[5].awaitReadiness(`waiting for replicas \[7\]`, hung)
 	s.ledgers[6].start()
+	for _, m := range s.ledgers {
+		m.awaitReadiness(ready, hung)
+	}
 	for _, m := range s.machines() {
 		m.awaitReady()
 	}
@@ -178,6 +184,7 @@ type public struct {
 	observer *client.Observer
 	key      ed25519.PrivateKey
 
+	polls   sync.WaitGroup
 	overdue atomic.Int64 // how many waits have outlasted keepingUp
 
 	mu      sync.Mutex
@@ -206,14 +213,9 @@ func (s *site) newPublic() *public {
 // load starts polls until it is stopped, which waits for their results.
 func (p *public) load() (stop func()) {
 	var stopped atomic.Bool
-	var polls sync.WaitGroup
-	polls.Go(func() {
+	p.polls.Go(func() {
 		for {
-			polls.Go(func() {
-				if err := p.run(); err != nil {
-					p.t.Error(err)
-				}
-			})
+			p.start()
 			p.clock.sleep(pace)
 			for p.overdue.Load() > 0 {
 				time.Sleep(tick)
@@ -225,10 +227,18 @@ func (p *public) load() (stop func()) {
 	})
 	stop = sync.OnceFunc(func() {
 		stopped.Store(true)
-		polls.Wait()
+		p.polls.Wait()
 	})
 	p.t.Cleanup(stop)
 	return stop
+}
+
+func (p *public) start() {
+	p.polls.Go(func() {
+		if err := p.run(); err != nil {
+			p.t.Error(err)
+		}
+	})
 }
 
 // waitFrom times a wait for the network, which begins at some time, until done is called.

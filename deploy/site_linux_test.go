@@ -197,12 +197,15 @@ func (m *machine) admin(page string) string {
 // hung is far more than a blank replica needs to replay the log, even with a tenth of a core.
 const hung = 5 * time.Minute
 
-func (m *machine) awaitReady() { m.awaitReadiness("^ready\n") }
+const ready = "^ready\n"
 
-func (m *machine) awaitReadiness(pattern string) {
+// awaitReady is for a node that has its data, and whose peers are up.
+func (m *machine) awaitReady() { m.awaitReadiness(ready, time.Minute) }
+
+func (m *machine) awaitReadiness(pattern string, limit time.Duration) {
 	m.t.Helper()
 	want := regexp.MustCompile(pattern)
-	for deadline := m.clock.now() + hung; ; time.Sleep(50 * time.Millisecond) {
+	for deadline := m.clock.now() + limit; ; time.Sleep(50 * time.Millisecond) {
 		if got := m.admin("/readyz"); want.MatchString(got) {
 			return
 		} else if m.clock.now() > deadline {
