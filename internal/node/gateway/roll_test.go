@@ -41,7 +41,7 @@ func TestTheAgreedRollChangesNoAnswerThatACallStillReads(t *testing.T) {
 	_, replica := apiconnect.NewLedgerServiceHandler(longWinded{bookkeeper{number: 7}, calls}, rpc.HandlerOptions())
 	g := history.at(standIns(t, 2, replica, replica, replica))
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, g), rpc.ClientOptions())
-	response, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, WithAgreedRoll: true})
+	response, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_DRAWING, WithAgreedRoll: true})
 	if size := response.GetJob().GetRoll().GetSize(); size != 7 {
 		t.Errorf("the roll has %d voters, and the error is %v", size, err)
 	}
