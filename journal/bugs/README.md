@@ -129,6 +129,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
+- [A poll whose only gateway was out for three seconds lost the voters who had been told "in line"](only-gateway-given-up-too-soon.md)
 - [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)

@@ -214,3 +214,18 @@ func TestAGatewayThatStoodStillAtTheCloseLeavesAWarning(t *testing.T) {
 		}
 	}
 }
+
+// Its voters have been told that they are in line, and have nowhere else to go.
+func TestTheOnlyGatewayHasTimeToComeBackForItsVoters(t *testing.T) {
+	seed := uint64(0)
+	for _, harm := range []Harm{Kill, PowerCut, Pause, Cut} {
+		for _, lasts := range []float64{3.5, 6, 10} {
+			seed++
+			size := sizes[int(seed)%len(sizes)]
+			s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
+			s.Workload.Network.Gateways, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = 1, workload.Surge, 600
+			s.Faults = []Fault{{At: 5.95, For: lasts, Do: harm, Whom: FirstGateway, Count: 1}}
+			wantAllInLineCounted(t, s)
+		}
+	}
+}

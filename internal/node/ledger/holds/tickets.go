@@ -87,7 +87,7 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 		failed = failed || lapsed || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
 		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
 	}
-	p.missed = failed && survivor && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
+	p.missed = failed && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
 	return early || p.missed || (failed && l.anyTicketed(now, p))
 }
 

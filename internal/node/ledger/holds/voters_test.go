@@ -71,3 +71,11 @@ func TestBugAVoterWhoseTicketIsSlowToComeIsLost(t *testing.T) {
 	}
 	wantSlowTicketAwaited(t, 4*time.Second)
 }
+
+func TestWithEveryGatewaySilentTheSealWaitsLongOnlyForAMissingVoter(t *testing.T) {
+	for want, counted := range map[string][]byte{"25s": nil, "12.8s": {0, 2}} {
+		r := withAVoterMissing()
+		r.job.Holds, r.hears, r.counted = nil, nil, counted
+		expect(t, r.run(time.Minute), want+" 1 [lapsed lapsed]")
+	}
+}
