@@ -6,6 +6,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
 - [A share could leave while its answer was not on the disk](answer-found-and-not-written.md)
+- [A gateway kept answered ballots in memory for as long as their poll was quiet](answered-ballots-stay-in-memory.md)
 - [A replica that knew its log was not the network's went on answering](astray-replica-answers.md)
 - [Go's audit left out checks that the documents list](audit-left-out-checks.md)
 - [On a slow link an audit accused honest members](audit-on-a-slow-link.md)
