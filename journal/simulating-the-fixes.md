@@ -44,16 +44,17 @@ release. A requester believed one refusal, so the liar had been kept from giving
 | 42 | [a sleeper](bugs/sleeper-never-stands-in.md); [a lost release](bugs/lost-release-never-sent-again.md) | the second: copy | releases are lost, but never behind 256 polls. No hand-overs |
 | 43 | [blame](bugs/lone-replica-blames-everybody.md) for the wrong members | core, copy | yes for whom a failure names. Misses take polls of minutes, and the rules' scenarios have them |
 
-**A second comparison** read each real driver beside its copy. The hung leader's fixes and the scouts were there, but an outpaced replica still did the work that it turned away. Six things were missing, and are level now:
+**A second comparison** read each real driver beside its copy. The hung leader's fixes and the scouts were there, but an outpaced replica still did the work that it turned away. These were missing, and are level now:
 
 - A gateway names voters in rounds, leaves out replicas that are not in touch, and asks only two fellows. The copy told everybody at once.
 - Its heartbeats dial anew after a missed turn, and give up after 5 s.
 - It tells the lines of an upload with a ticket, searches again for a poll that the watch names meanwhile, and asks for the time twice before it opens a poll.
+- A replica tells its core whose blobs it could not copy.
 - A member sits a long outage out, and holds its calls back meanwhile.
 - It fetches a poll's key at its first batch.
 - It reads no news from a new stream until the log has been proved.
 
-The schedules then found two bugs: [a proof asked of a hung replica](bugs/log-proved-by-a-hung-replica.md), and [a stale refusal](bugs/stale-search-refuses-a-ballot.md).
+The schedules then found three bugs: [a proof](bugs/log-proved-by-a-hung-replica.md) and [a new poll](bugs/hung-replica-keeps-a-poll-shut.md) that were asked of a hung replica, and [a stale refusal](bugs/stale-search-refuses-a-ballot.md).
 
 **Still not level.** No replica is ever swamped, so nothing that follows from that is copied. A watch always waits for a barrier, where a real one may send its news first. A member learns the time from statuses, and not also from its watch.
 Peers attest a proof in one round trip, whatever their state, and no call ends for its age alone. The leader gathers no batches.

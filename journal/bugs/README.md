@@ -33,6 +33,8 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
+- [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
+- [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
@@ -194,7 +196,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
-- [Two limits on a receipt are missed by under a tenth of a second](receipts-past-their-limits.md)
+- [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
 - [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
 - [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
@@ -321,7 +323,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
-- [The checker's and the simulation's excuses](review-excuses.md)
+- [Checks that were made easier, and what became of each](review-excuses.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)

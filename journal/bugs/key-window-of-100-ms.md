@@ -6,7 +6,7 @@
 
 **Fix.** From the second edition a request is refused unless it closes at least `min-window` after ledger time. If the draw then takes most of the time, and leaves under half of
 that window, the poll fails as `LedgerUnavailable` and blames nobody. The lab's checker had the same fault: it held that members owed their dealings in a window of any length, and so called
-a right `LedgerUnavailable` wrong. Now nothing is owed after a draw in the last second before the close, if the ledger takes the blame; [a review](review-excuses.md) has since made that rule exact.
+a right `LedgerUnavailable` wrong. For a while the checker excused a draw in the last second before the close; [that is out again](review-excuses.md).
 
 **Cost.** A change of the rules: no poll is shorter than `min-window`. Three scenarios and the fixture of `FuzzCommand` have polls of 1 to 5 s, and now run with a least window
 of 1 s. Their expected output is unchanged, and the scenarios also run as they were in the first edition.

@@ -1,12 +1,13 @@
-# Two limits on a receipt are missed by under a tenth of a second
+# Two limits on a receipt are missed by up to a fifth of a second
 
 **Open.**
 
-**Showed.** In the simulation. With nobody in line and no distance, a receipt took 31 ms, and may take 30. After an outage of all seven replicas, the last took up to 1.58 s in 4 of 600 draws, and may take 1.5. No promise is broken.
+**Showed.** In the simulation. With nobody in line and no distance, a receipt took 34 ms, and may take 30. After an outage of all seven replicas, the last took up to 1.70 s in 3 of 1,000 draws, and may take 1.5. No promise is broken.
 
 **Cause.** A member with one processor finishes an anchor, of 40 ms, before it looks at a batch. After an outage, [two gateways' batches clash](clashes-after-an-outage.md).
 
-**Fix tried.** For the first, none: every simulated member had been given a second processor, which changed all the workloads, and that is undone. For the second, a split that [was not safe](certificate-given-up-on-a-word.md).
+**Fix tried.** For the first, none. An anchor cannot be interrupted, so a batch would need a second slot on the one processor, and in an overload the two would then slow each other. For the second, a split that [was not safe](certificate-given-up-on-a-word.md).
+In the slowest draw, one gateway's batch was refused three times while another had some of the same ballots counted. To avoid that, gateways would have to agree on who takes a ballot, or wait longer for each other when one is dead. Both are worse than 0.2 s.
 
 **Test.** `HEAVY=1 STRICT=1 go test ./internal/lab/sim -run 'TestBugAReceiptWaits|TestBugTheLastReceipt'`, which are expected to fail.
-`TestLimitsWithNobodyInLine` holds members with two processors to the limit, and those with one to the limit plus an anchor.
+`TestLimitsWithNobodyInLine` has the limit as it always was, which its own seeds meet.

@@ -273,7 +273,7 @@ func (g *gateway) fetch(p *heldPoll, first int) {
 			reply(news.Proved, err)
 		})
 	}
-	askBy(g.pool, route{first: first, agreeing: g.w.genesis.Signers}, keyed, func(record *api.Job, err error) {
+	askBy(g.pool, route{first: first, haste: sealPatience, agreeing: g.w.genesis.Signers}, keyed, func(record *api.Job, err error) {
 		if err != nil && p.again {
 			p.again = false
 			g.fetch(p, first+1)

@@ -49,7 +49,7 @@ func (r *replica) noteShut() {
 
 // checkGates demands that the recovery gate keeps no replica for long once it could pass.
 func (w *world) checkGates(judgement *check.Judgement) {
-	const longest = 1.5 // seconds, in which it may need an election
+	const longest = 2.0 // a second for its round trips, and one for an election
 	for _, r := range w.restarted {
 		if kept := judgement.KeptAtGate(r.name, r.shut); kept > longest {
 			w.violate("the gate: %s could have passed it, and was kept for %.2f s", r.name, kept)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/check"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -100,7 +101,14 @@ func TestBugAReceiptWaitsBehindAnAnchor(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
-	holdTo(t, slices.Repeat(sizes, 2), 1, alone, loneReceipt)
+	for seed := range uint64(500) {
+		s := Quiet(seed, 2, 3, 0, 1)
+		s.Warm = true
+		alone(s)
+		if took := loneReceipt.of(passes(t, s).Polls[0]); took >= loneReceipt.seconds {
+			t.Fatalf("seed %d: a receipt took %.3f s", seed, took)
+		}
+	}
 }
 
 func surge(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Surge }
@@ -264,6 +272,32 @@ func losesNobody(t *testing.T, longestSync time.Duration, faults ...Fault) {
 		s.Disk, s.Faults = longestSync, faults
 		if lost := Run(s, nil).Polls[0].Lost; lost > 0 {
 			t.Errorf("seed %d, with syncs of up to %v: %d voters were lost", seed, longestSync, lost)
+		}
+	}
+}
+
+// The lab's upgrade trial waits for each node that it restarts, for as long as that takes.
+func TestLimitsOnARestart(t *testing.T) {
+	const back = 3
+	for whom, l := range map[Target]struct {
+		seconds, trips float64
+		ready          func(*world) bool
+	}{
+		Replicas: {0.3, 8, func(w *world) bool { return w.replicas[0].serving() }},
+		Gateways: {0.05, 5, func(w *world) bool { p := w.gateways[0].poll(1); return p != nil && p.record != nil }},
+		Members:  {0.05, 7, func(w *world) bool { return w.members[0].mayCertify(1) == nil }},
+	} {
+		for seed := range uint64(2 * len(sizes)) {
+			size, roundTrip := sizes[int(seed)%len(sizes)], 0.08*float64(seed%2)
+			s := Quiet(seed, size[0], size[1], 1000*roundTrip, 10)
+			s.Faults = []Fault{{At: 2, For: back - 2, Do: Kill, Whom: whom, Count: 1, Number: 1}}
+			w := newWorld(s, nil)
+			w.switchOn()
+			w.begin()
+			w.runFor(history.Duration(back + l.seconds + l.trips*roundTrip))
+			if !l.ready(w) {
+				t.Errorf("%vit is not ready at %.2f s", s, w.seconds())
+			}
 		}
 	}
 }

@@ -272,7 +272,7 @@ func (m *member) withBox(job uint64, then func(error)) {
 }
 
 func (m *member) fillBox(job uint64, try int, done func(error)) {
-	ask(m.pool, m.pool.order(m.pool.home)[try], getJob(job, api.Stage_STAGE_VOTING), func(news seat.News, err error) {
+	askBy(m.pool, m.pool.beforeSeal(m.pool.order(m.pool.home)[try]), getJob(job, api.Stage_STAGE_VOTING), func(news seat.News, err error) {
 		switch stage := news.Proved.GetStage(); {
 		case stage == api.Stage_STAGE_VOTING:
 			m.seatOn(job).step(news)

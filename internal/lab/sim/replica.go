@@ -308,11 +308,18 @@ func (r *replica) copyBlobs(from []int) {
 		}
 	}
 	r.after(0, func() { end(nil) })
-	r.after(patience, func() { end(errBroken) })
+	r.after(patience, func() {
+		if silent := slices.IndexFunc(from, func(peer int) bool { _, ok := boots[peer]; return !ok }); silent >= 0 {
+			end(&core.BlobsError{Member: from[silent], Err: errBroken})
+		}
+	})
 	for _, peer := range from {
 		list := func(reply func(uint64, error)) { r.w.replicas[peer].listBlobs(reply) }
 		call(r.process, r.w.machines[peer], list, func(boot uint64, err error) {
 			boots[peer] = boot
+			if err != nil {
+				err = &core.BlobsError{Member: peer, Err: err}
+			}
 			end(err)
 		})
 	}

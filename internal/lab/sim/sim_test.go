@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"reflect"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
+	"github.com/quorumglass/quorumglass/internal/lab/history"
 	"github.com/quorumglass/quorumglass/internal/lab/workload"
 )
 
@@ -295,6 +297,34 @@ func TestDealingsGetPastAReplicaWhoseDiskHasJustHung(t *testing.T) {
 		s := Quiet(seed, 2, 3, 40, 2)
 		s.Workload.Polls[0].Threshold, s.Workload.Polls[0].Windows.KeyGen = 4, 5
 		s.Faults = []Fault{{At: 0.3, For: 8, Do: HungDisk, Whom: Replicas, Count: 1}}
+		passes(t, s)
+	}
+}
+
+// The replica passes its probes, and keeps a question on the new poll for seconds. Gateways and members must both get past it.
+func TestAReplicaThatHasJustStoppedApplyingKeepsNoPollShut(t *testing.T) {
+	for seed := range uint64(18) {
+		s := Quiet(seed, 2, 3, 10, 20)
+		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Threshold = workload.Range{0.2, 0.2}, 5
+		s.Faults = []Fault{{At: 0.3, For: 8, Do: Lag, Whom: Replicas, Count: 1, Number: int(seed%3) + 1}}
+		p := passes(t, s).Polls[0]
+		if first := slices.MinFunc(p.Casts, func(a, b history.Cast) int { return cmp.Compare(a.Sent, b.Sent) }); first.Answered-first.Sent > 2.5 {
+			t.Errorf("%vthe first voter came at %.2f s, and had an answer at %.2f s", s, first.Sent, first.Answered)
+		}
+	}
+}
+
+// A replica returns, and another loses its power between answering it and listing its blobs.
+func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	for seed := range uint64(10) {
+		s := Quiet(seed, 4, 5, 80, 10)
+		s.Faults = []Fault{
+			{At: 2, For: 1, Do: Kill, Whom: Replicas, Count: 1, Number: 4},
+			{At: 3.03 + 0.02*float64(seed), For: 8, Do: PowerCut, Whom: Replicas, Count: 1, Number: 5},
+		}
 		passes(t, s)
 	}
 }

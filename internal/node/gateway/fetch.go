@@ -20,6 +20,9 @@ import (
 // maxFetching is how many of the polls that the watch names are fetched at a time.
 const maxFetching = 32
 
+// fetchHaste is how long voters wait for the first replica, which passes its probes for seconds after its disk hangs.
+const fetchHaste = time.Second
+
 // A search is the fetching of a poll. One that the watch has named waits its turn among
 // those. One that a caller names waits for nothing, and is charged to that caller. So
 // neither a stranger's false names nor a replica's can hold up a true one.
@@ -141,7 +144,7 @@ func (g *gateway) fetchProved(ctx context.Context, id uint64) (found fetched, er
 	request := &api.GetJobRequest{Id: id, WithProof: true, WithKey: true, AtLeast: api.Stage_STAGE_VOTING}
 	pool, refusals := g.ledger.Pool, map[api.Reason]int{}
 	failure := hedge.Run(ctx, hedge.Call[fetched]{
-		Peers: pool.From(g.relayTurn.Add(1)), Health: pool.Health, Patience: unreadyAfter,
+		Peers: pool.From(g.relayTurn.Add(1)), Health: pool.Health, Patience: unreadyAfter, Haste: fetchHaste,
 		Ask: func(ctx context.Context, replica int) (f fetched, err error) {
 			f.answer, err = g.ledger.GetJob(hedge.Pin(ctx, replica), request)
 			if err == nil {

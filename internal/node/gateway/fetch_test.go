@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"github.com/quorumglass/quorumglass/api/apiconnect"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
+	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
 // sittingOn returns a gateway whose replica answers no question on a poll, and the polls that it is asked about.
@@ -116,5 +119,37 @@ func TestABallotIsNotRefusedOnAnAnswerFromBeforeItCame(t *testing.T) {
 	answers <- api.Reason_REASON_GONE
 	if err := <-refusal; api.ReasonOf(err) != api.Reason_REASON_GONE {
 		t.Errorf("the ballot got %v, and not the later answer", err)
+	}
+}
+
+// A replica whose disk has just hung passes its probes, and cannot answer for a poll that has had its key since.
+func TestAPollIsFetchedPastAReplicaThatKeepsItWaiting(t *testing.T) {
+	var g *gateway
+	var asked atomic.Int32
+	second := make(chan struct{}, 1)
+	replica := http.NewServeMux()
+	replica.Handle(apiconnect.LedgerServiceGetStatusProcedure, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetStatusProcedure,
+		func(context.Context, *api.GetStatusRequest) (*api.GetStatusResponse, error) {
+			network := g.genesis.ID()
+			return &api.GetStatusResponse{Network: network[:], Open: true, Leader: 1}, nil
+		}))
+	replica.Handle(apiconnect.LedgerServiceGetJobProcedure, connect.NewUnaryHandlerSimple(apiconnect.LedgerServiceGetJobProcedure,
+		func(context.Context, *api.GetJobRequest) (*api.GetJobResponse, error) {
+			reason := api.Reason_REASON_GONE
+			if asked.Add(1) == 1 {
+				select {
+				case <-second:
+				case <-time.After(unreadyAfter * 9 / 10):
+					reason = api.Reason_REASON_NOT_FOUND
+				}
+			} else {
+				sleep.Wake(second)
+			}
+			return nil, rpc.Error(api.Refuse(reason, "no"))
+		}))
+	g = standIns(t, 1, replica, replica)
+	close(g.clockSet)
+	if _, err := g.fetchProved(t.Context(), 1); api.ReasonOf(err) != api.Reason_REASON_GONE {
+		t.Errorf("no other replica was asked, and the answer is %v", err)
 	}
 }

@@ -86,7 +86,7 @@ func (c *certifier) load(job uint64, box *ballotBox) {
 func (c *certifier) fill(ctx context.Context, id uint64, box *ballotBox) error {
 	var record provedRecord
 	err := c.askAround(ctx, func(ctx context.Context) (err error) {
-		record, err = c.fetch(ctx, &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
+		record, err = c.fetch(c.ledger.BeforeSeal(ctx), &api.GetJobRequest{Id: id, WithKey: true, AtLeast: api.Stage_STAGE_VOTING})
 		switch stage := record.Proved.GetStage(); {
 		case err != nil || stage > api.Stage_STAGE_VOTING:
 			return err
