@@ -291,6 +291,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
 - [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
 - [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
+- [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
@@ -336,4 +337,5 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
 - [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the ledger under overload](review-2-ledger.md)
+- [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)

@@ -8,6 +8,7 @@
 The poll fails undrawn at its close, names nobody, and is refunded.
 
 **Cost.** This saves no poll, since none could be saved: the close is the organiser's. A few that would have had a key, and a second or so for voting, now fail too.
+In 4,000 seeds with long faults, four broke the promise without the rule and none with it. Of their 5,018 polls 3,898 were complete without it, and 3,897 with it.
 In `outage.txt` the draw that blames nobody is now 3 s before the close, and not one.
 
 **Test.** `go test ./internal/lab/sim ./internal/protocol/rules -run 'TestBugAnElectionTakes|TestAnOutageLeavesAPollUndrawn'`

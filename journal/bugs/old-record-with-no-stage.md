@@ -11,6 +11,6 @@ Besides, a gateway never compared a record with its proof, and asked for none un
 An honest replica's record outranks any that differs, and among any Q one that is honest is up to date.
 
 **Cost.** Such a read of an open poll is a call to every replica, and is `Unavailable` while fewer than Q answer, though a majority may.
-So `TestAReadWithAProofTakesOneReplica` now names a stage, and its stand-in gives a record that matches its proof.
+So `TestAReadWithAProofTakesOneReplica` and `TestTheAgreedRollChangesNoAnswerThatACallStillReads` now name a stage, and their stand-in gives a record that matches its proof.
 
 **Test.** `go test ./internal/node/gateway -run 'TestBugACallerThatNamesNoStage|TestARecordIsHeldToItsProof'`

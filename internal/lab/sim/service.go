@@ -176,7 +176,7 @@ func submit(write *rulespb.Write) request[*api.Outcome] {
 		}
 		r.commit(&rulespb.Command{Kind: &rulespb.Command_Write{Write: write}}, func(result rules.Result) {
 			if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
-				result.Outcome, result.Err = rules.AnswerFinal(r.ledger.jobs[archived.Job-1], write, false) // no registrar here revokes
+				result.Outcome, result.Err = archived.Answer(r.ledger.jobs[archived.Job-1], write, false) // no registrar here revokes
 			}
 			reply(result.Outcome, result.Err)
 		})

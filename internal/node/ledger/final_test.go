@@ -95,6 +95,20 @@ func cancellation(job uint64) *api.Write {
 	return &api.Write{Action: &api.Write_Cancel{Cancel: &api.Cancel{Job: job}}}
 }
 
+func TestAnExpiredWriteIsToldTheSameOnceItsPollHasEnded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	c.register(3)
+	p := c.request(c.spec(c.now().Add(time.Hour)))
+	revoke := &api.Write{Action: &api.Write_Revoke{Revoke: &api.Revoke{Job: p.job.Id, Serials: []uint32{7}}}}
+	expired := c.expiring(c.treasury, -time.Minute, revoke)
+	_, before := c.settled(expired)
+	c.accept(c.signed(c.treasury, cancellation(p.job.Id), nil))
+	if _, after := c.settled(expired); api.ReasonOf(before) != api.Reason_REASON_EXPIRED || api.ReasonOf(after) != api.Reason_REASON_EXPIRED {
+		t.Errorf("it was told %v, and then %v", before, after)
+	}
+}
+
 func TestRefusalsThatLastAreSigned(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, nil)

@@ -87,8 +87,11 @@ func (s *State) planExpired(w *rulespb.Write, now int64) (plan, error) {
 	case *api.Write_Cancel, *api.Write_Revoke, *api.Write_Enlarge:
 		// What these do is never undone, so if it is not done they were not made.
 		p, err := s.planJobAction(w, now)
-		if _, archived := errors.AsType[*ArchivedError](err); archived || (err == nil && p.commit == nil) {
-			return p, err
+		if archived, ok := errors.AsType[*ArchivedError](err); ok {
+			return plan{}, &ArchivedError{Job: archived.Job, expired: expired}
+		}
+		if err == nil && p.commit == nil {
+			return p, nil
 		}
 		return plan{}, Lasting(expired)
 	}

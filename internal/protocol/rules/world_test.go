@@ -360,7 +360,7 @@ func (w *world) submit(command *rulespb.Command, outage time.Duration) rules.Res
 			}
 		}
 	} else if archived, ok := errors.AsType[*rules.ArchivedError](result.Err); ok {
-		result.Outcome, result.Err = rules.AnswerFinal(w.disk.job(archived.Job), command.GetWrite(), w.allRevoked(command.GetWrite().Write.GetRevoke()))
+		result.Outcome, result.Err = archived.Answer(w.disk.job(archived.Job), command.GetWrite(), w.allRevoked(command.GetWrite().Write.GetRevoke()))
 	}
 	return result
 }
