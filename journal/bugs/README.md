@@ -286,6 +286,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
+- [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
 - [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
 - [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
 - [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)

@@ -6,8 +6,9 @@ signed no more of its ballots, and could not store what it rebuilt, until somebo
 **Cause.** The scan that indexes a file ended at the first read that failed.
 
 **Fix.** It takes up to 32 such reads as bytes that make no sense. Those are left where they are, and the pieces that are missing are rebuilt and appended.
-If more reads fail, or none works, the opening fails as before. A piece that cannot be written over itself, as one that ends in that sector cannot, is appended too.
+If more reads fail, or none works, or a second scan does not fail alike, the opening fails as before. Without that second scan, reads that
+failed for a moment hid a piece for as long as its file stayed open, and the outside check found a ballot unavailable. A piece that cannot be written over itself, as one that ends in that sector cannot, is appended too.
 
-**Cost.** Each opening tries the bad sector about six times, and such a file is not pruned. It was tested on a stand-in for the disk, and not on a real one.
+**Cost.** Each opening tries the bad sector about twelve times, and such a file is not pruned. It was tested on a stand-in for the disk, and not on a real one.
 
-**Test.** `go test ./internal/node/operator/piecestore -run 'BadSector|MendedInPlace'`.
+**Test.** `go test ./internal/node/operator/piecestore -run 'BadSector|MendedInPlace|HideNoPiece'`.

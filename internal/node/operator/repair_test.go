@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -228,4 +229,20 @@ func TestBugAMemberThatSleptThroughAPollNeverStandsIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+// For a moment the one other member cannot find its piece, as when its disk misreads. The next round is half an hour away.
+func TestBugARepairThatWasOnceToldGoneIsPutOff(t *testing.T) {
+	n := start(t, devnet.Config{}, 2)
+	p := n.open(2, 2, time.Hour, patience)
+	p.vote(1, 1)
+	wiped, file := p.members[0], n.files(p.members[1])[0]
+	n.check(os.Rename(file, file+".away"))
+	n.restart(n.wipe, wiped)
+	n.eventually("it was told twice that the piece is gone", func() bool {
+		log, _ := os.ReadFile(wiped.LogPath)
+		return strings.Count(string(log), "too few members have pieces") > 1
+	})
+	n.check(os.Rename(file+".away", file))
+	n.eventually("it had its piece again", func() bool { return p.hasAllPieces(wiped) })
 }

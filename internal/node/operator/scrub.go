@@ -79,7 +79,7 @@ func (r *repairer) inspect(ctx context.Context, job *api.Job, d duty) (sound map
 }
 
 // mend rebuilds the pieces that are not sound, for a seat and batches that are more than one
-// replica's word. Pieces that are gone for good are no error: trying again soon would not help.
+// replica's word. Pieces that are said to be gone are missing, but no error: another replica would not help.
 func (r *repairer) mend(ctx context.Context, job *api.Job, d duty, list listing, sound map[piecestore.BatchID]bool) (missing int, err error) {
 	if err := r.confirmSeat(ctx, job.Id, d.seat); err != nil {
 		return 0, err

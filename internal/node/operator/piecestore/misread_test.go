@@ -85,23 +85,57 @@ func (d badDisk) ReadAt(buffer []byte, offset int64) (int, error) {
 	return bytes.NewReader(d.contents).ReadAt(buffer, offset)
 }
 
-func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
-	const pieces, sector = 6, 4096
+// fileOf returns a file of so many pieces, each of one ballot's size.
+func fileOf(t *testing.T, pieces int) []byte {
 	s := open(t, t.TempDir())
 	for number := range pieces {
 		put(t, s, Piece{Batch: piece(number).Batch, Data: make([]byte, 11_000)})
 	}
-	contents := must(os.ReadFile(s.path(job)))
+	return must(os.ReadFile(s.path(job)))
+}
+
+// A fitfulDisk fails its reads from one number to another.
+type fitfulDisk struct {
+	contents        []byte
+	reads, from, to int
+}
+
+func (d *fitfulDisk) ReadAt(buffer []byte, offset int64) (int, error) {
+	d.reads++
+	if d.from <= d.reads && d.reads < d.to {
+		return 0, syscall.EIO
+	}
+	return bytes.NewReader(d.contents).ReadAt(buffer, offset)
+}
+
+// The file would stay open, and deny pieces that it has, for as long as it is in use.
+func TestReadsThatFailForAMomentHideNoPiece(t *testing.T) {
+	const pieces, reads = 3, 80
+	contents := fileOf(t, pieces)
+	for from := range reads {
+		for to := from; to < reads; to++ {
+			found := 0
+			_, err := scanPastBadSectors(&fitfulDisk{contents, 0, from, to}, int64(len(contents)), func(int64, header) { found++ })
+			if err == nil && found != pieces {
+				t.Fatalf("reads %d to %d failed, and %d pieces were found", from, to-1, found)
+			}
+		}
+	}
+}
+
+func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
+	const pieces, sector = 6, 4096
+	contents := fileOf(t, pieces)
 	size := int64(len(contents))
 	for from := int64(0); from < size; from += sector {
 		found := 0
-		end, err := scan(badDisk{contents, from, from + sector}, size, func(int64, header) { found++ })
+		end, err := scanPastBadSectors(badDisk{contents, from, from + sector}, size, func(int64, header) { found++ })
 		if err != nil || end != size || found < pieces-1 {
 			t.Errorf("with a bad sector at %d: found %d pieces, kept %d of %d bytes, and got %v", from, found, end, size, err)
 		}
 	}
 	for _, size := range []int64{100, size} {
-		if _, err := scan(badDisk{contents, 0, size}, size, func(int64, header) {}); err == nil {
+		if _, err := scanPastBadSectors(badDisk{contents, 0, size}, size, func(int64, header) {}); err == nil {
 			t.Errorf("a file of %d bytes, of which none can be read, was taken to have no pieces", size)
 		}
 	}

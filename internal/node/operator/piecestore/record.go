@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 )
@@ -84,8 +85,7 @@ func decodeHeader(data []byte) (h header, ok bool) {
 // scan visits every whole record with a sound header, and returns where the file should end. That is
 // its size, unless a sound header shows that its last record is torn. Bytes that make no sense are
 // left where they are, since the disk may have them right.
-func scan(disk io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
-	r := &forgivingReader{disk: disk}
+func scan(r io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
 	buffer, end := make([]byte, maxHeaderSize), size
 	for offset := int64(0); offset < size; {
 		h, ok, err := readHeader(r, offset, buffer)
@@ -105,14 +105,30 @@ func scan(disk io.ReaderAt, size int64, visit func(offset int64, h header)) (end
 			return 0, err
 		}
 	}
-	if !r.worked {
-		return end, r.failure
+	return end, nil
+}
+
+// scanPastBadSectors is scan, at the cost of the records that begin where the disk cannot be read.
+// Reads that only failed for a moment must hide no record, so a second scan has to miss the same.
+func scanPastBadSectors(disk io.ReaderAt, size int64, visit func(offset int64, h header)) (end int64, err error) {
+	var found, foundAgain []int64
+	first := &forgivingReader{disk: disk}
+	end, err = scan(first, size, func(offset int64, h header) {
+		found = append(found, offset)
+		visit(offset, h)
+	})
+	if err != nil || first.failures == 0 {
+		return end, err
+	}
+	second := &forgivingReader{disk: disk}
+	_, err = scan(second, size, func(offset int64, _ header) { foundAgain = append(foundAgain, offset) })
+	if err != nil || !second.worked || second.failures != first.failures || !slices.Equal(found, foundAgain) {
+		return 0, first.failure
 	}
 	return end, nil
 }
 
-// A forgivingReader shows a few reads that fail as short ones. A bad sector then costs the
-// records that begin in it, and not the whole file. Some file systems give a flipped bit so too.
+// A forgivingReader shows a few reads that fail as short ones.
 type forgivingReader struct {
 	disk     io.ReaderAt
 	failures int
