@@ -301,6 +301,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
 - [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
+- [One peer that could not list its blobs kept a replica at the gate, if disks were slow](list-fails-before-the-poll.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
 - [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)

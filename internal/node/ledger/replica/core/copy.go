@@ -256,12 +256,10 @@ type unlisted struct {
 }
 
 // tryWithout does nothing unless enough others are open to let this replica in by a marker.
+// It goes by their pongs, since a list can fail before any answer to the poll has come.
 func (n *Node) tryWithout(peer int) {
-	others := n.openAnswers()
-	if n.gate.answers[peer].GetOpen() {
-		others--
-	}
-	if others < n.majority() {
+	others := slices.DeleteFunc(n.answering(), func(other int) bool { return other == peer })
+	if len(others) < n.majority() {
 		return
 	}
 	// Those others may include one that failed earlier, so it is heard again.

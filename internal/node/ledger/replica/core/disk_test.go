@@ -84,6 +84,18 @@ func TestSimulationOfDisksThatHang(t *testing.T) {
 	})
 }
 
+func TestSimulationOfSlowDisks(t *testing.T) {
+	partOfTheSeeds(8, func(seed uint64) {
+		w := newWorld(seed, membersFor(seed))
+		w.disksHang = true
+		// The schedule draws the rest of the weather first.
+		w.after(0, func() { w.weather.diskLeast = pick(w, 100*time.Millisecond, 400*time.Millisecond) })
+		if err := w.play(randomSchedule); err != nil {
+			t.Errorf("replay with -seed=%d -schedules=1: %v", seed, err)
+		}
+	})
+}
+
 // No write of theirs hangs, so they go on answering the poll.
 func TestAReplicaRestartsWhileOthersCannotListTheirBlobs(t *testing.T) {
 	for members, unlisting := range map[int]int{5: 1, 7: 2} {
@@ -153,6 +165,21 @@ func TestOnlyAReplicaWhoseDiskIsWorseThanTheOthersIsOutpaced(t *testing.T) {
 			if m.node.Status().Outpaced {
 				violated("it sends callers to disks that are no better")
 			}
+		}
+	})
+}
+
+// Answers to a poll wait for their senders' disks, and so come after the list has failed.
+func TestAReplicaRestartsWhileAListFailsAtOnceAndDisksAreSlow(t *testing.T) {
+	scenario(t, 5, func(w *world) {
+		w.handshakes, w.weather.diskLeast = true, 300*time.Millisecond
+		w.run(time.Second)
+		m := w.follower()
+		w.past(m, 1).listHangs = true
+		m.crash()
+		m.boot()
+		if !w.runUntil(10*time.Second, m.open) {
+			violated("it is %s", m.node.Status().Waiting)
 		}
 	})
 }
