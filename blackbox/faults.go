@@ -141,7 +141,7 @@ var how = map[string]func(*strike, *node) (heal func()){
 			return func() {}
 		}
 		each(s.replicas, 8, func(n *node) { n.kill(syscall.SIGKILL) })
-		s.resetLedger(n)
+		s.resetLedger(n, s.replicas)
 		return func() { each(s.replicas, 8, (*node).start) }
 	},
 	"bar": func(s *strike, n *node) func() { // after a total outage it is barred; later it returns with no data, and the bar is lifted

@@ -35,7 +35,7 @@ const (
 	misleads = "misleads a newcomer"
 )
 
-// A deceit is one way of lying. Some single out a victim, and all leave Q honest replicas with one log.
+// A deceit is one way of lying. Some single out a victim, and all leave the other honest replicas with one log.
 type deceit struct {
 	name   string
 	victim *node
@@ -74,32 +74,54 @@ func lieToPeers(s *strike, n *node) (heal func()) {
 	return func() {
 		n.kill(syscall.SIGKILL)
 		n.deceit.Store(nil)
-		s.mend(honest)
-		n.startAfresh()
+		s.mend(honest, n)
+		if n.pid() == 0 {
+			n.startAfresh()
+		}
 		ready([]*node{n}, 30_000)
 		s.peerLiedUntil.Store(now())
 		s.end(spans...)
 	}
 }
 
-// mend follows "A replica that has gone astray", once the liar has been stopped.
-func (s *strike) mend(honest []*node) {
+// mend follows "A replica that has gone astray", once the liar has been stopped. If too few are left to serve, that takes a reset.
+func (s *strike) mend(honest []*node, liar *node) {
 	nap(1500)
-	for _, m := range honest {
-		for until := now() + 20_000; m.readyz() != "" && now() < until; nap(200) {
-			if says := m.readyz(); astray.MatchString(says) && s.othersServe(honest, m) {
-				s.count("replicas that a liar led astray")
-				m.startAfresh()
-			}
+	for until := now() + 20_000; ready(honest, 200) != nil && now() < until; {
+		at := slices.IndexFunc(honest, func(m *node) bool { return astray.MatchString(m.readyz()) })
+		if at < 0 {
+			continue
 		}
-		if says := m.readyz(); says != "" {
-			s.alarm("P41: %s is not ready 20 s after %s%s was stopped: %s", m.name, s.Name, s.Detail, says)
+		others := slices.Delete(slices.Clone(honest), at, at+1)
+		if len(others) < s.Signers {
+			s.resetWithout(liar, others[0], honest)
+			break
 		}
+		if ready(others, 5000) == nil {
+			s.count("replicas that a liar led astray")
+			honest[at].startAfresh()
+		}
+	}
+	if m := ready(honest, 1000); m != nil {
+		s.alarm("P41: %s is not ready, though %s%s was stopped and the runbook followed: %s", m.name, s.Name, s.Detail, m.readyz())
 	}
 }
 
-func (s *strike) othersServe(honest []*node, but *node) bool {
-	return len(slices.DeleteFunc(slices.Clone(honest), func(m *node) bool { return m == but || m.readyz() != "" })) >= s.Signers
+// resetWithout bars the liar for a reset, and then lifts the bar, one replica at a time.
+func (s *strike) resetWithout(liar, copy *node, honest []*node) {
+	s.count("resets after a liar")
+	each(honest, 8, func(m *node) { m.kill(syscall.SIGKILL) })
+	s.resetLedger(copy, honest)
+	each(honest, 8, func(m *node) { m.extra = []string{"--bar", liar.name[len("ledger-"):]}; m.start() })
+	ready(honest, 15_000)
+	liar.startAfresh()
+	for _, m := range honest {
+		m.kill(syscall.SIGTERM)
+		m.extra = nil
+		m.start()
+		ready([]*node{m}, 5000)
+	}
+	ready(honest, 15_000)
 }
 
 func (n *node) startAfresh() {

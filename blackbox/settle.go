@@ -105,8 +105,8 @@ func (w *world) erased() {
 	}
 }
 
-// resetLedger follows "Reset the network" with all the keys folders and one data folder.
-func (w *world) resetLedger(copy *node) {
+// resetLedger follows "Reset the network" with the keepers' keys folders and one data folder.
+func (w *world) resetLedger(copy *node, keepers []*node) {
 	var floors []string
 	step := func(n *node, args ...string) string {
 		says, code := w.cli(slices.Concat([]string{"ledger", "reset"}, args, []string{"--config", n.path("conf")})...)
@@ -115,12 +115,12 @@ func (w *world) resetLedger(copy *node) {
 		}
 		return says
 	}
-	for _, n := range w.replicas {
+	for _, n := range keepers {
 		floors = append(floors, n.path("floor.json"))
 		os.Remove(n.path("floor.json"))
 		step(n, "floor", n.path("floor.json"))
 	}
-	for _, n := range w.replicas {
+	for _, n := range keepers {
 		if n != copy {
 			os.RemoveAll(n.path("data"))
 		}
@@ -128,7 +128,7 @@ func (w *world) resetLedger(copy *node) {
 	plan := filepath.Join(w.root, "plan.json")
 	os.Remove(plan)
 	step(copy, append([]string{"plan", plan}, floors...)...)
-	for _, n := range w.replicas {
+	for _, n := range keepers {
 		step(n, "apply", plan)
 	}
 }
