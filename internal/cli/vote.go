@@ -189,8 +189,8 @@ func (b *booth) send(ctx context.Context, data []byte) (*api.Receipt, error) {
 
 // keptTickets returns those of an earlier run, which show that the ballot came in time.
 func (b *booth) keptTickets() []string {
-	text, _ := os.ReadFile(b.path(ticketsExtension)) // most ballots have none
-	return strings.Fields(string(text))
+	text, _ := os.ReadFile(b.path(ticketsExtension))
+	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }) // a liar's may have spaces
 }
 
 func (b *booth) keepTickets(tickets []string) {

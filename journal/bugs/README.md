@@ -181,6 +181,10 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
 - [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
+- [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
+- ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
+- [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
+- [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)

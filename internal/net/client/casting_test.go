@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,4 +88,32 @@ func TestALiarsTicketsTakeOnePlace(t *testing.T) {
 	if given.Load() != 2 || !slices.Equal(trace.Tickets, []string{"0:junk1"}) {
 		t.Errorf("of %d tickets from one gateway, these were kept: %q", given.Load(), trace.Tickets)
 	}
+}
+
+// One gateway of two refuses truly, and the other never comes to a verdict.
+func TestALiarCannotKeepAVoterFromAProvedRefusal(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	revoked, cancelled := w.open(t.Context(), time.Hour), w.open(t.Context(), time.Hour)
+	must(0, w.client.Revoke(t.Context(), w.Treasury, revoked.Job.Id, 0))
+	must(0, w.client.Cancel(t.Context(), w.Treasury, cancelled.Job.Id))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var casting sync.WaitGroup
+	for poll, want := range map[*client.Poll]api.Reason{revoked: api.Reason_REASON_REVOKED, cancelled: api.Reason_REASON_TOO_LATE} {
+		for _, lie := range []lie{refuses("cast", api.Reason_REASON_UNAVAILABLE), swallowsInLine} {
+			liar, _ := w.liar(t, lie, stalls("GetFates"))
+			casting.Go(func() {
+				_, err := w.via(liar, w.honest).Cast(ctx, w.ballot(poll, 0))
+				got := api.ReasonOf(err)
+				if got == api.Reason_REASON_NOT_COUNTED { // as is said of any that a gateway had in line
+					got = api.Reason_REASON_TOO_LATE
+				}
+				if got != want {
+					t.Errorf("the log proves %s, and the voter is told %v", want.Name(), err)
+				}
+			})
+		}
+	}
+	casting.Wait()
 }

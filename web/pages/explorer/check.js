@@ -50,6 +50,6 @@ export async function check(id, shown) {
     const technical = () => notice("good", "The decryption is verified in this browser", text());
     return { verdict: technical, plainVerdict: () => plainly(text()), proven: { ...proven, trusted } };
   } catch (error) {
-    return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) ? refuse(error.message) : unfinished(error.message);
+    return ["FalseAnswer", "TooEarly", "PollFailed"].includes(error.reason) && !error.isLoneWord ? refuse(error.message) : unfinished(error.message);
   }
 }

@@ -30,7 +30,7 @@ function shareView(job, view, draw) {
   return [
     h("div.heading",
       h("h1", quoted(titleOf(job.id, title))),
-      h("p.muted", organiser && [quoted(organiser), " · "], `${closesMs < Date.now() ? "Closed" : "Closes"} ${date(closesMs)}`)),
+      h("p.muted", organiser && [quoted(organiser), " · "], `${job.sealed || job.final?.timeMs >= Number(closesMs) ? "Closed" : "Closes"} ${date(closesMs)}`)),
     outcome(job, view, draw),
     h("p.muted.small", revoked && `The organiser revoked ${count(revoked, "link")} before use. `, h("a", { href: `/polls/${Number(job.id)}` }, "The poll's technical record")),
   ];

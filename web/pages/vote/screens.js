@@ -133,13 +133,13 @@ export function failed(poll) {
   ]);
 }
 
-export function refused(error, poll) {
+export function refused(error, poll, tryAgain = () => location.reload()) {
   const key = `refused.${wordsFor(error.reason)}`;
   const shown = error.isLoneWord ? "loneWord" : key;
   show("refused", () => [
     { above: poll && eyebrow(titleOf(poll)), heading: say(shown), lead: say(`${shown}.text`, { said: say(key) }) },
     (poll?.organiser || poll?.contact) && facts(...organiserOf(poll)),
-    !isFinal(error) && h("button.primary", { onclick: () => location.reload() }, say("tryAgain")),
+    !isFinal(error) && h("button.primary", { onclick: tryAgain }, say("tryAgain")),
     poll && ["TooLate", "NotCounted"].includes(error.reason) && pollLink(poll.id, "seePoll"),
     h("details.muted.small", h("summary", say("details")), h("code", { lang: "en", dir: "ltr" }, error.message)),
   ]);
