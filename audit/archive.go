@@ -4,12 +4,14 @@ import (
 	"archive/zip"
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"maps"
 	"path"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -74,7 +76,20 @@ func (f folder) getJSON(name string, message proto.Message) error {
 	if err := api.FromJSON(data, message); err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	// Readers of JSON differ on all the other ways to spell a message.
+	plain, err := api.ToJSON(message, "")
+	if err != nil || !reflect.DeepEqual(valueOf(data), valueOf(plain)) {
+		return fmt.Errorf("%s is not spelt as the API writes it", name)
+	}
 	return nil
+}
+
+// valueOf takes sound JSON, and keeps its numbers as they are written.
+func valueOf(text []byte) (value any) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	decoder.Decode(&value)
+	return value
 }
 
 func (f folder) names() []string { return slices.Sorted(maps.Keys(f)) }
@@ -104,11 +119,47 @@ func (f folder) writeTo(archive *zip.Writer, dir string) error {
 
 type archiveSource struct{ fs.FS }
 
-// record leaves out slices, which no export has and nothing in the log vouches for.
+// isOfRecord leaves out stray files, and slices, which no export has and nothing in the log vouches for.
+func isOfRecord(name string) bool {
+	fixed := []string{genesisFile, pollFile, proofFile, checkpointFile, notesFile, registryFile, keyFile, totalFile}
+	return slices.Contains(fixed, name) || (strings.HasPrefix(name, "member-") && path.Ext(name) != path.Ext(sliceFile(0)))
+}
+
 func (a archiveSource) record(context.Context) (folder, error) {
-	files, err := a.read(".", maxFolderSize)
-	maps.DeleteFunc(files, func(name string, _ []byte) bool { return path.Ext(name) == path.Ext(sliceFile(0)) })
-	return files, err
+	if err := checkZipNames(a.FS); err != nil {
+		return nil, err
+	}
+	entries, err := fs.ReadDir(a, ".")
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() && isOfRecord(entry.Name()) {
+			names = append(names, entry.Name())
+		}
+	}
+	return a.read(".", names, maxFolderSize)
+}
+
+// checkZipNames refuses names that programs unpack in different ways. One could hide a file behind the one that is audited.
+func checkZipNames(archive fs.FS) error {
+	var files []*zip.File
+	switch z := archive.(type) {
+	case *zip.Reader:
+		files = z.File
+	case *zip.ReadCloser:
+		files = z.File
+	}
+	seen := map[string]bool{}
+	for _, file := range files {
+		name := strings.TrimSuffix(strings.TrimPrefix(file.Name, "./"), "/")
+		if name != "" && (name == "." || !fs.ValidPath(name) || strings.Contains(name, `\`) || seen[name]) {
+			return fmt.Errorf("the zip file has %q twice, or that is no plain name", file.Name)
+		}
+		seen[name] = true
+	}
+	return nil
 }
 
 func (a archiveSource) batches(ctx context.Context, found func(string, func() (folder, error))) error {
@@ -117,31 +168,41 @@ func (a archiveSource) batches(ctx context.Context, found func(string, func() (f
 		return nil // nobody voted
 	}
 	for _, entry := range entries {
-		if entry.IsDir() && ctx.Err() == nil {
-			found(entry.Name(), func() (folder, error) {
-				return a.read(path.Join(batchesDir, entry.Name()), rpc.MaxMessageSize)
-			})
+		if !entry.IsDir() || ctx.Err() != nil {
+			continue
+		}
+		dir := path.Join(batchesDir, entry.Name())
+		names, err := a.filesUnder(dir)
+		if err != nil {
+			return err
+		}
+		if len(names) > 0 {
+			found(entry.Name(), func() (folder, error) { return a.read(dir, names, rpc.MaxMessageSize) })
 		}
 	}
 	return errors.Join(err, ctx.Err())
 }
 
-// read loads the files that are directly in dir, up to a total size.
-func (a archiveSource) read(dir string, budget int64) (folder, error) {
-	entries, err := fs.ReadDir(a, dir)
-	if err != nil {
-		return nil, err
-	}
-	files := folder{}
-	for _, entry := range entries {
-		if entry.IsDir() {
-			continue
+// filesUnder lists those at any depth, by their paths from dir.
+func (a archiveSource) filesUnder(dir string) (names []string, err error) {
+	err = fs.WalkDir(a, dir, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, strings.TrimPrefix(name, dir+"/"))
 		}
-		data, err := a.readFile(path.Join(dir, entry.Name()), budget)
+		return err
+	})
+	return names, err
+}
+
+// read loads some of dir's files, up to a total size.
+func (a archiveSource) read(dir string, names []string, budget int64) (folder, error) {
+	files := folder{}
+	for _, name := range names {
+		data, err := a.readFile(path.Join(dir, name), budget)
 		if err != nil {
 			return nil, err
 		}
-		files[entry.Name()], budget = data, budget-int64(len(data))
+		files[name], budget = data, budget-int64(len(data))
 	}
 	return files, nil
 }

@@ -318,6 +318,8 @@ func TestAudit(t *testing.T) {
 	t.Run("every ending", f.testEveryEnding)
 	t.Run("members out of reach", f.testMembersOutOfReach)
 	t.Run("every field", f.testEveryField)
+	t.Run("other spellings", f.testOtherSpellings)
+	t.Run("other zip files", f.testOtherZipFiles)
 	t.Run("the second verifier agrees", f.testTheSecondVerifierAgrees)
 	t.Run("members down", f.testMembersDown)
 	t.Run("ballots lost", f.testBallotsLost) // last, since it wipes the members

@@ -167,6 +167,9 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	case !present && !lost:
 		count.find(BallotDropped, "voter number %d was acknowledged in batch %d, and is not in the archive", entry.Serial, count.logged.GetNumber())
 		return
+	case present && ballot.Digest(data) != entry.Digest:
+		count.find(BallotAltered, "voter number %d is not the ballot that was acknowledged", entry.Serial)
+		return
 	case !present || r.poll == nil:
 		count.unavailable = append(count.unavailable, entry.Serial)
 		return
@@ -175,8 +178,6 @@ func (r *recount) countBallot(count *batchCount, entry ballot.Entry, files folde
 	switch {
 	case err == nil && verified.Entry == entry:
 		count.verified = append(count.verified, verified)
-	case ballot.Digest(data) != entry.Digest:
-		count.find(BallotAltered, "voter number %d is not the ballot that was acknowledged", entry.Serial)
 	case err != nil:
 		count.find(InvalidBallot, "voter number %d, %s: %v", entry.Serial, signedBy(count.logged), err)
 	default:

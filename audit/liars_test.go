@@ -94,6 +94,9 @@ func TestBugOneGatewayMakesTheSecondVerifiersQuickCheckFaulty(t *testing.T) {
 	if report := quick(liar, s.GatewayURLs()[1]); report.Verdict != "ok" {
 		t.Errorf("with false slices, web/verifier: %s with %v", report.Verdict, report.Checks)
 	}
+	if report := quick(liar); report.Verdict != "ok" {
+		t.Errorf("with false slices from the only gateway, web/verifier: %s with %v", report.Verdict, report.Findings)
+	}
 }
 
 // An export holds only what was compared with the log, so no gateway can plant a finding in it.

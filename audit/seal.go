@@ -2,10 +2,12 @@ package audit
 
 import (
 	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
+	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
@@ -90,8 +92,14 @@ func (r *recount) revokedBefore(leaf uint64, files folder) (serials []uint32, er
 		return nil, err
 	}
 	events, err := r.network.Events(proof)
+	isOther := func(event evidence.Event) bool {
+		return event.GetJob() != r.record.GetId() || event.GetRevoked() == nil
+	}
+	if err == nil && (len(events) == 0 || slices.ContainsFunc(events, isOther)) {
+		return nil, errors.New("it is the proof of something else")
+	}
 	for _, event := range events {
-		if event.GetJob() != r.record.GetId() || event.Index > leaf {
+		if event.Index > leaf {
 			continue
 		}
 		if _, err := r.network.CheckAuthors(r.record, event.Event); err != nil {

@@ -101,7 +101,8 @@ func (p Poll) spec(key ed25519.PrivateKey) *api.JobSpec {
 
 func (v Voter) weight() uint64 { return max(v.Weight, 1) }
 
-// Price is what [Network.Create] would now take from the account.
+// Price is what [Network.Create] would now take from the account. The network's charge, which is part of it, has
+// no proof: unless two gateways agree on it, it is the highest that any one gives. Only the true charge is ever taken.
 func (n *Network) Price(ctx context.Context, key ed25519.PrivateKey, poll Poll) (uint64, error) {
 	quote, err := n.client().Quote(ctx, poll.spec(key))
 	if err != nil {

@@ -181,6 +181,10 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
 - [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
+- [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
+- [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
+- [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)
+- [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
 - [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
 - ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
 - [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)

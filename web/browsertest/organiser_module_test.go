@@ -1,6 +1,8 @@
 package browsertest
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -98,6 +100,15 @@ func TestTheModulePaysOnNobodysWord(t *testing.T) {
 	const quote = `console.log(await organiser.quote(plan).then(({ fee }) => fee, (error) => error.reason));`
 	t.Run("a false quote", func(t *testing.T) {
 		want(t, n.organise(t, liar.address, false, quote), n.organise(t, n.gateway, false, quote))
+	})
+	t.Run("a charge that is no amount", func(t *testing.T) {
+		liar := newWire(t, n.gateway)
+		liar.set("GetQuote", func(forward func() []byte) []byte {
+			var quoted map[string]any
+			json.Unmarshal(forward(), &quoted)
+			return fmt.Appendf(nil, `{"leastFee": "%v", "charge": "Infinity"}`, cmp.Or(quoted["leastFee"], "0"))
+		})
+		want(t, n.organise(t, liar.address, false, `console.log(Number.isSafeInteger((await organiser.quote(plan)).maxCharge));`), "true")
 	})
 	t.Run("a false quote with no second gateway", func(t *testing.T) {
 		const quote = `console.log(await organiser.quote(plan, { signal: AbortSignal.timeout(7000) }).then(({ fee }) => fee, (error) => error.reason ?? error.name));`

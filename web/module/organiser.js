@@ -54,7 +54,8 @@ class Organiser {
     spec.questions = spec.questions.map(({ kind, ...question }) => ({ ...question, kind: kind && `KIND_${kind.toUpperCase()}` }));
     const { leastFee = 0, charge = 0 } = await call("GetQuote", { spec });
     if (!(Number(leastFee) <= most)) throw new Refusal("FalseAnswer", `it asks a fee of ${leastFee}, and the network's settings make it ${most}`);
-    return { index, isInForce, fee: Number(leastFee), maxCharge: Math.max(Number(charge) || 0, 1) };
+    if (![leastFee, charge].every((amount) => /^\d{1,20}$/.test(amount))) throw new Refusal("FalseAnswer", "its fee or its charge is no amount");
+    return { index, isInForce, fee: Number(leastFee), maxCharge: between(1, Number(charge), Number.MAX_SAFE_INTEGER) };
   }
 
   /** Returns proved settings, their place in the log, and whether Q replicas have signed that they are still in force. */

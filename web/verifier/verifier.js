@@ -69,8 +69,11 @@ async function audit(network, log, record, source, { quick, receipt }) {
   }
   if (receipt) await run("receipt", () => checkReceipt(poll, receipt));
   if (!poll.failure) {
-    const slicesOf = quick ? (members) => source.slices(members).catch(() => summedSlices(members)) : summedSlices;
-    await run("shares", () => checkShares(poll, report, slicesOf));
+    // The log does not name the gateways' slices. So nobody is blamed until they have been summed again from the dealings.
+    const byGateways = new Report();
+    if (quick) await byGateways.check("shares", () => checkShares(poll, byGateways, (members) => source.slices(members)));
+    if (quick && byGateways.verdict === "ok") report.checks.push(...byGateways.checks);
+    else await run("shares", () => checkShares(poll, report, summedSlices));
     await run("result", checkResult);
   }
   await run("fee", checkFee);

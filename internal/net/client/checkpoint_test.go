@@ -77,3 +77,14 @@ func (w *world) testAForkNamesItsSigners(t *testing.T) {
 		}
 	}
 }
+
+// The audit of the log goes only as far as this checkpoint.
+func (w *world) testAnOldCheckpointIsNotTheLatest(t *testing.T) {
+	old := must(w.client.Checkpoint(t.Context(), ""))
+	w.open(t.Context(), time.Hour)
+	w.despite(t, invents("GetCheckpoint", old), func(c *client.Client) {
+		if must(c.Checkpoint(t.Context(), "")).Checkpoint == old.Checkpoint {
+			t.Error("one gateway of two hid the log's later events")
+		}
+	})
+}

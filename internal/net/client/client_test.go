@@ -142,6 +142,7 @@ func TestClient(t *testing.T) {
 		"fork":             w.testAForkNamesItsSigners,
 		"hung gateways":    w.testThreeGatewaysOfFourHang,
 		"poll's gateways":  w.testABallotGoesToItsPollsGateways,
+		"old checkpoint":   w.testAnOldCheckpointIsNotTheLatest,
 		"slow quote":       w.testAQuoteSharesNothingWithASlowAttempt,
 	} {
 		t.Run(name, func(t *testing.T) {

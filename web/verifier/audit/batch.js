@@ -42,9 +42,9 @@ async function checkBallot(poll, job, folder, number, entry) {
 
 /** Checks a batch's ballots. Gives the sum of those that it did not skip, and the serials that could not be had. */
 export async function checkBallotsOf(poll, report, job, folder, { number, certificate, skipped }) {
-  const expected = new Set(["proof.json", "revoked.json", ...certificate.entries.map((entry) => `${entry.serial}.ballot`)]);
+  const expected = new Set(["revoked.json", ...certificate.entries.map((entry) => `${entry.serial}.ballot`)]);
   for (const name of folder.names) {
-    const named = expected.has(name.replace(/\.unavailable$/, ""));
+    const named = name === "proof.json" || expected.has(name.replace(/\.unavailable$/, ""));
     await report.attempt(() => requiring("ballot added")(named, `${JSON.stringify(name)} is in batch ${number}, whose certificate does not name it`));
   }
 

@@ -76,6 +76,14 @@ function climb(index, last, node, path) {
   return { prefix, whole };
 }
 
+const mostSignatures = 100;
+
+// Even an outside witness's, which is not verified, must be that of a signed note.
+function isSignatureLine([, name, encoded]) {
+  const isBase64 = /^[A-Za-z0-9+/]+={0,2}$/.test(encoded) && encoded.length % 4 === 0;
+  return !/[+\0-\x1f\p{White_Space}]/u.test(name) && isBase64 && fromBase64(encoded).length >= 5;
+}
+
 function verifyCheckpoint(network, checkpoint) {
   const parts = /^(([^\n]*)\n(0|[1-9]\d{0,18})\n([^\n]{44})\n([^\n]*)\n)\n((?:— [^ \n]+ [^ \n]+\n)+)$/.exec(checkpoint);
   need(parts && utf8(checkpoint).length <= 8192, "the checkpoint is malformed");
@@ -85,7 +93,8 @@ function verifyCheckpoint(network, checkpoint) {
   const root = fromBase64(rootText);
   need(root.length === 32 && base64(root) === rootText, "the checkpoint's root is malformed");
 
-  const lines = signatures.trimEnd().split("\n").map((line) => line.split(" "));
+  const lines = signatures.slice(0, -1).split("\n").map((line) => line.split(" "));
+  need(lines.length <= mostSignatures && lines.every(isSignatureLine), "the checkpoint has a malformed signature");
   const signers = network.replicas.filter((key, i) => {
     const name = `replica-${i + 1}`;
     const id = sha256(join([`${name}\n`, [4], key])).subarray(0, 4);

@@ -1,6 +1,6 @@
 // Protocol Buffers for the messages of schema.js. A 64-bit number is a BigInt, and an
 // enum a Number. Every field has its default value, but a message that is unset is undefined.
-import { equal, fromBase64, fromHex, Invalid, join, need, Reader, text, utf8 } from "../bytes.js";
+import { base64, equal, fromBase64, fromHex, hex, Invalid, join, need, Reader, text, utf8 } from "../bytes.js";
 import { enums, schema } from "./schema.js";
 
 const isNumber = (type) => !(type in schema) && !["bytes", "hex", "string"].includes(type);
@@ -114,6 +114,7 @@ function valueFromJSON(type, value, strict) {
       need(/^([0-9a-f]{64})?$/.test(value), `${JSON.stringify(value)} is not 64 hexadecimal digits`);
       return fromHex(value);
     }
+    need(type !== "string" || !/\p{Cs}/u.test(value), "a text is not Unicode");
     return type === "bytes" ? fromBase64(value) : value;
   }
   need(typeof value === "string" ? /^-?\d{1,20}$/.test(value) : Number.isSafeInteger(value), `a ${type} is not a whole number`);
@@ -122,7 +123,30 @@ function valueFromJSON(type, value, strict) {
   return number;
 }
 
-/** Reads a message from the bytes of a JSON file. */
+/** Writes a message as the API does, for JSON.stringify. */
+function toJSON(type, message) {
+  const isSet = (value) => (value?.length === undefined ? Boolean(value) : value.length > 0);
+  const entryOf = ({ name, type: inner, repeated }) => [name, repeated ? message[name].map((item) => valueToJSON(inner, item)) : valueToJSON(inner, message[name])];
+  return Object.fromEntries(schema[type].filter(({ name }) => isSet(message[name])).map(entryOf));
+}
+
+function valueToJSON(type, value) {
+  if (type in schema) return toJSON(type, value);
+  if (type in enums && enums[type][value]) return `${type.toUpperCase()}_${enums[type][value]}`;
+  if (value instanceof Uint8Array) return type === "hex" ? hex(value) : base64(value);
+  return typeof value === "bigint" ? String(value) : value;
+}
+
+/** Lists the names and values of JSON text, as they are written but for escapes, in an order that is not the text's. */
+function wordsOf(json) {
+  const words = json.match(/"[^"\\]*(?:\\.[^"\\]*)*"|[^\s"{}[\],:]+/g) ?? [];
+  return words.map((word) => (word.startsWith('"') ? JSON.stringify(JSON.parse(word)) : word)).sort();
+}
+
+/**
+ * Reads a message from the bytes of a JSON file. If it is strict, the file may hold nothing that goes unchecked:
+ * people read it, and their programs differ on a name that is there twice, and on other ways to spell a value.
+ */
 export function parse(type, bytes, strict = false) {
   let object;
   try {
@@ -130,5 +154,7 @@ export function parse(type, bytes, strict = false) {
   } catch {
     throw new Invalid("it is not JSON");
   }
-  return fromJSON(type, object, strict);
+  const message = fromJSON(type, object, strict);
+  need(!strict || equal(wordsOf(text(bytes)), wordsOf(JSON.stringify(toJSON(type, message)))), "it is not spelt as the API writes it");
+  return message;
 }

@@ -69,7 +69,7 @@ const messages = {
   Leaf: "1 index uint64, 2 data bytes, 3 path []bytes",
   Receipt: "1 job uint64, 2 serial uint32, 3 ballotDigest hex, 4 proof LogProof",
   GetJobResponse: "1 job Job, 2 proof LogProof, 4 total bytes, 9 notes LogProof",
-  GetCheckpointResponse: "1 checkpoint string, 2 consistency []bytes, 3 sinceRoot bytes",
+  GetCheckpointResponse: "1 checkpoint string, 2 consistency []bytes, 3 sinceRoot bytes, 4 wasReset bool",
   GetBlobsResponse: "1 blobs []bytes",
   GetSlicesResponse: "1 slices []bytes",
   GetGenesisResponse: "1 genesis string",

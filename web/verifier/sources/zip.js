@@ -10,6 +10,9 @@ const inZip64 = 0xffffffff;
 
 const numberAt = (bytes, at, length) => Number(fromLittleEndian(bytes.subarray(at, at + length)));
 
+// Programs unpack other names in different ways, so one could hide a file behind the one that is audited.
+const isPlain = (name) => !name.includes("\\") && name.split("/").every((step) => !["", ".", ".."].includes(step));
+
 /**
  * Lists a zip file of `size` bytes, of which read(from, length) resolves to a part.
  * Gives a map from each file's name to a function that resolves to its bytes.
@@ -21,11 +24,13 @@ export async function openZip(size, read) {
   };
   const { from, length } = await findDirectory(size, part);
   need(length <= largestDirectory, "the zip file has too many files");
-  const files = new Map();
+  const [files, seen] = [new Map(), new Set()];
   for (const reader = new Reader(await part(from, length)); reader.left > 0; ) {
     const entry = readEntry(reader);
-    need(!files.has(entry.name), `the zip file has ${JSON.stringify(entry.name)} twice`);
-    if (!entry.name.endsWith("/")) files.set(entry.name, () => readFile(entry, part));
+    const name = entry.name.replace(/^\.\//, "").replace(/\/$/, "");
+    need(name === "" || (isPlain(name) && !seen.has(name)), `the zip file has ${JSON.stringify(entry.name)} twice, or that is no plain name`);
+    seen.add(name);
+    if (!entry.name.endsWith("/")) files.set(name, () => readFile(entry, part));
   }
   return files;
 }
