@@ -181,6 +181,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
 - [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
+- [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
 - [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
 - [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)

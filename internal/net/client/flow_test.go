@@ -264,3 +264,26 @@ func TestAnOutageIsNoPartOfTheWaitForASecondWord(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// The honest gateway's first download breaks off, as happens on a poor link.
+func TestALiarsNoDoesNotBeatADownloadThatBeginsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, gateways := connectTo(new(Client), honest, honest), senders{{}, {breaksOff: true}}
+		c.link.client = &http.Client{Transport: slowlink.New(400_000/8, gateways)}
+		_, err := read(t.Context(), c, func(ctx context.Context, g *gateway) (int64, error) {
+			if g == c.gateways[0] {
+				return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
+			}
+			n, err := fetchFrom(ctx, c, g)
+			if err != nil {
+				gateways[1].breaksOff = false
+				_, err = down(ctx)
+			}
+			return n, err
+		})
+		if err != nil {
+			t.Error(err)
+		}
+		time.Sleep(time.Minute)
+	})
+}
