@@ -4,7 +4,7 @@
 
 **Cause.** The log does not name the summed slices. The JavaScript summed the dealings only if it could get no slices, and not if a share failed against them.
 
-**Fix.** It does so whenever the shares do not pass, as Go does.
+**Fix.** It does so whenever the shares do not pass, as Go does. If they then pass, the slices are among the report's `falseAnswers`, so the explorer still refuses that gateway's page.
 
 **Cost.** A quick audit whose shares fail, or cannot be had, also fetches the dealings.
 

@@ -52,10 +52,6 @@ async function audit(network, log, record, source, { quick, receipt }) {
   const poll = new Poll(network, log, record, source);
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));
-  const summedSlices = async (members) => {
-    const { slices } = await poll.dealings();
-    return members.map((member) => slices[member - 1]);
-  };
 
   await run("log", checkLog);
   await run("authors", checkAuthors);
@@ -69,15 +65,26 @@ async function audit(network, log, record, source, { quick, receipt }) {
   }
   if (receipt) await run("receipt", () => checkReceipt(poll, receipt));
   if (!poll.failure) {
-    // The log does not name the gateways' slices. So nobody is blamed until they have been summed again from the dealings.
-    const byGateways = new Report();
-    if (quick) await byGateways.check("shares", () => checkShares(poll, byGateways, (members) => source.slices(members)));
-    if (quick && byGateways.verdict === "ok") report.checks.push(...byGateways.checks);
-    else await run("shares", () => checkShares(poll, report, summedSlices));
+    if (quick) await checkSharesQuickly(poll, report, source);
+    else await run("shares", () => checkShares(poll, report, summedSlices(poll)));
     await run("result", checkResult);
   }
   await run("fee", checkFee);
   return summary(poll, report, quick);
+}
+
+const summedSlices = (poll) => async (members) => {
+  const { slices } = await poll.dealings();
+  return members.map((member) => slices[member - 1]);
+};
+
+// The log does not name the gateways' slices. So no member is blamed until they have been summed again from the dealings.
+async function checkSharesQuickly(poll, report, source) {
+  const first = new Report();
+  await first.check("shares", () => checkShares(poll, first, (members) => source.slices(members)));
+  if (first.verdict === "ok") return void report.checks.push(...first.checks);
+  await report.check("shares", () => checkShares(poll, report, summedSlices(poll)));
+  if (first.verdict === "faulty" && report.checks.at(-1).verdict === "ok") source.blameForSlices();
 }
 
 // The check of the rules has reported a record that is not.

@@ -28,6 +28,8 @@ export class Gateways {
   #signal;
   #log;
   #job;
+  /** The gateways whose slices were taken. */
+  #slicers = [];
   /** The bytes so far from each gateway, whose calls share the link. */
   #received = new Map();
   /** The best that any call has done, if one has been timed. */
@@ -200,7 +202,12 @@ export class Gateways {
       need(slices.length === members.length, "some are missing");
       answers.push({ slices, url });
       const agreeing = answers.filter((other) => other.slices.every((slice, i) => equal(slice, slices[i])));
+      this.#slicers = agreeing.map((answer) => answer.url);
       return this.#suffice(agreeing, this.#job.record) ? slices : undefined;
     });
+  }
+
+  blameForSlices() {
+    for (const gateway of this.#slicers) this.falseAnswers.push({ gateway, fault: "wrong share", detail: "its slices are not the sums of the dealings" });
   }
 }
