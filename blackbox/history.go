@@ -153,7 +153,7 @@ type Pass struct {
 	Voter  string
 }
 
-// A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "ballots/ID", "listed/ID" or "receipt/ID/SERIAL".
+// A Read is one sight of something that only grows: "sink", "jobs", "log", "stage/ID", "milestone/ID", "ballots/ID", "listed/ID" or "receipt/ID/SERIAL".
 // It is recorded unless it equals the highest so far. A Floor is a confirmed write, which later reads must not fall below.
 type Read struct {
 	Key, Via        string

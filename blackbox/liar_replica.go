@@ -53,8 +53,8 @@ func (w *world) readRelayed(g *node) {
 	for ; !w.calm.Load(); nap(40) {
 		var p *Poll
 		w.record(func() {
-			if any := anyOf(w.Polls...); any.Job != nil {
-				p = any
+			if drawn := anyOf(w.Polls...); drawn.Job != nil {
+				p = drawn
 			}
 		})
 		if p == nil {

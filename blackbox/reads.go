@@ -9,6 +9,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -70,8 +71,8 @@ type observer struct {
 // observe asks a node that is down every few milliseconds, so as to have its first answers.
 func (w *world) observe(n *node) {
 	o := observer{n, map[*Poll]bool{}}
-	// What a gateway gives of the first four is proved, or the word of Q replicas.
-	asks, agreed := []func() ([]sight, string){o.balance, o.checkpoint, o.receipt, o.organisersList, o.stage, o.list}, 4
+	// What a gateway gives of the first five is proved, or the word of Q replicas.
+	asks, agreed := []func() ([]sight, string){o.balance, o.checkpoint, o.receipt, o.organisersList, o.milestone, o.stage, o.list}, 5
 	for i := 0; !w.over.Load(); i++ {
 		at, from := i%len(asks), now()
 		isJudged := func() bool { return !n.isMisled(from) || (n.role == "gateway" && at < agreed) }
@@ -144,6 +145,18 @@ func (o observer) stage() ([]sight, string) {
 	var r api.GetJobResponse
 	reason := call(o.node, "GetJob", 15_000, &api.GetJobRequest{Id: uint64(id)}, &r)
 	return []sight{{fmt.Sprint("stage/", id), int64(r.Job.GetStage())}}, reason
+}
+
+// milestone is the stage as far as the log shows it: publishing has no leaf of its own.
+func (o observer) milestone() ([]sight, string) {
+	sights, reason := o.stage()
+	for i, s := range sights {
+		sights[i].key = strings.Replace(s.key, "stage", "milestone", 1)
+		if s.value == int64(api.Stage_STAGE_PUBLISHING) {
+			sights[i].value = int64(api.Stage_STAGE_DECRYPTING)
+		}
+	}
+	return sights, reason
 }
 
 func (o observer) list() (sights []sight, reason string) {
