@@ -9,8 +9,9 @@ Besides, a gateway never compared a record with its proof, and asked for none un
 
 **Fix.** A gateway always asks for the proof, and compares every milestone with it. A record that differs, or one of an open poll that has not reached a stage which the caller names, is passed on only as the best of Q.
 An honest replica's record outranks any that differs, and among any Q one that is honest is up to date.
+A checkpoint and an empty page now take Q too. With fewer in reach, a gateway had given the best that it had, which could be the liar's.
 
 **Cost.** Such a read of an open poll is a call to every replica, and is `Unavailable` while fewer than Q answer, though a majority may.
 So `TestAReadWithAProofTakesOneReplica` and `TestTheAgreedRollChangesNoAnswerThatACallStillReads` now name a stage, and their stand-in gives a record that matches its proof.
 
-**Test.** `go test ./internal/node/gateway -run 'TestBugACallerThatNamesNoStage|TestARecordIsHeldToItsProof'`
+**Test.** `go test ./internal/node/gateway -run 'TestBugACallerThatNamesNoStage|TestARecordIsHeldToItsProof|TestOneReplicaAloneDoesNot'`

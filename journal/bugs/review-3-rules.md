@@ -16,7 +16,6 @@ An addition that lost the last spare number [raised the roll](last-spare-number.
 - By reading: conservation and overflow of money; each signed refusal against later entries; groupings of entries; the bounds of settings; the capacity's sums; resumed watches.
 
 **Read, and left.**
-- With fewer than Q replicas in reach, a gateway still gives the best checkpoint or empty page that it has, which a liar can make an old one.
 - A refused cancellation, revocation or enlargement is answered as done once another write of its author's has done the same.
 - A liar's spell can take up to 5 s off the end of a true one.
 - In an upgraded network one gateway's word says which edition is in force. A lie can only put a replacement off, or have it made as in edition 1.

@@ -28,8 +28,8 @@ type worth struct {
 	whole bool
 	// shown ranks those that are not.
 	shown int64
-	// needsQuorum is set if it could mislead. It is then passed on only as the best of Q, of whom one is honest.
-	needsQuorum bool
+	// harmless is set if what it lacks misleads nobody. It is then passed on even if Q replicas cannot be had.
+	harmless bool
 }
 
 // A judge fails for an answer that is false.
@@ -62,16 +62,17 @@ func passProved[Request, Response any](ctx context.Context, g *gateway, call pro
 		}
 		return response, nil
 	}
-	_, err := checked(hedge.Prefer(ctx, g.relayTurn.Add(1)), request)
-	if ctx.Err() == nil {
-		_, err = passAgreed(ctx, g, checked, request, func(*Response) bool { return true })
+	checked(hedge.Prefer(ctx, g.relayTurn.Add(1)), request) // if it fails, all are asked
+	if response, found := best.get(); found.whole {
+		return response, nil
 	}
+	_, err := passAgreed(ctx, g, checked, request, func(*Response) bool { return true })
 	response, found := best.get()
 	refused := err != nil && !api.ReasonOf(err).Retryable() && ctx.Err() == nil
-	if response == nil || (refused && !found.whole) || (err != nil && found.needsQuorum) {
-		return nil, err
+	if err == nil || found.whole || (found.harmless && !refused) {
+		return response, nil
 	}
-	return response, nil
+	return nil, err
 }
 
 // A bestAnswer is safe for concurrent use.
@@ -124,14 +125,14 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	shown := int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1))
 	switch {
 	case response.Job.GetStage() < record.Stage:
-		return worth{shown: 2 * belowAll, needsQuorum: true}, nil
+		return worth{shown: 2 * belowAll}, nil
 	case !proto.Equal(settledIn(response.Job, record), settledIn(record, record)):
-		return worth{shown: belowAll + shown, needsQuorum: true}, nil // its proof is true, but most readers look only at the record
+		return worth{shown: belowAll + shown}, nil // its proof is true, but most readers look only at the record
 	}
 	return worth{
-		whole:       reached && !lacksKey && !lacksTotal && !lacksNote,
-		shown:       shown,
-		needsQuorum: !reached, // the caller will take it for the latest
+		whole:    reached && !lacksKey && !lacksTotal && !lacksNote,
+		shown:    shown,
+		harmless: reached, // or else the caller would take it for the latest
 	}, nil
 }
 

@@ -260,6 +260,30 @@ func TestARecordIsHeldToItsProofAndToTheLatest(t *testing.T) {
 	}
 }
 
+func TestOneReplicaAloneDoesNotSayWhereTheLogEnds(t *testing.T) {
+	t.Parallel()
+	alone := func(lie proto.Message) (relay, context.Context) {
+		down := refusing(api.Reason_REASON_UNAVAILABLE)
+		ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+		t.Cleanup(cancel)
+		g := history.at(standIns(t, 2, answering(lie), down, down))
+		g.relayTurn.Store(2) // so that the liar is asked first
+		return relay{gateway: g}, ctx
+	}
+	r, ctx := alone(&api.GetCheckpointResponse{Checkpoint: history.old})
+	if _, err := r.GetCheckpoint(ctx, new(api.GetCheckpointRequest)); err == nil {
+		t.Error("an old checkpoint is given as the latest")
+	}
+	r, ctx = alone(new(api.ListBatchesResponse))
+	if _, err := r.ListBatches(ctx, &api.ListBatchesRequest{Job: 1, WithProof: true}); err == nil {
+		t.Error("a poll with two batches is said to have none")
+	}
+	r, ctx = alone(&api.GetLeavesResponse{Proof: history.prove()})
+	if _, err := r.GetLeaves(ctx, new(api.GetLeavesRequest)); err == nil {
+		t.Error("the log is said to be empty")
+	}
+}
+
 func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
 	t.Parallel()
 	down := refusing(api.Reason_REASON_UNAVAILABLE)
