@@ -348,5 +348,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
 - [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the ledger under overload](review-2-ledger.md)
+- [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
