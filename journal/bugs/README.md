@@ -35,6 +35,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
 - [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
 - [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
+- [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
@@ -337,6 +338,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Checks that were made easier, and what became of each](review-excuses.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
+- [Third review: the checker and the simulation](review-3-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
 - [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)
 - [Review of the operator's fixes](review-operator.md)

@@ -12,7 +12,7 @@ Each followed a failing run. This list is by somebody who wrote none of them. Th
 | No dealing was owed after a draw in the last second (since 0762436) | Out. The ledger [no longer draws so late](election-after-a-late-draw.md) |
 | A fault on a ballot's first gateway overrode "in line" | [Out](gateway-lost-its-line.md), but where only a gateway that releases falsely had the ballot by the close. Then the old rule holds, of 3 s. The promise has its old words again, without "honest", and [that case](false-release-leaves-no-mark.md) is a known miss |
 | With a gateway that holds for ever, G was set to 4 s; later, the seal was due only at the close + G | Narrowed. Every G is drawn, and the seal is put off only while that gateway is live, as [SECURITY.md](../../SECURITY.md) has always said that it can be |
-| A kill that never happened was logged for a replica at its gate; later `AtGate`, for up to 2 s more after a leader's loss | Narrowed. Only within 1 s of when that very replica could first pass, by the checker's own reckoning: a gate takes round trips. No other fault renews that. And now no replica may be kept for 2 s, with or without a second fault. The stricter rules find two known issues: [an election](restart-while-another-is-down.md), and [a peer that fails](gate-waits-for-a-failed-peer.md) |
+| A kill that never happened was logged for a replica at its gate; later `AtGate`, for up to 2 s more after a leader's loss | Narrowed. Only within 1 s of when that very replica could first pass, by the checker's own reckoning: a gate takes round trips. No other fault renews that. And a new demand bounds every stay, needed for a quorum or not: 2 s, or 5 s if a peer fails meanwhile. The stricter rules find two known issues: [an election](restart-while-another-is-down.md), and [a peer that fails](gate-waits-for-a-failed-peer.md) |
 | The amount of a charge comes from the log | Right. The check that was taken out held it to a `max_charge` that the lab never names. The checker demands one charge for each poll, no less than the draw's, and balances that move by just that. The simulation demands the quote exactly |
 | A restarted gateway is under its fault until there is a quorum | Right. It keeps nothing, so it can check no pass before then |
 | A power cut may cut its host's history short, once | Right. The last lines were never synced |

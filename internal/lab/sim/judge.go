@@ -47,14 +47,23 @@ func (r *replica) noteShut() {
 	}
 }
 
-// checkGates demands that the recovery gate keeps no replica for long once it could pass.
+// checkGates demands that the recovery gate keeps no replica for long once it could pass, even if the
+// ledger can do without it. The time that it may wait for a peer that fails excuses no missing quorum.
 func (w *world) checkGates(judgement *check.Judgement) {
-	const longest = 2.0 // a second for its round trips, and one for an election
+	const tripsAndElection, failedPeer = 2.0, 3.0
 	for _, r := range w.restarted {
+		longest := tripsAndElection
+		if slices.ContainsFunc(w.history.Faults, r.losesPeerAtGate) {
+			longest += failedPeer
+		}
 		if kept := judgement.KeptAtGate(r.name, r.shut); kept > longest {
 			w.violate("the gate: %s could have passed it, and was kept for %.2f s", r.name, kept)
 		}
 	}
+}
+
+func (r *replica) losesPeerAtGate(f history.Fault) bool {
+	return slices.Contains(f.AtGate, r.name) && f.From >= r.w.clock.Of(bigBang.Add(r.started)) && f.From < r.shut.To
 }
 
 // checkCharges demands that polls cost what was quoted. There are too few here for the price to double.

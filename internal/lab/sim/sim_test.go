@@ -320,11 +320,26 @@ func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 		return
 	}
 	for seed := range uint64(10) {
-		s := Quiet(seed, 4, 5, 80, 10)
+		s := Quiet(seed, 4, 5, 80, 40)
 		s.Faults = []Fault{
 			{At: 2, For: 1, Do: Kill, Whom: Replicas, Count: 1, Number: 4},
 			{At: 3.03 + 0.02*float64(seed), For: 8, Do: PowerCut, Whom: Replicas, Count: 1, Number: 5},
 		}
-		passes(t, s)
+		if took := receiptWait(3)(Run(s, nil).Polls[0]); took > 2.5 {
+			t.Errorf("%va receipt took %.2f s from the return", s, took)
+		}
+	}
+}
+
+// No proof of the draw can be had, and the replicas take 2.5 s to know that they lag.
+func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	s := Quiet(1, 2, 3, 10, 2)
+	s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 4
+	s.Faults = []Fault{{At: 0.22, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 2}, {At: 0.26, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 3}}
+	if r := Run(s, nil).Polls[0].Record; len(r.Absent) > 0 {
+		t.Errorf("the poll failed as %s, naming %v", r.Failure, r.Absent)
 	}
 }
