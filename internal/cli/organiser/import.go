@@ -102,9 +102,9 @@ func (in *Import) abridge() {
 	}
 	for i, fault := range in.Faults {
 		if fault.Repeat {
-			repeats.add(&in.Faults[i].Row)
+			repeats.addFault(&in.Faults[i])
 		} else {
-			others.add(&in.Faults[i].Row)
+			others.addFault(&in.Faults[i])
 		}
 	}
 	for i := range in.LeftOut {
@@ -119,9 +119,18 @@ func (in *Import) abridge() {
 // An excerpt counts the bytes of one list of rows. Those that come once it is full keep only their numbers.
 type excerpt int
 
+const fullExcerpt = 1 << 20
+
+func (e *excerpt) addFault(fault *Fault) {
+	if *e > fullExcerpt && fault.Row.Number != 0 {
+		fault.What = ""
+	}
+	e.add(&fault.Row)
+	*e += excerpt(len(fault.What))
+}
+
 func (e *excerpt) add(row *roll.Row) {
-	const full = 1 << 20
-	if *e > full {
+	if *e > fullExcerpt {
 		row.Cells = []string{}
 	}
 	for i, cell := range row.Cells {

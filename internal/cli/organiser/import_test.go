@@ -47,6 +47,7 @@ func TestAFilesLongCellsAreNotAllSentToThePage(t *testing.T) {
 	for name, rows := range map[string]string{
 		"long cells":   strings.Repeat("x"+long+",\n", 100),
 		"a long group": "a@example.org," + strings.Repeat(long, 100),
+		"many faults":  strings.Repeat(strings.Repeat("<", 100)+",\n", 15_000),
 		"wide rows":    strings.Repeat("x,"+wide+"\n", 400),
 	} {
 		id, err := o.NewDraft(draft("1h"))
