@@ -68,6 +68,15 @@ var blemishes = map[string]func(*forgery) bool{
 	"groups of one voter": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) { r.Spec.Groups, r.Spec.GroupMinimum = []string{"a", "b"}, 1 })
 	},
+	"a title that drives a terminal": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Title = "\x1b[2J" })
+	},
+	"two groups of one name": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Groups, r.Spec.GroupMinimum = []string{"a", "a"}, 2 })
+	},
+	"labels and no scale": func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) { r.Spec.Questions[0].Labels = []string{"good"} })
+	},
 	"a group minimum and no groups": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) { r.Spec.GroupMinimum = 2 })
 	},

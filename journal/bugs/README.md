@@ -353,3 +353,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
+- [Third review: the clients, the audits and the pages](review-3-clients.md)

@@ -1,7 +1,8 @@
 // The rules of docs/jobs.md, as far as a poll's record shows them.
-import { equal, hex } from "../bytes.js";
+import { equal, hex, utf8 } from "../bytes.js";
 import { withheldGroups } from "../crypto/job.js";
 import { same } from "../log/protobuf.js";
+import { enums } from "../log/schema.js";
 import { requiring } from "./report.js";
 
 const rule = requiring("broken rule");
@@ -35,6 +36,19 @@ function checkLimits({ spec }) {
   rule(spec.opensMs >= 0 && spec.opensMs < spec.closesMs, "the poll does not open before it closes");
   rule(isWindow(spec.keygenWindowMs) && isWindow(spec.decryptWindowMs), "a window of the request is out of range");
   rule(spec.groups.length > 0 ? spec.groupMinimum >= 2 : spec.groupMinimum === 0, "the group minimum does not fit the groups");
+}
+
+function checkTexts({ spec }) {
+  const { title, description, organiser, contact, groups, questions } = spec;
+  const prose = [description, ...questions.map((q) => q.description)].map((text) => text.replaceAll("\n", " "));
+  const asked = questions.map((q) => q.text);
+  const names = [title, ...groups, ...questions.flatMap((q) => [...q.options, ...q.labels]), organiser, contact];
+  const fit = (texts, most) => texts.every((text) => utf8(text).length <= most && !/\p{Cc}/u.test(text));
+  rule(fit(prose, 4096) && fit(asked, 1024) && fit(names, 256), "a text of the request is too long, or has a control character");
+  rule(fit([[...prose, ...asked, ...names].join("")], 32 << 10), "the request's texts are too long together");
+  rule(new Set(groups).size === groups.length && !groups.includes(""), "a group has no name of its own");
+  const isLabelled = ({ kind, labels, min, max }) => labels.length === 0 || (enums.Kind[kind] === "SCALE" && labels.length === max - min + 1);
+  rule(questions.every(isLabelled), "a question's labels are not those of its scale");
 }
 
 function checkTimes(poll) {
@@ -101,7 +115,10 @@ export async function checkRules(poll) {
   const reached = checkShape(poll);
   await poll.parameters();
   checkLimits(poll);
+  checkTexts(poll);
   const gateways = new Set(record.requested.gateways.map((gateway) => hex(gateway.key)));
+  const own = new Set(spec.gateways.filter(({ key }) => key.length === 32).map(({ key }) => hex(key)));
+  rule(own.size === spec.gateways.length && own.size <= 4, "the request has too many gateways, or one with no key of its own");
   rule(spec.gateways.every((gateway) => gateways.has(hex(gateway.key))), "the poll's gateways leave out one of its own");
   checkTimes(poll);
   checkTurnout(poll);
