@@ -11,7 +11,7 @@ After 2 s that one [takes the name back](seal-overdue-for-tickets.md), and the v
 
 **Cost.** A second upload comes sooner where round trips seem to take over 533 ms, or "in line" takes over 2 s. From round trips of 1 s it always comes. A prompt answer on a good link changes nothing.
 
-**What is left.** A ticket whose own way takes over 3.4 s. Until it comes, that voter looks like one whose gateway died just before it gave the ticket, as some do whenever one dies in a surge.
+**What is left.** A ticket whose own way takes over 3.4 s, as when its gateway is cut off as it answers, and is back after the seal. That came once in 6,749 simulated runs of single faults near a close. Until it comes, that voter looks like one whose gateway died just before it gave the ticket, as some do whenever one dies in a surge.
 To wait for both would make that seal 11 s overdue. The voter was not told "in line", and the result has the warning.
 
 **Test.** `go test ./internal/node/ledger/holds -run 'TestTheSealWaitsForA(Slow)?Voter'`. Both fail without the fix. They are the two former expected failures, which took the voter's 1.4 s as given, and now ask the voter's policy.
