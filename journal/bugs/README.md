@@ -329,6 +329,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 
 Each is by somebody who had not written the fix, and who tried to break it.
 
+- [Third review: replication](review-3-replica.md)
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)

@@ -1,0 +1,26 @@
+# Third review: replication
+
+**Read,** whole: `replica` with its `core`, `store`, `snapshot`, `blob` and `peer`; `cosign`, `floor`, `reset` and `merklelog`, with their drivers;
+`sys/durable`, `keyfile`, `lockfile`, `cache`, `sched`, `admin`, `lag` and the pacers; docs/ledger.md, and the runbook from replacing a replica on.
+
+**Tried.**
+- Three real replicas started together, with every sync delayed by 100 to 460 ms.
+- Twenty resets of three real replicas, up to two of them wiped, with some 210 kills at random moments of `floor`, `plan`, `apply` and the next start. All came back.
+- The outside check, with a deaf leader at 4 of 5, and with an upgrade from version 2.0 under kills, power cuts, wipes and a full disk. Both passed.
+  Its mix of power cuts, full disks and failed or wrong reads ran twice. On overfull cores a seal was late. Alone, a cancellation was refused first as `Expired` and then as `TooLate`.
+- 8,000 new schedules of the core, 800 with slow disks, and 1,500 in which as many peers as can be spared are down or fail to list their blobs.
+- A power cut at each operation of a start.
+
+**Found and mended.**
+- [Slow disks made each election void the last](slow-restart-loses-voters.md), and a start made 48 syncs in a row. About 14 are left.
+- [A blob that could not be read was counted as held](restart-forgets-a-damaged-blob.md), in two ways, and in a third was dropped.
+- [A list that failed at once kept a replica at the gate](list-fails-before-the-poll.md).
+- [A power cut during a start could spoil the database](power-cut-keeps-the-marker-alone.md), on a file system that reorders names.
+- [A deaf leader](deaf-leader-stops-the-ledger.md), and [a damaged key file](identity-has-no-checksum.md).
+
+**Seen by reading, and left.**
+- Each start begins the scrub of blobs from the first, so a replica that always restarts within one reading never checks the last.
+- `reset apply`, run again after its replica has started but before any new leaf, sets the new database aside in place of `db.before-reset`.
+- Only the data folder is locked. A second process with the same keys folder and another data folder, which the runbook forbids, keeps the floor that it first read.
+
+**Not tried.** Real power cuts, Windows and macOS, a database of over 500 MB, a replica that lies to its peers on real processes, and kills during a bar.
