@@ -13,6 +13,7 @@ An addition that lost the last spare number [raised the roll](last-spare-number.
 **Tried, and found sound.**
 - Version 2.0's rules were run beside this build's in edition 1, on over 40,000 random entries. Every leaf and every stored change was the same.
 - The outside check, once: an upgrade from version 2.0 with the console and commands at work, while leaders and whole ledgers were killed and followers wiped. 38 polls, no violation.
+- The outside check with a lying replica of five, after these fixes: 437 records were relayed, with no violation.
 - By reading: conservation and overflow of money; each signed refusal against later entries; groupings of entries; the bounds of settings; the capacity's sums; resumed watches.
 
 **Read, and left.**
