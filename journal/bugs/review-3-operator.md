@@ -1,6 +1,6 @@
 # Third review: the operator, its streams and pieces, and the cryptography
 
-**Read.** All the Go of `node/operator`, `net/stream`, `net/pieces` and `gateway/members`, and of `crypto` but for the NTT and the vector kernels.
+**Read.** All the Go of `node/operator`, `net/stream`, `net/pieces` and `gateway/members`, and of `crypto` but for some glue to the assembly.
 
 **Tried.**
 - 400 runs of puts, prunes, torn tails and misreads in any order. None cost a confirmed piece; 12 are kept, as `TestNoRunOfFaultsCostsAConfirmedPiece`.
@@ -8,7 +8,7 @@
   All 174 polls, each of 5 of 5, gave the right counts. No key was lost, every secret was erased, and every piece came back.
 - On the standard profile, with three disks wiped: 32 of 32 with 256 counters, 17 of 32 with a weight of nearly q, and 2 of 2 with totals of nearly q. All tallied and passed the audit.
 - 157,000 random requests. Each of the 63,000 that were admitted fits its proofs; the largest batch was 3.6 MB of the 8 allowed.
-- The outside check with failing syncs, reads, disks, keys and power.
+- The outside check with failing syncs, reads, disks, keys and power. Every fuzz target, for 6 s each.
 
 **Found.** Nothing in the cryptography, the streams or the hand-over. Elsewhere, all mended:
 - [A key file that was damaged was called secure](damaged-key-file-called-secure.md).
