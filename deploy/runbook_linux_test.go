@@ -33,8 +33,8 @@ const (
 	voters    = 6
 	voteEvery = 500 * time.Millisecond
 	// No poll starts while a key, a receipt or a tally has been awaited for longer than this. A machine
-	// that falls behind would otherwise be given ever more work, and never catch up. But one starts,
-	// and so later closes, for each node that is stopped or replaced, whatever is being awaited.
+	// that falls behind would otherwise be given ever more work, and never catch up. The faults wait
+	// too, so that a poll still starts, and later closes, for each node that is stopped or replaced.
 	keepingUp = 3 * time.Second
 	// replacing is how much longer than that a blank replica may take before the polls wait for it too.
 	replacing = 10 * time.Second
@@ -67,20 +67,23 @@ func TestRunbook(t *testing.T) {
 		t.Fatal("no poll closed")
 	}
 	for _, m := range s.machines() {
+		p.awaitKeepingUp()
 		m.stop()
 		p.start()
 		m.start()
 		m.awaitReady()
 		s.clock.sleep(pace)
 	}
+	p.awaitKeepingUp()
 	began := s.clock.now()
 	replaced := p.waitFrom(time.Now().Add(replacing))
 	p.start()
 	s.replaceReplica(0)
-	p.start()
 	replaced()
 	// Three replicas at once will have to go through the same log.
 	outlastsOutage := max(openForOutage, 4*(s.clock.now()-began))
+	p.awaitKeepingUp()
+	p.start()
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
 	stopLoad()
 
@@ -217,9 +220,7 @@ func (p *public) load() (stop func()) {
 		for {
 			p.start()
 			p.clock.sleep(pace)
-			for p.overdue.Load() > 0 {
-				time.Sleep(tick)
-			}
+			p.awaitKeepingUp()
 			if stopped.Load() {
 				return
 			}
@@ -231,6 +232,12 @@ func (p *public) load() (stop func()) {
 	})
 	p.t.Cleanup(stop)
 	return stop
+}
+
+func (p *public) awaitKeepingUp() {
+	for p.overdue.Load() > 0 {
+		time.Sleep(tick)
+	}
 }
 
 func (p *public) start() {

@@ -11,7 +11,8 @@ A console of version 2.0, on a network of that version, was killed while it sent
 [a clock](doctor-passed-a-clock-on-its-own-word.md). Also [a full disk](full-disk-repeats-a-message.md), [second runs](commands-that-could-not-be-run-again.md) and [odd bytes](formula-after-a-semicolon.md).
 
 **`TestRunbook` was not as strict** as before [it throttled its load](tests-that-asserted-speed.md). While a wait was overdue, a node could be restarted with no poll begun. And every wait for a node had gone from one minute to five.
-Now a poll starts while each node is stopped, and before and after the replacement, whatever the throttle says. Only replicas that are blank, or in the total outage, have five minutes.
+Now each fault waits for the throttle too, and a poll starts while each node is stopped, and before and after the replacement.
+Forcing those polls without that wait failed three of four copies on two cores, with late ballots. Only replicas that are blank, or in the total outage, have five minutes.
 It still does not pile polls on a network that has been stalled for 3 s; those under way must all be counted, as before.
 
 **Left as it is.** `poll remind`, killed and run again, reminds some voters twice. Rows that a workbook hides are read. A CSV file's memory is bounded only by its size.
