@@ -8,6 +8,7 @@
 - Twenty resets of three real replicas, up to two of them wiped, with some 210 kills at random moments of `floor`, `plan`, `apply` and the next start. All came back.
 - The outside check, with a deaf leader at 4 of 5, and with an upgrade from version 2.0 under kills, power cuts, wipes and a full disk. Both passed.
   Its mix of power cuts, full disks and failed or wrong reads ran twice. On overfull cores a seal was late. Alone, a cancellation was refused first as `Expired` and then as `TooLate`.
+  With lost disks, a bar and a reset at 4 of 5, 11 ballots in line were lost: the reset came at a close, and four blank replicas were still copying blobs 4 s into a G of 5 s.
 - 8,000 new schedules of the core, 800 with slow disks, and 1,500 in which as many peers as can be spared are down or fail to list their blobs.
 - A power cut at each operation of a start.
 
