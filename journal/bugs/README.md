@@ -42,6 +42,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
 - [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
 - [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
+- [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)
 - [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)

@@ -12,6 +12,7 @@ On real processes: a gateway's link to the ledger slowed at the close and at its
 - [A gateway whose link had slowed fell silent](slowed-gateway-falls-silent.md), and was sealed over with its line.
 - [A poll's only gateway was given up after 2.8 s](only-gateway-given-up-too-soon.md), with voters who had been told "in line".
 - [A pause across the close left no warning](paused-gateway-leaves-no-warning.md).
+- [A gateway that was heard again could still be sealed over](returned-gateway-sealed-over.md).
 - [Answered ballots stayed in memory](answered-ballots-stay-in-memory.md), outside every limit.
 - A gateway that restarted after its release [lost its list of tickets at once](refused-ticket-delays-the-seal.md).
 

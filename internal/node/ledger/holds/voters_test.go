@@ -79,3 +79,17 @@ func TestWithEveryGatewaySilentTheSealWaitsLongOnlyForAMissingVoter(t *testing.T
 		expect(t, r.run(time.Minute), want+" 1 [lapsed lapsed]")
 	}
 }
+
+// The other replicas' last word that it was silent is still at hand, since they say nothing once they hear it.
+func TestAGatewayThatIsHeardAgainIsNotSealedOver(t *testing.T) {
+	r := newTrio()
+	r.record()
+	delete(r.hears, b)
+	r.run(13300 * time.Millisecond)
+	leader := r.listeners[0]
+	leader.Heard(r.now.Add(TickEvery/2), b)
+	leader.Told(r.now.Add(TickEvery), 1, leader.Tick(r.now.Add(TickEvery), r.views[0]))
+	if command := leader.Seal(r.now.Add(TickEvery), true); command != nil {
+		t.Errorf("the gateway is back with its line, and the leader proposes %v", describe(command))
+	}
+}
