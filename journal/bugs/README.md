@@ -67,6 +67,7 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
 - [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
+- [A message that was put off by a fast clock waits for as long as that was off (open)](message-waits-out-a-fast-clock.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)

@@ -9,6 +9,7 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // Nobody lies. The poll closes in an hour, and the computer starts once with its clock two hours fast, as after a change of time zone.
@@ -28,6 +29,30 @@ func TestBugAFastClockDropsAllInvitationsForGood(t *testing.T) {
 	if sent := len(box.Messages()) - 1; sent != 30 || status.Reminders[0].Missed {
 		t.Errorf("the clock is right, the poll is %s and Invite was pressed again: %d of 30 invitations were sent; the messages are %v, and the reminder is %+v",
 			status.Stage, sent, status.Messages, status.Reminders[0])
+	}
+}
+
+// The session broke at one message while the clock was 200 s fast. Its second try is due at once, and the clock is now right.
+func TestBugAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
+	t.Parallel()
+	if bugtest.Open(t) {
+		return
+	}
+	o, _ := newLoneOffice(t)
+	o.open()
+	o.mailbox(func(mailbox.Message) error { return nil })
+	o.stop()
+	o.must(o.Invite(o.id))
+	s := sender{Desk: o.Desk}
+	m, err := s.nextMessage(o.id)
+	o.must(err)
+	o.must(s.postpone(m, "The connection to the mail server broke.", time.Now().Add(200*time.Second)))
+
+	o.run()
+	o.await(func(s Status) bool { return s.Messages["sent"] >= 29 })
+	time.Sleep(2 * pace)
+	if status := o.await(isOpen); status.Messages["waiting"] > 0 {
+		t.Errorf("the messages are %v", status.Messages)
 	}
 }
 
