@@ -101,6 +101,7 @@ before this repository and is not in it.
 | [check-of-version-2](check-of-version-2.md) | version 2's changed tests, promises and workloads, checked by somebody who wrote none of it |
 | [outside-check-1](outside-check-1.md) | the first outside check of the fixes of version 2.1: every run, and each promise |
 | [outside-check-2](outside-check-2.md) | the second outside check |
+| [outside-check-3](outside-check-3.md) | the third, with upgrades, rival settings, two consoles and liars that use their keys |
 | [lab-runs-of-version-2-1](lab-runs-of-version-2-1.md) | the new attacks against both versions, and every run of the siege, the workloads and the trials |
 | [bugs](bugs.md) | a line for each bug that testing found |
 | [bugs/](bugs/README.md) | a file for each bug of version 2, and the reviews of their fixes |
