@@ -27,7 +27,7 @@ Each new liar comes with the allowance that the documents give it, and [docs/bla
 | 8932662, 78f528d | 9042 | a liar of two gateways that strings voters along, with the page and the module | P11, 43 times (3); passed |
 | 7afa1ad | 9051 | a lying replica, with the stage judged too | passed |
 | 7afa1ad | 35138 | **the whole script**: 39 runs, 1,052 polls, 46,014 ballots, 204 faults, 28 minutes, for some of them with syncs of 0.3 to 0.5 s | 30 runs passed. P11 in `liar`, `liar-of-two` and `misuse` (3, before its fix); P10 and P22 in `misuse` (5); P4, P5, P7 or P10 in `outages`, `runbook`, `settings` and `short-5` (4); P43 in `console` (6); P34 in `short-3` (7) |
-| 552a051 | 35138 | `liar` again, without errands | passed |
+| 552a051 | 35138 | `liar` without errands, `liar-of-two` and `misuse` again | passed; passed; P10 and P22 (5) |
 
 ## What was found
 
