@@ -4,8 +4,6 @@ One file for each decision: the problem, the options with their numbers, the cho
 the day that it was written; [docs/](../docs) describes the code as it is. The *earlier prototype* is an experiment that came
 before this repository and is not in it.
 
-[What comes next](next.md) is the list of unfinished work.
-
 | Cryptography | |
 |---|---|
 | [proof-engine](proof-engine.md) | what an early commitment keeps, and how little arithmetic will do |

@@ -95,7 +95,7 @@ paused or killed 18 times. 132 links were to be replaced, about half of them whi
 | the list says who has voted | exactly the 1,763 with receipts. None was reminded more than 20 s after theirs |
 | the result is their sum, and the audit counts revocations | exact in all three groups; 53 |
 
-The same script was run again on the round's last build (d461799), and all of that held: 16 kills of the console, 73 links replaced, 1,789 voters counted, 4 repeats in 8,323 messages.
+The same script was run again on a late build of version 2.0 (d461799), and all of that held: 16 kills of the console, 73 links replaced, 1,789 voters counted, 4 repeats in 8,323 messages.
 
 `survey` and `kinds` passed at 58f489f, with nodes and lab on four cores. In `survey` the lab was itself up to 2.3 s late there, and 804 of 14,665 voters got no receipt; 2 of those had been sent before the close, and none was owed one.
 At d461799, on four cores that another run was using too, **both failed** as runs that do not count: the lab sent 3,689 and 7,548 ballots over 5 s late. Every poll completed and passed its audit. We take the crowding for the cause, and did not show it.

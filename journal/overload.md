@@ -41,7 +41,7 @@ At the close of `rush-20` on ten cores, which took 26 s in one run and over 10 i
 asking for the receipts of ballots that had come too late. A gateway now asks for 32 at a time. In one more run the queue was under 2,000, and
 every result was in within 10 s.
 
-It costs nothing when there is CPU to spare. In the quiet sandbox, on 32 cores, `rush` alternately:
+It costs nothing when there is CPU to spare. On the quiet test machine, on 32 cores, `rush` alternately:
 
 | | `ab734c1` | `9eeff78` |
 |---|---|---|

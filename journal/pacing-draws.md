@@ -7,8 +7,8 @@ All figures are ours. The machines are those of [the-close.md](the-close.md).
 A rush of requests set every committee to work at once. On one machine, 2,000 proving operators then starve the replicas, which lose
 their leader; calls time out and are sent again; and nothing finishes. We saw it in three ways:
 
-- `rush-20` in the sandbox passed, but its last key took 38 s, and the operators used 1,183 CPU-seconds.
-- `rush` on 8 of the sandbox's cores did not finish in any of three runs.
+- `rush-20` on the test machine passed, but its last key took 38 s, and the operators used 1,183 CPU-seconds.
+- `rush` on 8 of the test machine's cores did not finish in any of three runs.
 - On the workstation beside other load, `rush`'s last key took 49 s.
 
 ## Options
@@ -20,7 +20,7 @@ their leader; calls time out and are sent again; and nothing finishes. We saw it
 | Give a dealing's memory back at once (`7db6505`) | The machine's memory fell from 60 GB to 40, but the last key took 18.3–19.0 s against 15.6–16.9, and the cold run still collapsed. Reverted. |
 | **A window on the dealings that are on their way** | Last key 15.6–16.9 s, and 530–553 CPU-seconds. |
 
-The figures in the last three rows are for `rush-20` with a close at 55 s and a quarter of its ballots, in the sandbox.
+The figures in the last three rows are for `rush-20` with a close at 55 s and a quarter of its ballots, on the test machine.
 
 The leader draws a job only while fewer than 2,000 slices are awaited, which is 33 jobs at 6 of 10. The window grows with the round
 trip between replicas. It uses the least seen, since load lengthens a round trip, and would otherwise open the window just when it

@@ -35,7 +35,7 @@ an overloaded committee from being sent each batch n times.
 certificate to another replica, and breaks a batch up only when proved leaves show that the ledger cannot take it.
 
 **The gateway fetches every poll that names it at once**, and answers a voter's opening from that copy. The plan was lazy lanes. But a gateway that has no key cannot check
-a pass, so through an outage it could tell nobody that they were in line. The helper who wrote the lab's voters saw the other half: a phone that opens the page during an outage got no poll at all.
+a pass, so through an outage it could tell nobody that they were in line. Whoever wrote the lab's voters saw the other half: a phone that opens the page during an outage got no poll at all.
 No workload shows that, since the lab's voters open each poll once.
 
 ## What the counts mean

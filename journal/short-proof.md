@@ -22,7 +22,7 @@ The prototype took 1.03 and 1.12. We differ from it in working out only the 4,25
 
 To repeat: `go test -run - -bench 'Ballot$|Kinds' -cpu 1 ./internal/crypto/ballot`, with `GODEBUG=cpu.avx512f=off` and then `cpu.avx2=off` too.
 
-At the end of the round, on a quiet machine, version 1 (f12dae1) and version 2 (8515654) in turn. All three runs are shown.
+Later, on a quiet machine, version 1 (f12dae1) and version 2 (8515654) in turn. All three runs are shown.
 
 | | Version 1 | Version 2 | Medians' ratio |
 |---|--:|--:|--:|

@@ -46,7 +46,7 @@ Seeds 1 to 200,000 were run six times, each on the code of its moment. A change 
 | the first, stopped at 142,875 | 0 | 12,000 harsher schedules, run beside it, had failed twice: 400 voters, faults four times as long, or twice as many. Once cured, those all passed |
 | the second | 4 | the last two rows above |
 | the third, with the cures of 48c7c0f and fe4b408 | **0** | 250,035 polls, of which 217,493 were complete and 24,557 cut short. 2,353,315 receipts. 156,402 valid ballots were lost, none of them owed. 63 core-minutes |
-| the fourth, at the end of the round | 2 | both with a replica that refuses falsely. It answered for others that were down, so a member's pause between fetches doubled until it slept through its window. While dealings or shares may be due, that pause now stops at 0.8 s |
+| the fourth, on a late build | 2 | both with a replica that refuses falsely. It answered for others that were down, so a member's pause between fetches doubled until it slept through its window. While dealings or shares may be due, that pause now stops at 0.8 s |
 | the fifth, with that cure; and the sixth, once [a reviewer](check-of-version-2.md#what-reading-found) had shown that it must cover pauses that begin before the close | **0**; **0** | 217,493 complete and 24,570 cut short; 156,346 lost, none owed |
 
 The faults that the second run found were there in the first, which missed them. So a clean run bounds a fault's rate, and no more.

@@ -1,6 +1,6 @@
 # The close of a rush
 
-All figures are ours unless they say otherwise. "The sandbox" is a 32-core AMD EPYC virtual machine with AVX2 that ran nothing
+All figures are ours unless they say otherwise. "The test machine" is a 32-core AMD EPYC virtual machine with AVX2 that ran nothing
 else. "The workstation" is a 32-core one with AVX-512, which other work shared. "Cut down" means `rush` with a quarter of its
 ballots and a close at about 35 s.
 
@@ -22,7 +22,7 @@ Cut down, on the workstation, one run each. Other work took up to ten cores, so 
 | every spare proved, since its fixed delay ran out while the rush was still draining; page faults were 10 of the operators' 31 CPU-seconds | the ledger calls the spares (`d8cfa10`); a rehearsal keeps the prover's memory warm (`cf73b46`) | 3.3 s |
 | the warm memory was not all kept; idle runtimes woke every 20 µs | keep more; 2 ms of timer slack (`df088df`) | 1.79 s |
 | proofs waited for the slowest disk | [blobs go to a majority first](blobs.md), with direct I/O | 1.46 s |
-| a prover was often handed a verifier's small arena, and faulted a large one in: 2.5 CPU-seconds | a pool for each kind of work (`acef499`) | 1.41–1.72 s, sandbox |
+| a prover was often handed a verifier's small arena, and faulted a large one in: 2.5 CPU-seconds | a pool for each kind of work (`acef499`) | 1.41–1.72 s, test machine |
 
 By then the profile was flat. Of about 30 CPU-seconds, proving took 6.5 and verifying twice took 4. The rest was carrying 1,800
 proofs of 98 KB to a replica, two disks, a gateway and the observer. No one part was worth tuning.
@@ -30,7 +30,7 @@ proofs of 98 KB to a replica, two disks, a gateway and the observer. No one part
 ## Anchors
 
 Before changing the cryptography we measured what a small proof would be worth, by running the same workload at the toy profile,
-whose share is 21 KB. In the sandbox it took 0.51–0.64 s, against 1.41–1.72 s. So the proof's size and cost were two thirds of the wait.
+whose share is 21 KB. On the test machine it took 0.51–0.64 s, against 1.41–1.72 s. So the proof's size and cost were two thirds of the wait.
 
 Of a share's 53,000 trits, nearly all show what the member's key share is. Only k equations mention the total.
 
@@ -52,7 +52,7 @@ polynomials should be each network's own.
 | plain | 7 ms | 3.2 ms | 0.43 ms | 98 KB |
 | anchored | 8.3 ms | 0.54 ms | 0.26 ms | 46 KB |
 
-The whole of `rush`, with its faults, in the sandbox, alternately:
+The whole of `rush`, with its faults, on the test machine, alternately:
 
 | | Worst tally | CPU a poll | Network a poll | Kept a poll |
 |---|---|---|---|---|
@@ -65,7 +65,7 @@ are the ones alive shortly before the close, and go first after it. If three of 
 
 ## Spares
 
-With a fixed delay, a lone poll with a dead member wants a short one, and a rush wants a long one. We built both. In the sandbox,
+With a fixed delay, a lone poll with a dead member wants a short one, and a rush wants a long one. We built both. On the test machine,
 cut down and before AVX2, the fixed delay (`d5bcaf1`) used 706–757 CPU-seconds of operators and the ledger's call (`df088df`, with the
 other changes up to it) 594–671. The ledger gives a job time in proportion to what all jobs lack, so the spares go as the rush drains.
 
@@ -77,5 +77,5 @@ other changes up to it) 594–671. The ledger gives a job time in proportion to 
 
 ## What is left
 
-In the sandbox, about 0.4 s passes before the first shares are in the log, 0.1 to 0.2 s goes on publishing, and 0.25 s on the observer.
+On the test machine, about 0.4 s passes before the first shares are in the log, 0.1 to 0.2 s goes on publishing, and 0.25 s on the observer.
 The toy profile's 0.5 s is the floor for this design on one machine: 3,000 members are each told of three stages.

@@ -1,81 +1,101 @@
 # The bugs of version 2
 
 One file for each: how it showed, what caused it, the fix and its cost, and the test that shows it.
-Those that are still open are in [the README](../../README.md#known-issues).
+
+## Open, in whole or in part
+
+These are the README's [known issues](../../README.md#known-issues), in its order.
+
+- [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
+- [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
+- [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
+- [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
+- [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
+- [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
+- [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
+- [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
+- [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
+- [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
+- [A message that was put off by a fast clock waits for as long as that was off](message-waits-out-a-fast-clock.md)
+- [A replica waits 3 s at its gate for a peer that has just failed](gate-waits-for-a-failed-peer.md)
+- [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
+- [A replica that restarts while another is down may wait for it](restart-while-another-is-down.md)
+- [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
+- [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
+- [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
+
+## Mended
 
 - [A gateway that had been out of reach blamed live members](absent-gateway-blames-members.md)
 - [A revocation or enlargement that took effect was refused when it was sent again](accepted-revocation-refused.md)
+- [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
 - [A share could leave while its answer was not on the disk](answer-found-and-not-written.md)
 - [A gateway kept answered ballots in memory for as long as their poll was quiet](answered-ballots-stay-in-memory.md)
 - [A replica that knew its log was not the network's went on answering](astray-replica-answers.md)
 - [Go's audit left out checks that the documents list](audit-left-out-checks.md)
 - [On a slow link an audit accused honest members](audit-on-a-slow-link.md)
+- [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
 - [A ballot never got through a link that had slowed](ballot-never-through-a-slow-link.md)
 - [A gateway went on sending batches that no member would sign](batches-after-the-last-moment.md)
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
 - [A network sold more batches than its ledger could take](batches-sold-without-bound.md)
 - [One replica's answer kept a poll shut after the liar had gone](cached-answer-keeps-a-poll-shut.md)
 - [A gateway gave up a certificate on one replica's word](certificate-given-up-on-a-word.md)
-- [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log (open)](checkpoint-of-a-lost-log.md)
+- [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
 - [After an outage a batch could clash three times before it was counted](clashes-after-an-outage.md)
+- [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
 - [`transfer` and `poll create` paid again when they were run again](commands-paid-twice.md)
+- [`export`, `devnet` and `genesis fetch` failed when they were run again, or with a gateway down](commands-that-could-not-be-run-again.md)
 - [The console's report and archive never got a gateway's late count of its line](console-report-late-warning.md)
+- [The console still rounded totals beyond 2^53](console-rounded-large-totals.md)
 - [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
+- [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
 - [One gateway could make the console run the gateway's own poll, or pay twice](console-took-a-gateways-poll.md)
 - [A counted ballot was refused as `Gone`, and the page said that none was counted](counted-ballot-refused-as-gone.md)
 - [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
 - [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
+- [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
+- [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)
+- [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
+- [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
 - [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
+- [Any number of draws could take the same room](draws-take-the-same-room.md)
 - [Duplicate undid corrected addresses and added voters](duplicate-undid-corrections.md)
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
-- [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
-- [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
-- [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
-- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
-- [`console backup` saved an empty console, and said nothing](empty-backup.md)
-- [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
-- [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
-- [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
-- [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
-- [A third review of the gateway, its holds and the seal](review-3-gateway.md)
-- [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
-- [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
-- [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
-- [The console still rounded totals beyond 2^53](console-rounded-large-totals.md)
-- [`export`, `devnet` and `genesis fetch` failed when they were run again, or with a gateway down](commands-that-could-not-be-run-again.md)
-- [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
-- [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
 - [An election takes the key window of a late draw](election-after-a-late-draw.md)
+- [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
 - [With a replica of version 2.0, no voter could be added, and each try spoilt the roll](enlargement-with-no-leaf.md)
 - [One replica kept members' old epoch keys on their disks](epoch-keys-kept-by-one-replica.md)
+- [Four more calls cost a replica work that nobody paid for](every-procedure.md)
 - [Every read of an open poll with its proof went to every replica](every-read-asked-every-replica.md)
+- [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
 - [One failed read gave up the only sound database](failed-read-gives-up-database.md)
 - [One failed read lost a lone replica's blob](failed-read-loses-blob.md)
 - [Reads that failed for a whole start still cost the only sound copy](failed-reads-cost-the-snapshot.md)
+- [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
 - [One gateway of two was believed about a balance](false-balance.md)
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
-- [A gateway that releases falsely leaves the result unmarked (open)](false-release-leaves-no-mark.md)
-- [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
-- [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
-- [A message that was put off by a fast clock waits for as long as that was off (open)](message-waits-out-a-fast-clock.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
 - [One flipped bit lowered the floor, without a word](flipped-bit-lowers-floor.md)
 - [After a restart, the floor could forget the entry that a signed refusal rests on](floor-entry-falls.md)
 - [A plan trusted the floor of a replica that had run on, and said that nothing was lost](floor-of-a-replica-that-ran-on.md)
+- [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
 - [A founding could not be started again as the runbook said](founding-cannot-start-again.md)
 - [A kill in `found join` could leave a copy of the seed that the founding erases](founding-seed-left-behind.md)
+- [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
 - [A gateway closed polls by its own wrong clock, for good](gateway-closes-by-its-own-clock.md)
 - [A gateway died with its line, and the result gave no warning](gateway-failed-and-no-warning.md)
 - [A gateway with two names was its own witness](gateway-is-its-own-witness.md)
@@ -84,19 +104,30 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One flipped bit made a replica run on half a state](half-a-state.md)
 - [A half-made epoch key kept an operator from leaving or rejoining](half-made-key-keeps-a-leaver.md)
 - [One replica could end a leaver's hand-over](hand-over-ended-by-one-replica.md)
+- [A handshake waited 30 s for a machine that had gone](handshake-waits-for-a-dead-machine.md)
+- [Anybody could skip the queue of handshakes](handshakes-of-false-peers.md)
+- [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
 - [The headline named an option that nobody had picked](headline-named-nobodys-option.md)
 - [A liar or a stranger could steer a gateway's heartbeats away from the replicas](heartbeats-sent-to-a-false-address.md)
 - [One replica chose a leaver's heirs](heirs-chosen-by-one-replica.md)
+- [A draw that the ledger had held back blamed the members](held-draw-blames-members.md)
 - [One replica kept an epoch key on the disk by hiding a poll](hidden-poll-keeps-an-epoch-key.md)
 - [The second verifier refused two honest archives](honest-archives-refused.md)
 - [While one replica's blobs hung, no other could restart](hung-blobs-keep-a-peer-out.md)
+- [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
 - [One replica's hung disk stopped the ledger, or failed polls, while doctor said ok](hung-disk-stops-the-ledger.md)
 - [A leader whose disk hung held batches for 5 s, and ballots in line were lost](hung-leader-holds-batches.md)
 - [A replica whose disk had just hung held dealings and shares for 5 s](hung-leader-holds-shares.md)
+- [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
+- [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
+- [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
 - [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
 - [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
+- [A rush that the ledger could not drain blamed the members](jam-blames-members.md)
+- [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
+- [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
 - [Junk tickets took a voter's two places, and a gateway's processors](junk-tickets.md)
 - [A keeper that rejoined under the first edition left without handing over](keeper-forgotten-by-edition-1.md)
 - [Keepers that left, rejoined and left again took the ballots with them](keepers-that-rejoin.md)
@@ -105,43 +136,42 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [A key that came back was destroyed, though a poll needed it](key-that-comes-back.md)
 - [A poll with next to no key window was taken, and blamed live members](key-window-of-100-ms.md)
 - [A key from a pipe, or in a folder that cannot be written, could no longer pay](key-with-no-folder.md)
+- [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
 - [The lab rolled replicas back late, so `mixed-5-of-7` had no valid run](lab-rolls-back-late.md)
 - [A signer that lagged stopped all checkpoints, while deadlines ran](lagging-signer.md)
+- [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
 - [A ballot that was late at several gateways was uploaded again to all of them](late-ballot-uploaded-everywhere.md)
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
-- [Honest gateways passed on one replica's false answers](false-answers-relayed.md)
+- [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
 - [One lying replica could put a repair or a hand-over off for half an hour](liar-puts-a-repair-off.md)
-- [Where one replica can fork, it can make gateways exit without a fork (open)](liar-stops-a-gateway.md)
-- [A liar that keeps a gateway's watch can hide a new poll (open)](liar-hides-a-poll.md)
 - [A liar could make an honest replica wait half an hour for a new snapshot](liar-spaces-out-savepoints.md)
 - [Where one replica can fork, it could make gateways and operators exit without a fork](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
 - [A liar's reason stood when the true one was not proved](liars-reason-when-none-is-proved.md)
+- [One peer that could not list its blobs kept a replica at the gate, if disks were slow](list-fails-before-the-poll.md)
+- [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
 - [A member that had left a hung replica went back to it for a proof](log-proved-by-a-hung-replica.md)
+- [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
-- [A lone replica that outlives every gateway and member blames nobody (open)](lone-replica-outlives-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
 - [A member that had been lied to kept its seat for minutes](long-faults.md)
 - [After a long outage the ledger never got its quorum back](long-outage-never-ends.md)
+- [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
 - [A poll whose members had lost their keys was shown as safe](lost-keys-not-shown.md)
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
+- [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
+- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
-- [A poll whose only gateway was out for three seconds lost the voters who had been told "in line"](only-gateway-given-up-too-soon.md)
-- [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
-- [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
-- [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
-- [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
-- [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
@@ -150,14 +180,18 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
+- [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
 - [One gateway's `null` stopped every web voter of a poll](null-stopped-every-voter.md)
+- [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)
 - [A payment was made after Q replicas had signed that it never would be](old-disks-undo-a-refusal.md)
 - [A floor file from an earlier reset made a plan say that nothing was lost](old-floor-file-hides-a-loss.md)
+- [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
 - [An old register of a poll that began with no voters gave out a pass again](old-register-with-no-roll.md)
 - [Old settings made a gateway the only witness](old-settings-dropped-the-witness.md)
 - [One gateway could pass old settings off as the latest](old-settings-shown-as-the-latest.md)
 - [A gateway passed off an older poll as the one just requested](older-poll-passed-off.md)
+- [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
 - [One gateway chose the next voter number](one-gateway-chose-voter-numbers.md)
 - [With one of two gateways down, the organiser was told to check their connection](one-gateway-down-blamed-on-the-user.md)
 - [With one of two gateways down, nobody could create a poll](one-gateway-down-stopped-every-poll.md)
@@ -165,196 +199,165 @@ Those that are still open are in [the README](../../README.md#known-issues).
 - [One header from a stranger stalled all that a gateway relays](one-header-stalls-the-relay.md)
 - [One message held up all the mail](one-message-held-up-all.md)
 - [One replica could still be both witnesses of a roll, and of a quick audit's slices](one-replica-hid-a-roll.md)
+- [One replica could make up an overload, and so have shares put off](one-replica-made-up-an-overload.md)
 - [One replica's word could hold a gateway to six batches at a time](one-replica-said-swamped.md)
+- [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
 - [Gateways passed on one replica's refusal, so two gateways could be one liar](one-replicas-refusal-relayed.md)
+- [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
+- [A poll whose only gateway was out for three seconds lost the voters who had been told "in line"](only-gateway-given-up-too-soon.md)
 - [A damaged snapshot stranded the only sound database](only-snapshot-damaged.md)
 - [An organiser, or one replica, could take an operator's memory](operator-memory.md)
 - [One gateway, or one replica, could tell an operator that it had left](operator-told-it-had-left.md)
+- [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
 - [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
 - [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
-- [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
-- [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
 - [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)
 - [An over-weight ballot took its batch with it](over-weight-ballot-takes-its-batch.md)
-- [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
-- [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
-- [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
-- [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
-- [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
-- [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
-- [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
-- [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
-- [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
-- [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)
-- [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
-- [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
-- ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
-- [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
-- [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)
+- [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
 - [The page rounded totals beyond 2^53](page-rounded-large-totals.md)
 - [The page took receipts that the audit refuses](page-took-a-receipt-that-audit-refuses.md)
+- [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
+- [A gateway that stood still across the close shut voters out, and the result had no warning](paused-gateway-leaves-no-warning.md)
 - [With one replica paused, a read that Q must agree on could wait out its whole time](paused-replica-stalls-agreed-reads.md)
 - [A lying replica could take any amount of a peer's memory](peer-takes-any-memory.md)
 - [A replica that could not list its blobs kept others from restarting](peer-that-lists-no-blobs.md)
 - [A wrong clock alone deleted pieces, and stopped the renewal of keys](pieces-deleted-by-a-wrong-clock.md)
 - [One replica had honest members overwrite their pieces](pieces-overwritten.md)
+- [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
 - [Polls that were sealed together all missed their deadline](polls-sealed-together-all-miss.md)
+- [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [After a power cut the gate dropped confirmed entries, and a second history was signed](promises-not-synced.md)
+- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
-- [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
+- [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
 - [An operator with a full disk said that it was ready](ready-with-a-full-disk.md)
-- [An operator's hung disk showed nowhere, and `doctor` hung with it](hung-disk-shows-nowhere.md)
-- [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
-- [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
-- [A node that a signal ended stayed stopped](units-and-signals.md)
-- [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A write that was made was reported as refused, on the word of gateways](refusal-on-a-gateways-word.md)
 - [A leader's early stamps had every replica refuse a write, which it then committed](refused-by-early-stamps.md)
 - [The refusal of a read was taken for the refusal of the write that it was to prove](refused-proof-taken-for-refused-write.md)
 - [A refused request was taken after a change of settings](refused-request-taken-later.md)
+- [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [The cures for refused writes gave strangers work that they did not pay for](refused-writes-unpaid.md)
 - [A lost register, made again from a sorted roll, gave each voter another's pass](register-from-a-sorted-roll.md)
+- [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
 - [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
 - [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
 - [`poll issue --replace --address` checked nothing](replace-checked-no-address.md)
+- [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
 - [The console gave up a replacement whose revocation had been made](replacement-given-up.md)
 - [A replacement that another copy had overtaken revoked the link, and gave no new one](replacement-overtaken-unsent.md)
 - [On a ledger of version 2.0, replacing a pass that had voted stopped every later `poll issue`](replacing-a-used-pass-on-an-old-ledger.md)
 - [One replica took over an honest gateway's voting page](replica-serves-a-page.md)
 - [A reset that was said to lose nothing forgot signed refusals](reset-forgets-refusals.md)
+- [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
+- [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
 - [After a gateway's restart, an organiser with no seat could fill its line again](restart-forgets-used-up-numbers.md)
-- [A replica that restarts while another is down may wait for it (open)](restart-while-another-is-down.md)
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
 - [After a restore two voters could get one link, and one voter two](restored-console-links.md)
 - [On a slow link a result never arrived](result-on-a-slow-link.md)
+- [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
+- [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
 - [An operator that kept raising its stake stopped others from handing over](rising-stake-stops-hand-overs.md)
 - [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
+- [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
+- [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
 - [A saved ballot could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
-- [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
 - [Starved replicas proposed the same seals again and again](seals-proposed-again-and-again.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
 - [One gateway made the second verifier's quick audit call an honest poll faulty](second-verifier-blames-the-ledger.md)
+- [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
 - [A poll's secret stayed on the disk after a slow clock was set right](secret-kept-after-the-clock-is-set.md)
-- [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
-- [One replica could make up an overload, and so have shares put off](one-replica-made-up-an-overload.md)
+- [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
+- [Tests passed in CI by being skipped](skips-in-ci.md)
 - [A member that slept through a poll never stood in for it](sleeper-never-stands-in.md)
 - [One organiser's slow poll could keep a gateway's whole window at a close](slow-poll-keeps-the-window.md)
 - [A voter who was slow, or had left, was lost with their gateway](slow-voter-lost-with-a-gateway.md)
 - [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)
-- [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
-- [A voter whose ticket is slow to come can be lost with its gateway (partly mended)](slow-ticket.md)
-- [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
+- [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
+- [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
+- [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
-- [Suspicions about the ledger, and what came of each](suspicions-replica.md)
-- [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
-- [Any number of draws could take the same room](draws-take-the-same-room.md)
-- [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
+- [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
 - [A swamped ledger excused a dead committee](swamped-ledger-excuses-a-committee.md)
-- [A rush that the ledger could not drain blamed the members](jam-blames-members.md)
-- [A draw that the ledger had held back blamed the members](held-draw-blames-members.md)
-- [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
-- [Anybody could skip the queue of handshakes](handshakes-of-false-peers.md)
-- [A handshake waited 30 s for a machine that had gone](handshake-waits-for-a-dead-machine.md)
 - [A swept epoch key sank every later poll that drew its owner](swept-epoch-key.md)
+- [Seven tests failed now and then, since they asserted the machine's speed](tests-that-asserted-speed.md)
 - [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
+- [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)
 - [A tiny workbook took gigabytes](tiny-workbook.md)
+- [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
+- [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
+- [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
+- ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
+- [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
 - [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)
 - [Two copies of a console that replaced links at once left a voter with none](two-replacements-at-once.md)
-- [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
-- [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
-- [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
-- [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
-- [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
-- [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
-- [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
-- [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
-- [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
-- [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
-- [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
-- [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
-- [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
-- [Four more calls cost a replica work that nobody paid for](every-procedure.md)
-- [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
-- [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
-- [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
-- [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
-- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
-- [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
-- [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
-- [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
-- [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
-- [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
-- [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
-- [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
-- [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
-- [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
-- [A lying replica can keep a gateway's note back](note-kept-back.md)
-- [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
-- [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
-- [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
-- [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
-- [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
-- [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
+- [A node that a signal ended stayed stopped](units-and-signals.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
-- [One peer that could not list its blobs kept a replica at the gate, if disks were slow](list-fails-before-the-poll.md)
+- [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
 - [Keys and pieces that a start found were relied on unsynced](unsynced-keys-and-pieces.md)
+- [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)
+- [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
 - [A voter who had been in line was told that no ballot came](voter-in-line-told-late.md)
+- [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [Those who had voted were reminded that they had not](voters-told-they-had-not-voted.md)
 - [A waiting `poll remind` sent revoked links, missed votes, and hung later commands if it was killed](waiting-reminder.md)
 - [A weight of 1,200 was read as 1](weight-with-a-comma.md)
+- [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A floor that had been withdrawn could become good again](withdrawal-taken-back.md)
+- [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
 
 ## Reviews of the fixes
 
-Each is by somebody who had not written the fix, and who tried to break it.
+Each is by somebody who had not written the fix, and who tried to break it. What one calls open may have been mended since.
 
-- [Third review: replication](review-3-replica.md)
-- [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
+- [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
+- [Second review of the gateway's, the operator's and the units' fixes, by somebody who did not write them](review-2-gateway.md)
+- [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)
+- [Second review: the ledger under overload](review-2-ledger.md)
+- [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
+- [Second review: what the reviewers themselves changed](review-2-second-reader.md)
+- [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
+- [Third review: the clients, the audits and the pages](review-3-clients.md)
+- [Third review: the command line, the console and the runbook](review-3-console.md)
+- [A third review of the gateway, its holds and the seal](review-3-gateway.md)
+- [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
+- [Third review: replication](review-3-replica.md)
+- [Third review: the rules, and the ledger's door](review-3-rules.md)
+- [Third review: the checker and the simulation](review-3-sim.md)
+- [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)
-- [Third review: the command line, the console and the runbook](review-3-console.md)
-- [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
-- [Second review: the clients, the audits, the console and the pages](review-2-clients.md)
-- [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Checks that were made easier, and what became of each](review-excuses.md)
-- [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
-- [Third review: the checker and the simulation](review-3-sim.md)
 - [Review of the gateway's fixes, by somebody who did not write them](review-gateway.md)
-- [Second review: the lab, the tests that it changed, and the heartbeats' rota](review-2-lab.md)
-- [Review of the operator's fixes](review-operator.md)
-- [Second review of the gateway's, the operator's and the units' fixes](review-2-gateway.md)
 - [What the ledger must do, and the test that shows each](review-ledger-demands.md)
+- [Review of the operator's fixes](review-operator.md)
 - [Review of the fixes to the replica, cosigning, the floor and the reset](review-replica.md)
-- [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Review: final refusals, the second edition, blame, and the charging of reads](review-rules.md)
 - [A second reading of what the reviewers themselves changed](review-second-reader.md)
-- [Second review: what the reviewers themselves changed](review-2-second-reader.md)
-- [Second review: the ledger under overload](review-2-ledger.md)
-- [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
-- [Third review: the rules, and the ledger's door](review-3-rules.md)
+- [Review: what voters, organisers and auditors are told](review-what-people-are-told.md)
+- [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
-- [Third review: the clients, the audits and the pages](review-3-clients.md)
+- [Suspicions about the ledger, and what came of each](suspicions-replica.md)

@@ -11,4 +11,4 @@ a right `LedgerUnavailable` wrong. For a while the checker excused a draw in the
 **Cost.** A change of the rules: no poll is shorter than `min-window`. Three scenarios and the fixture of `FuzzCommand` have polls of 1 to 5 s, and now run with a least window
 of 1 s. Their expected output is unchanged, and the scenarios also run as they were in the first edition.
 
-**Test.** `go test ./internal/protocol/rules -run 'TestBugAKeyWindow|TestALateDraw'`, and `go test ./internal/lab/check -run TestNoDealingIsOwed`.
+**Test.** `go test ./internal/protocol/rules -run 'TestBugAKeyWindow|TestALateDraw'`. The checker's excuse for a late draw is [gone](review-excuses.md), and its test with it.

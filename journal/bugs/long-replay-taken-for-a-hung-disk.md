@@ -2,7 +2,7 @@
 
 **Showed.** `TestRunbook` failed once on a machine with a load of 250. Three wiped replicas opened with 9,776 entries to apply. For 40 s they reported no progress, and said `its disk hangs`. Their disks were sound.
 
-**Cause.** Up to 8 MiB of committed entries were applied in one piece, and any piece that takes 5 s counts as a hang. It was so before this session too.
+**Cause.** Up to 8 MiB of committed entries were applied in one piece, and any piece that takes 5 s counts as a hang.
 A large piece also costs more for each entry, since a command that needs an earlier one is judged again whenever the piece is held up.
 
 **Fix.** A replica applies at most 128 entries (`core.MaxApply`), and then reports. One that is only catching up says so, and its peers see it advance.

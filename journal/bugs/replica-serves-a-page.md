@@ -8,7 +8,7 @@ page, took a pass and voted with it.
 **Fix.** The relay now implements the ledger's service: it decodes each call, makes a new one, and encodes the answer itself. So there is no
 path, header or byte that is not a message of the API. Every answer of the API also has `nosniff` and a sandbox policy.
 
-**Cost.** Each relayed message is decoded and encoded once more, and the gateway makes the JSON. In one siege of each build on three cores, with this round's other
+**Cost.** Each relayed message is decoded and encoded once more, and the gateway makes the JSON. In one siege of each build on three cores, with version 2.1's other
 fixes, a gateway used 73 s of processor time against 71, and peaked at 1,069 MiB against 857. On so few cores both builds failed the
 siege's limit on a receipt's p99, at 3.1 s and 3.3 s. A worker that was
 installed before stays in its browser.

@@ -13,6 +13,9 @@ Those in line never share a batch with them. At first the line took its places b
 **Cost.** The lobby borrows the line's free places, and adds at most an eighth: 140 MB. Its voters have no ticket, and after 0.4 s try a second gateway.
 While their own poll stands still too, as in an outage, it is sure of only half an even share. Whoever is turned out is counted in the release.
 
+**Still open, in part.** An organiser who keeps uploading can so have another poll's voters turned out, and those whose next try comes after the close are lost. Any finite room must turn somebody out, and
+what waits longest is the best sign of an attacker that a gateway has. `TestBugAnOrganisersUploadsTurnAnotherPollsVotersOutOfTheLobby` is expected to fail.
+
 **Test.** In `gateway/line`: `TestBugPollsThatStandStillShortenAFragilePollsLine`, `TestPollsThatStandStillCostAnotherPollNoVoter` (2,000 voters in the last
 instant, against up to 1,000 polls) and the rest of `lobby_test.go`. On real processes: `go test ./internal/node/gateway -run TestPollsThatStandStillTurnNoOtherPollsVoterAway`.
 The first counts, as before, the ballots that are taken at once; now most of those are in the lobby. The other tests of room leave the lobby out of their counts, so as to stay as strict.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/price"
 )
@@ -119,6 +120,21 @@ func crowded(t *testing.T) (*bench, *Batch) {
 		t.Fatalf("its last batch is %v", serials(batch.Ballots))
 	}
 	return b, batch
+}
+
+// The poll's ballots wait for its members, while the organiser uploads new ones to other polls of its own.
+func TestBugAnOrganisersUploadsTurnAnotherPollsVotersOutOfTheLobby(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	b, _ := crowded(t)
+	before := b.lane(2).shutOut()
+	for id := uint64(50); id < 60; id++ {
+		b.stall(id, 6, time.Hour)
+	}
+	if out := b.lane(2).shutOut() - before; out > 0 {
+		t.Errorf("%d of an honest poll's 21 voters came in time, and were turned out", out)
+	}
 }
 
 func TestVotersWhoAreTurnedOutOfTheLobbyAreToldAndCounted(t *testing.T) {
