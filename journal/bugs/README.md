@@ -330,7 +330,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 
 ## Reviews of the fixes
 
-Each is by somebody who had not written the fix, and who tried to break it. What one calls open may have been mended since.
+Each is by somebody who had not written the fix, and who tried to break it.
 
 - [Second review: "in line", the naming of voters, and knocks](review-2-casting.md)
 - [Second review: the clients, the audits, the console and the pages](review-2-clients.md)

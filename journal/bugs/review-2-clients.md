@@ -3,7 +3,7 @@
 By somebody who had not written these fixes. Each figure is one run on a crowded machine.
 
 **Found and mended:** [two votes from two copies of a console](one-voter-replaced-twice.md), [a read that a trickler held for ever](trickler-holds-a-refusal.md), [the console's memory](console-sends-a-whole-workbook.md),
-[requests that only Go refused](second-verifier-passes-a-request.md), and [a hint of `found join`](join-says-start-again.md). **Open:** [the last spare number](last-spare-number.md).
+[requests that only Go refused](second-verifier-passes-a-request.md), and [a hint of `found join`](join-says-start-again.md). **Open then, and since mended:** [the last spare number](last-spare-number.md).
 
 **What held.**
 

@@ -4,7 +4,7 @@ By somebody who wrote none of them. **Found and mended:** [a certificate given u
 
 | The change | Verdict |
 |---|---|
-| A late draw was excused 1.2 s more for each replica's loss, even a follower's, and promise 4 said so | **Looser; undone.** Its seed is [an open bug](election-after-a-late-draw.md). The new conditions on why the draw was late are stricter, and stay. The last second is still excused, and is listed as a known miss |
+| A late draw was excused 1.2 s more for each replica's loss, even a follower's, and promise 4 said so | **Looser; undone.** Its seed is [a bug, since mended](election-after-a-late-draw.md). The new conditions on why the draw was late are stricter, and stay. The last second is still excused, and is listed as a known miss |
 | A replica may be at its gate for 2 s after a leader's loss | **Looser; narrowed** to a loss within the gate's own second. It had excused a replica that was stuck for any time before. Seed 20233 needs what is left, and rightly: the gate waits for a commit, so there was no quorum. `AtGate` equals the old false kill |
 | The seal is due at the close + G with a gateway that holds for ever | As strict: G was set to 4 s, which gave the same instant. The clause that it added to promise 4 is out again; SECURITY.md has always said this |
 | A second processor for anchors | **A changed workload; undone,** but for one run of one limit. The miss is [an open bug](receipts-past-their-limits.md) |

@@ -17,7 +17,7 @@
 - *A swamped ledger.* The command needs k distinct replicas, and a replay books nothing more. It changes who is blamed, and no deadline or refund.
   A liar with the earliest start is always among the k, and can take up to 3 s off a spell's end. A lying leader can leave the command out.
 
-**Open: "or swamped" in promise 4 is a weaker promise.** Completion and deadlines are as before. But `LedgerUnavailable` was wrong unless a replica was under a fault, and now load excuses it.
+**"Or swamped" in promise 4 was a weaker promise, and has since been taken out.** Completion and deadlines are as before. But `LedgerUnavailable` was wrong unless a replica was under a fault, and now load excuses it.
 Swamped means 25 ms of lag with 200 waiting or watching, and does not show that any member's work was kept out. So on a busy ledger, or one that strangers flood, a dead committee is not named and gets no miss.
 The checker still holds the old promise. The sentence is true of the code, and was left. A cure would attest only time in which members' work waited. [A test shows it](swamped-ledger-excuses-a-committee.md).
 
