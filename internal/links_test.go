@@ -17,6 +17,7 @@ var (
 	link       = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading    = regexp.MustCompile(`(?m)^#+ +(.*)$`)
 	notInSlug  = regexp.MustCompile(`[^\pL\pN _-]`)
+	bugTest    = regexp.MustCompile(`TestBug\w+`)
 )
 
 // prose returns a Markdown file without its blocks of code.
@@ -41,26 +42,27 @@ func anchors(text string) (names []string) {
 	return names
 }
 
-func markdownFiles(t *testing.T) (paths []string) {
+// filesEndingIn lists the project's own files with that suffix.
+func filesEndingIn(t *testing.T, suffix string) (paths []string) {
 	err := filepath.WalkDir("..", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err
 		case slices.Contains([]string{".git", "node_modules", "vendor"}, entry.Name()) && entry.IsDir():
 			return filepath.SkipDir
-		case strings.HasSuffix(path, ".md"):
+		case strings.HasSuffix(path, suffix):
 			paths = append(paths, path)
 		}
 		return nil
 	})
 	if err != nil || len(paths) == 0 {
-		t.Fatalf("found %d documents: %v", len(paths), err)
+		t.Fatalf("found %d files: %v", len(paths), err)
 	}
 	return paths
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, from := range markdownFiles(t) {
+	for _, from := range filesEndingIn(t, ".md") {
 		for _, match := range link.FindAllStringSubmatch(inlineCode.ReplaceAllString(prose(t, from), ""), -1) {
 			if strings.Contains(match[1], "://") {
 				continue
@@ -90,6 +92,24 @@ func TestIndexesListEveryDocument(t *testing.T) {
 			if name != "README.md" && !strings.Contains(index, "]("+name+")") {
 				t.Errorf("%s/README.md does not list %s", folder, name)
 			}
+		}
+	}
+}
+
+func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
+	listed := bugTest.FindAllString(prose(t, "../README.md"), -1)
+	var open []string
+	for _, path := range filesEndingIn(t, "_test.go") {
+		for function := range strings.SplitSeq(prose(t, path), "\nfunc ") {
+			if strings.Contains(function, "\tif bugtest.Open(t) {\n") {
+				name, _, _ := strings.Cut(function, "(")
+				open = append(open, name)
+			}
+		}
+	}
+	for _, name := range slices.Concat(listed, open) {
+		if isListed, isOpen := slices.Contains(listed, name), slices.Contains(open, name); isListed != isOpen {
+			t.Errorf("%s is in the README's known issues: %t; is expected to fail: %t", name, isListed, isOpen)
 		}
 	}
 }
