@@ -198,6 +198,24 @@ func TestTheSealWaitsForTicketsThatAreInLine(t *testing.T) {
 	}
 }
 
+// Time runs out at 14 s. The committee is back in the last second before that, or just after it.
+func TestTicketsInLineAreCountedOrThePollIsCutShort(t *testing.T) {
+	for seed := range uint64(12) {
+		s, back := Quiet(seed, 2, 3, 10, 40), []float64{13.1, 14.1}[seed%2]
+		s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = workload.Surge, 16
+		s.Faults = []Fault{
+			{At: 5.9, For: back - 5.9, Do: Pause, Whom: Members, Count: s.Workload.Network.Operators},
+			{At: 6.02, For: []float64{0.5, 40}[seed/2%2], Do: PowerCut, Whom: FirstGateway, Count: 1},
+		}
+		result := passes(t, s)
+		for _, cast := range result.History.Casts {
+			if cast.WasInLine() && cast.Receipt == "" && !result.Polls[0].Record.CutShort {
+				t.Fatalf("%vvoter %d was in line and got %s, and the poll is not cut short", s, cast.Serial, cast.Refusal)
+			}
+		}
+	}
+}
+
 // Every gateway restarts across the close, and a voter's second ballot then comes by its ticket.
 func TestBugARefusedBallotWithATicketMakesTheSealOverdue(t *testing.T) {
 	passes(t, DrawHarsh(5004128))

@@ -204,18 +204,11 @@ func TestManyDeadGatewaysDelayNoOtherPoll(t *testing.T) {
 }
 
 func TestTheSealWaitsForAFailedGatewaysVoters(t *testing.T) {
-	lapses := func(r *trio) { delete(r.hears, b) }
-	restarts := func(r *trio) {
-		for _, l := range r.listeners {
-			l.Released(r.job, b, &api.Release{ServingSinceMs: r.job.Spec().ClosesMs - 1})
-		}
-	}
-	for ending, fail := range map[string]func(*trio){"lapsed": lapses, "released": restarts} {
+	for ending, fail := range failures {
 		for when, then := range map[string]func(*trio){
 			"20.2s": func(r *trio) { r.ticketed = nil },
 			"21.5s": func(r *trio) { delete(r.hears, a) },
 			"22.5s": func(r *trio) { r.ticketed, r.process = nil, 1 },
-			"38.5s": func(*trio) {}, // just before time runs out
 		} {
 			r := newTrio()
 			r.record()

@@ -73,9 +73,6 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 	spec := p.record.Spec()
 	closes, sealsBy := time.UnixMilli(spec.ClosesMs), time.UnixMilli(records.SealsBy(spec))
 	grace := sealsBy.Sub(closes)
-	if sealsBy.Sub(now) <= min(grace/8, seal.LapseAfter) {
-		return false // or time would run out, and the seal would not say who had failed
-	}
 	survivor := slices.ContainsFunc(holds, func(hold *api.Hold) bool { return hold.Lapses == nil })
 	wait := seal.TicketWait(grace)
 	if !survivor {
@@ -88,7 +85,16 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
 	}
 	p.missed = failed && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
-	return early || p.missed || (failed && l.anyTicketed(now, p))
+	if failed && (l.anyTicketed(now, p) || l.justWoke(now)) {
+		return true // until time runs out, which marks the poll as cut short
+	}
+	// With nobody known to be in line, the seal comes in time to say who has failed.
+	return (early || p.missed) && sealsBy.Sub(now) > min(grace/8, seal.LapseAfter)
+}
+
+// justWoke reports whether this replica was paused or started so lately that it may not have read every gateway's list.
+func (l *Listener) justWoke(now time.Time) bool {
+	return l.missedTicks(now) || now.Sub(l.woke).Abs() < (maxMissed+1)*TickEvery
 }
 
 // justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.

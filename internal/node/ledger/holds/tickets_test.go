@@ -1,0 +1,66 @@
+package holds
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+)
+
+// failures are the ways in which the second gateway can lose its line, by how its hold then ends.
+var failures = map[string]func(*trio){
+	"lapsed": func(r *trio) { delete(r.hears, b) },
+	"released": func(r *trio) {
+		for _, l := range r.listeners {
+			l.Released(r.job, b, &api.Release{ServingSinceMs: r.job.Spec().ClosesMs - 1})
+		}
+	},
+}
+
+// If they are still in line when time runs out, the rules seal the poll, and mark it as cut short.
+func TestBallotsWithTicketsAreWaitedForUntilTimeRunsOut(t *testing.T) {
+	const sealsBy = closes + 30*time.Second
+	for ending, fail := range failures {
+		for served, want := range map[time.Duration]string{sealsBy - 3*TickEvery: "39.9s 1 [held " + ending + "]", sealsBy: "nothing"} {
+			r := newTrio()
+			r.record()
+			r.ticketed = []uint64{r.job.Id}
+			fail(r)
+			expect(t, r.run(served), "nothing")
+			r.ticketed = nil
+			expect(t, r.run(sealsBy), want)
+		}
+	}
+}
+
+// With nobody known to be in line, the seal comes in time to say who has failed.
+func TestAGatewayThatFailsAtTheLastMomentIsNamed(t *testing.T) {
+	r := newTrio()
+	r.record()
+	r.run(37 * time.Second)
+	delete(r.hears, b)
+	expect(t, r.run(time.Minute), "38.5s 1 [held lapsed]")
+}
+
+// The leader is paused from the close. When it wakes, it reads its peers' word before the surviving gateway's.
+func TestAReplicaThatHasJustWokenDoesNotSealOverTickets(t *testing.T) {
+	for ending, fail := range failures {
+		for _, ticksFirst := range []bool{false, true} {
+			r := newTrio()
+			r.record()
+			r.run(closes)
+			fail(r)
+			r.now = r.now.Add(4 * time.Second)
+			leader := r.listeners[0]
+			if ticksFirst {
+				leader.Tick(r.now, r.views[0])
+			}
+			for i, peer := range r.listeners[1:] {
+				leader.Told(r.now, uint32(i+2), Lapses{b: peer.config.Lapse(b[:], epoch.Add(closes), r.now)})
+			}
+			if command := leader.Seal(r.now, true); command != nil {
+				t.Errorf("%s: it cannot know of tickets yet, and proposes %v", ending, describe(command))
+			}
+		}
+	}
+}
