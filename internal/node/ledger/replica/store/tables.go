@@ -16,10 +16,14 @@ type tableSyncer struct {
 	unsynced sync.RWMutex
 }
 
+// flushed is Pebble's name for the tables that it writes from memory. Others must not be put off:
+// those that it copies from a snapshot are part of the database once the write-ahead log names them.
+const flushed vfs.DiskWriteCategory = "pebble-memtable-flush"
+
 func (t *tableSyncer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, _ := t.Disk.Create(name, category) // a failure stops the disk
 	switch base := t.PathBase(name); {
-	case strings.HasSuffix(base, ".sst"):
+	case strings.HasSuffix(base, ".sst") && category == flushed:
 		return tableFile{f, t}, nil
 	case strings.HasPrefix(base, "MANIFEST-"):
 		listing := new(sync.WaitGroup)

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,5 +82,86 @@ func TestAPowerCutDuringAStartLosesNoTable(t *testing.T) {
 			}
 		}
 		s.Close()
+	}
+}
+
+// Where it cannot link a snapshot's tables, Pebble copies them.
+func TestASnapshotIsDurableOnADiskWithNoLinks(t *testing.T) {
+	source, _ := mustOpen(t, config(vfs.NewMem(), "source"))
+	defer source.Close()
+	fill(source, "new", core.Position{Term: 4, Index: 50})
+	snapshot := snapshotOf(t, source)
+
+	fs := vfs.NewCrashableMem()
+	s, _ := mustOpen(t, config(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpLink {
+			return syscall.ENOTSUP
+		}
+		if syncsTable(op) && strings.Contains(op.Path, dbName) {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return nil
+	})), "data"))
+	defer s.Close()
+	fill(s, "old", core.Position{Term: 2, Index: 8})
+	incoming, err := prepare(s, snapshot)
+	if err != nil {
+		t.Fatal(err)
+	}
+	incoming.Install()
+
+	after, _ := mustOpen(t, config(afterPowerCut(fs), "data"))
+	defer after.Close()
+	if !bytes.Equal(snapshotOf(t, after), snapshot) {
+		t.Error("the snapshot is lost")
+	}
+}
+
+// unlockedFS lets a store be opened beside one that was killed.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+// killAt starts a store and writes a vote, but fails that operation and all after it. It reports whether it came so far.
+func killAt(fs vfs.FS, operation int32) (killed bool) {
+	var done atomic.Int32
+	dead := make(chan struct{})
+	die := sync.OnceFunc(func() { close(dead) })
+	dying := errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && done.Add(1) > operation {
+			die()
+			select {}
+		}
+		return nil
+	}))
+	finished := make(chan struct{})
+	go func() {
+		if s, _, err := Open(config(dying, "data")); err == nil {
+			s.Write([]core.Write{{Vote: &core.Vote{Term: 10, For: 2}}})
+			s.Close()
+		}
+		close(finished)
+	}()
+	select {
+	case <-dead:
+		return true
+	case <-finished:
+		return false
+	}
+}
+
+// The gate does not write a vote that a start has read, and a kill may have left that one unsynced.
+func TestWhatAStartReadsAfterAKillOutlastsAPowerCut(t *testing.T) {
+	crashed := crashedWithTables(t)
+	for operation, killed := int32(0), true; killed; operation++ {
+		fs := afterPowerCut(crashed)
+		killed = killAt(unlockedFS{fs}, operation)
+		s, want := mustOpen(t, config(unlockedFS{fs}, "data"))
+		after, state := mustOpen(t, config(afterPowerCut(fs), "data"))
+		if state != want {
+			t.Errorf("after a kill at operation %d a start read %+v, and a power cut left %+v", operation, want, state)
+		}
+		s.Close()
+		after.Close()
 	}
 }
