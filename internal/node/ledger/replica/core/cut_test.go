@@ -138,3 +138,27 @@ func TestFollowersThatPauseForASecondKeepTheirLeader(t *testing.T) {
 		}
 	})
 }
+
+// On a thin link, a follower's answers wait behind the commands that it forwards.
+func TestALeaderThatHearsOnlyProposalsIsNotDeaf(t *testing.T) {
+	scenario(t, 3, func(w *world) {
+		w.run(2*recoveryTime + w.upTo(quorumCheckInterval))
+		leader := w.leader()
+		term, drained := leader.node.vote.Term, w.now+1400*time.Millisecond
+		w.intercept = func(m Message) bool {
+			waits := m.To == leader.id && m.Control.GetProposal() == nil && w.now < drained
+			if waits {
+				w.after(drained-w.now, func() { w.carry(m) })
+			}
+			return waits
+		}
+		for w.now < drained {
+			forFollowers(w, func(m *machine) { m.propose() })
+			w.run(100 * time.Millisecond)
+		}
+		w.run(2 * time.Second)
+		if w.leader() != leader || leader.node.vote.Term != term {
+			violated("there was an election")
+		}
+	})
+}
