@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -90,5 +92,27 @@ func TestBlobsOutliveTheirIndex(t *testing.T) {
 	c.check()
 	if !c.processes[0].has(hash, data) {
 		t.Error("the blob is lost")
+	}
+}
+
+// A replica that always restarts within one scrub would otherwise never read the last blobs.
+func TestScrubsOfBlobsBeginAnywhere(t *testing.T) {
+	t.Parallel()
+	const count = 8
+	c := newCluster(t, 1)
+	for i := range count {
+		c.put(0, bytes.Repeat([]byte{1}, 10_000*(i+1)))
+	}
+	firsts := map[int]bool{}
+	for range 100 {
+		var sizes []int
+		c.processes[0].blobs.Scrub(t.Context(), func(size int) { sizes = append(sizes, size) })
+		if len(sizes) != count || len(slices.Compact(slices.Sorted(slices.Values(sizes)))) != count {
+			t.Fatalf("a scrub read blobs of %v bytes", sizes)
+		}
+		firsts[sizes[0]] = true
+	}
+	if len(firsts) == 1 {
+		t.Error("every scrub begins with the same blob")
 	}
 }

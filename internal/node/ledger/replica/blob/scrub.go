@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -17,12 +18,19 @@ import (
 // kept open for the whole of one would keep the database from freeing anything.
 const scrubPage = 256
 
-// Scrub reads every blob once, and has those that are bad fetched again. It calls
-// pace with the size of each read.
+// Scrub reads every blob once, and has those that are bad fetched again. It calls pace with the
+// size of each read. It begins anywhere, or a replica that often restarts would never read the last.
 func (s *Store) Scrub(ctx context.Context, pace func(bytes int)) {
-	for from := []byte{store.BlobIndex}; ctx.Err() == nil; {
+	var first Hash
+	rand.Read(first[:])
+	s.scrubRange(ctx, indexKey(first), indexEnd, pace)
+	s.scrubRange(ctx, indexStart, indexKey(first), pace)
+}
+
+func (s *Store) scrubRange(ctx context.Context, from, to []byte, pace func(bytes int)) {
+	for ctx.Err() == nil {
 		var page []appended
-		for hash, at := range s.files.from(from) {
+		for hash, at := range s.files.between(from, to) {
 			page = append(page, appended{hash: hash, at: at})
 			if len(page) == scrubPage {
 				break
