@@ -329,6 +329,46 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)
 - [Two copies of a console that replaced links at once left a voter with none](two-replacements-at-once.md)
 - [A node that a signal ended stayed stopped](units-and-signals.md)
+- [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
+- [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
+- [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
+- [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
+- [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
+- [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
+- [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
+- [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
+- [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
+- [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
+- [A leader that heard only proposals took itself for deaf](proposals-taken-for-silence.md)
+- [On a disk with no hard links, a power cut after a snapshot spoilt the database](copied-snapshot-is-not-synced.md)
+- [A plan that was applied again after a start destroyed the database from before the reset](plan-applied-after-a-start.md)
+- [A wrong data folder let a second process at a running replica's floor](keys-folder-is-not-locked.md)
+- [A replica that often restarted never checked its last blobs](scrub-always-begins-at-the-first-blob.md)
+- [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
+- [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
+- [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
+- [Four more calls cost a replica work that nobody paid for](every-procedure.md)
+- [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
+- [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
+- [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
+- [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
+- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
+- [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
+- [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
+- [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
+- [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
+- [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
+- [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
+- [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
+- [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
+- [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
+- [A lying replica can keep a gateway's note back](note-kept-back.md)
+- [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
+- [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
+- [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
+- [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
+- [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
+- [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)

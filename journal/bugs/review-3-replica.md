@@ -19,9 +19,6 @@
 - [A power cut during a start could spoil the database](power-cut-keeps-the-marker-alone.md), on a file system that reorders names.
 - [A deaf leader](deaf-leader-stops-the-ledger.md), and [a damaged key file](identity-has-no-checksum.md).
 
-**Seen by reading, and left.**
-- Each start begins the scrub of blobs from the first, so a replica that always restarts within one reading never checks the last.
-- `reset apply`, run again after its replica has started but before any new leaf, sets the new database aside in place of `db.before-reset`.
-- Only the data folder is locked. A second process with the same keys folder and another data folder, which the runbook forbids, keeps the floor that it first read.
+**Seen by reading,** and mended later: [the scrub's first blob](scrub-always-begins-at-the-first-blob.md), [a plan applied again](plan-applied-after-a-start.md), and [the keys folder's lock](keys-folder-is-not-locked.md).
 
 **Not tried.** Real power cuts, Windows and macOS, a database of over 500 MB, a replica that lies to its peers on real processes, and kills during a bar.

@@ -2,18 +2,23 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/protocol/beacon"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
+	"github.com/quorumglass/quorumglass/internal/sys/lockfile"
 )
 
 // The secrets in a replica's keys folder. No other machine has either.
@@ -74,4 +79,22 @@ func ReadBeaconShare(keysDir string) (*beacon.Share, error) {
 
 func writeBeaconShare(keysDir string, share *beacon.Share) error {
 	return durable.WriteFile(filepath.Join(keysDir, beaconKeyFile), fmt.Appendf(nil, "%s%x\n", sharePrefix, share.Secret()), 0o600)
+}
+
+// lockPatience is how long a process that is ending has to let go of the keys folder.
+const lockPatience = time.Second
+
+// lockKeys keeps a second process away from the floor, whatever its data folder. It does
+// without the lock if that cannot be made: a full disk must not keep a replica down.
+func lockKeys(dir string) (unlock func(), err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	unlock, err = lockfile.Lock(ctx, filepath.Join(dir, floor.Name))
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Errorf("%s is in use (is a replica running with it?)", dir)
+	case err != nil:
+		return func() {}, nil
+	}
+	return unlock, nil
 }

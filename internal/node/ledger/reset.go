@@ -64,7 +64,15 @@ func OpenStopped(g *genesis.Genesis, keysDir, dataDir string, log *slog.Logger) 
 	s := &Stopped{genesis: g, keysDir: keysDir, key: secrets.identity, settings: replicaConfig(g, dataDir, secrets.identity)}
 	s.number = 1 + slices.IndexFunc(g.Replicas, func(r genesis.Replica) bool { return bytes.Equal(r.Key, keyfile.Public(s.key)) })
 	s.settings.Signers, s.settings.Logger, s.settings.History = g.Signers, log, state.History{}
-	return s, replica.CheckStopped(s.settings)
+	if err := replica.CheckStopped(s.settings); err != nil {
+		return nil, err
+	}
+	unlock, err := lockKeys(keysDir) // the data folder may be the wrong one
+	if err != nil {
+		return nil, err
+	}
+	unlock()
+	return s, nil
 }
 
 // readFloor takes a damaged floor for none.
@@ -133,6 +141,9 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if err != nil {
 		return verdict, err
 	}
+	if err := checkNotRunOn(s.keysDir, plan); err != nil {
+		return verdict, err
+	}
 	if verdict.Liars < 0 && !consent.Loss {
 		return verdict, ErrMayLose
 	}
@@ -160,7 +171,10 @@ func (s *Stopped) Apply(plan reset.Plan, consent Consent) (reset.Verdict, error)
 	if !plan.Remembers(refusals) || refusals.UntilMs < time.Now().UnixMilli() {
 		refusals = floor.Refusals{}
 	}
-	return verdict, s.moveFloor(verdict.Kept, refusals)
+	if err := s.moveFloor(verdict.Kept, refusals); err != nil {
+		return verdict, err
+	}
+	return verdict, noteApplied(s.keysDir, plan)
 }
 
 // checkExpired goes by this keeper's clock. Q keepers do so, and a majority's clocks make ledger time.

@@ -31,6 +31,36 @@ func noteReset(keysDir string) error { return writeNote(keysDir, lastResetFile, 
 
 func noteStart(keysDir string) error { return writeNote(keysDir, startedFile, time.Now().UTC()) }
 
+// appliedPlanFile has the last plan that was applied to its end.
+const appliedPlanFile = "applied-plan"
+
+type appliedPlan struct {
+	Signature genesis.Hex `json:"signature"`
+	Started   time.Time   `json:"started"` // what startedFile said at the time
+}
+
+func noteApplied(keysDir string, plan reset.Plan) error {
+	applied := appliedPlan{Signature: plan.Signature}
+	if err := readNote(keysDir, startedFile, &applied.Started); err != nil {
+		return err
+	}
+	return writeNote(keysDir, appliedPlanFile, applied)
+}
+
+// checkNotRunOn refuses a plan that the replica has already started from. To apply it again would
+// set the new database aside, in place of the one from before the reset.
+func checkNotRunOn(keysDir string, plan reset.Plan) error {
+	var applied appliedPlan
+	var started time.Time
+	if err := errors.Join(readNote(keysDir, appliedPlanFile, &applied), readNote(keysDir, startedFile, &started)); err != nil {
+		return err
+	}
+	if slices.Equal(applied.Signature, plan.Signature) && !started.Equal(applied.Started) {
+		return errors.New("this plan has been applied, and the replica has run since; start it again, or make a new plan")
+	}
+	return nil
+}
+
 // noteUsed adds the reports of a plan that is being applied.
 func noteUsed(keysDir string, plan reset.Plan) error {
 	var used []genesis.Hex

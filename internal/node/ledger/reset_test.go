@@ -327,3 +327,33 @@ func TestAResetFromASoundDatabaseWithNoSnapshot(t *testing.T) {
 		}
 	}
 }
+
+// Until there is a new leaf the floor is as the plan has it, and the database is already a new one.
+func TestAPlanIsNotAppliedAgainOnceItsReplicaHasRun(t *testing.T) {
+	k := newKeepers(t, 3, 2)
+	k.close()
+	k.checkExtends(0, k.checkpoint())
+	k.reset(0, true, "Nothing that was confirmed is lost", k.floors(0, 1, 2)...)
+	for i := range 3 {
+		k.reset(i, true, "Start this replica", "apply", "plan.json")
+	}
+	floorPath := filepath.Join(k.nodes[1].KeysDir, floor.Name)
+	applied := must(os.ReadFile(floorPath))
+	k.start(0, 1, 2)
+	k.settle()
+	k.nodes[1].Kill()
+	k.check(os.WriteFile(floorPath, applied, 0o600)) // in case a leaf has come meanwhile
+	k.reset(1, false, "has been applied", "apply", "plan.json")
+}
+
+// Two processes would write over each other's floor, and a report of it would be out of date at once.
+func TestAKeysFolderServesOneProcessAtATime(t *testing.T) {
+	k := newKeepers(t, 1, 1)
+	folders := []string{"--genesis", k.genesisPath, "--keys", k.nodes[0].KeysDir, "--data", t.TempDir()}
+	for _, args := range [][]string{{"ledger", "reset", "floor", filepath.Join(k.dir, "floor.json")}, {"ledger", "--listen", "127.0.0.1:0"}} {
+		out, err := exec.Command(k.binary, append(args, folders...)...).CombinedOutput()
+		if err == nil || !strings.Contains(string(out), "is a replica running with it?") {
+			t.Errorf("%v ended with %v:\n%s", args, err, out)
+		}
+	}
+}

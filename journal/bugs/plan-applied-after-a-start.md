@@ -1,0 +1,13 @@
+# A plan that was applied again after a start destroyed the database from before the reset
+
+**Showed.** By reading, and then on real processes. `reset apply` went through a second time after its replica had run, and so set the new database aside as `db.before-reset`.
+After a reset that loses something, the one that it replaced may be the only record of what was lost.
+
+**Cause.** A plan was refused only if the floor had moved, and that takes a new leaf.
+
+**Fix.** An `apply` that comes to its end notes the plan and the replica's last start, in `keys/applied-plan`. The same plan is refused once there has been another start.
+One that was cut short, or whose replica has not run since, may be applied again as before.
+
+**Cost.** One more small file.
+
+**Test.** `go test ./internal/node/ledger -run TestAPlanIsNotAppliedAgainOnceItsReplicaHasRun`.
