@@ -12,6 +12,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
+- [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
@@ -60,6 +61,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
+- [A replica that could not hear the surviving gateway sealed over its tickets](deaf-replica-seals-over-tickets.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)
 - [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
 - [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
@@ -72,6 +74,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
 - [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
 - [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
+- [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
@@ -80,8 +83,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
 - [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
 - [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
-- [A replica that had just woken could seal over ballots with tickets](woken-replica-seals-over-tickets.md)
-- [A third review of the gateway, its holds and the seal](review-3-gateway.md)
 - [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
 - [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
@@ -384,6 +385,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A floor that had been withdrawn could become good again](withdrawal-taken-back.md)
+- [A replica that had just woken could seal over ballots with tickets](woken-replica-seals-over-tickets.md)
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
@@ -400,6 +402,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
+- [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)

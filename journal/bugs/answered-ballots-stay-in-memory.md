@@ -7,7 +7,8 @@ That last step was not run.
 **Cause.** A lane took ballots off the head of its queue by moving the head on, and the array behind it still pointed to them.
 
 **Fix.** It clears each as it takes it, as the list of all its ballots already did.
+That list still kept those behind a ballot in line for as long as a look-up hung, which is up to 30 s. It is now swept whenever they are most of it.
 
 **Cost.** None.
 
-**Test.** `go test ./internal/node/gateway/line -run TestAQuietLaneKeepsNoBallot`, which fails without the fix.
+**Test.** `go test ./internal/node/gateway/line -run 'AQuietLaneKeepsNoBallot|ALookUpThatHangsKeepsFew'`. Both fail without the fix.

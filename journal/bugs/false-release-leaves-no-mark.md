@@ -17,4 +17,11 @@ To hold every seal until such voters arrive would take 3.4 s, where 2 s are prom
 *After.* A gateway that is shown the liar's ticket could log a note. That catches only a liar who signs against itself. One that gives a ticket that does not hold, or none, drops the same voters,
 and an honest gateway then gets just the bytes that a late voter sends. So a note would mark either no liar who takes care, or any poll that one late voter chose. It was not built.
 
+It was weighed again when [the outside check](../outside-check-3.md) saw an honest gateway say "in line" to such voters, up to 0.95 s after the seal, and then `NotCounted`. That gateway had not yet heard of the seal.
+If it checked each ballot's proof and serial first, its note would give no stranger or liar a new power. But the warning would not be sure, and it is no small change:
+
+- Only a gateway that a seal cut off may log a note. To let any, the rules would have to remember every poll's gateways for an hour, and both verifiers and the module would have to follow.
+- No proof shows that there is no note, and this one would come after the seal, and often after the result. So the liar could [keep it back](note-kept-back.md), and a saved result would lack it. That is why the warning now follows from the seal alone.
+- Every reader of every result would have to ask two gateways for notes, where now only one with a warning does.
+
 **Test.** `go test ./internal/lab/sim -run FalseRelease`. `TestBugAFalseReleaseLeavesTheResultUnmarked` is expected to fail.

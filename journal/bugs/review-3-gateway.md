@@ -19,7 +19,7 @@ On real processes: a gateway's link to the ledger slowed at the close and at its
 **Known issues.** The refused ticket is mended, and the two slow voters in part. A fix for [the false release](false-release-leaves-no-mark.md) was measured and undone. [Copies of a seal](seals-proposed-again-and-again.md) are harmless.
 The other three late seals stay, since each wait is what saves some voter: [the restarting gateway](flapping-gateway-holds-the-seal.md), [starved replicas](starved-replicas-seal-late.md), [the voter who has left](seal-overdue-for-tickets.md). No cure for those was built.
 
-**Seen by reading, and left.** Each takes two faults or more.
+**Seen by reading, and left** to [the next review](review-3-break-gateway.md). Each takes two faults or more.
 
 - A replica that cannot hear the surviving gateway knows nothing of its tickets, and may seal 1.5 s after the wait for them ends. One that restarts forgets the named voters.
 - A gateway learns that the settings have changed from the replicas that it happens to ask, so a liar can keep it from relaying for a new gateway.

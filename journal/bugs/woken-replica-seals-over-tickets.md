@@ -9,6 +9,4 @@ The leader wakes, still thinks that it leads, and proposes the seal at once.
 
 **Cost.** Such a seal comes up to 0.6 s later, unless another replica proposes it.
 
-**What is left.** A replica that restarts forgets the named voters, and one that is cut off from the other gateway alone never gets its list. See [the review](review-3-break-gateway.md).
-
 **Test.** `go test ./internal/node/ledger/holds -run JustWoken`, which fails without the fix.

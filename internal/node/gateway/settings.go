@@ -2,21 +2,28 @@ package gateway
 
 import (
 	"context"
+	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/sys/sleep"
 )
 
+// settingsEvery is how often the next replica is asked unprompted, since the hint is one replica's word.
+const settingsEvery = 30 * time.Second
+
 // followSettings keeps the list of the gateways that this one relays for. It changes
 // only on proof, and never goes back.
 func (g *gateway) followSettings() {
-	for number, try := uint64(0), 0; sleep.For(g.ctx, heartbeat) == nil; try++ {
-		if g.settingsHint.Load() <= number {
+	var number, try uint64
+	for asked := time.Now(); sleep.For(g.ctx, heartbeat) == nil; {
+		if g.settingsHint.Load() <= number && time.Since(asked) < settingsEvery {
 			continue
 		}
 		settings, err := g.fetchSettings(try)
+		asked, try = time.Now(), try+1
 		if err == nil && settings.Number > number {
 			number = settings.Number
 			g.reader.SetNetwork(records.Gateways(settings.Gateways, nil))
@@ -25,8 +32,8 @@ func (g *gateway) followSettings() {
 	}
 }
 
-func (g *gateway) fetchSettings(try int) (evidence.Settings, error) {
-	ctx, cancel := context.WithTimeout(g.ledger.Elsewhere(g.ctx, try%len(g.genesis.Replicas)), callTimeout)
+func (g *gateway) fetchSettings(try uint64) (evidence.Settings, error) {
+	ctx, cancel := context.WithTimeout(hedge.Prefer(g.ctx, try), callTimeout)
 	defer cancel()
 	response, err := g.ledger.GetSettings(ctx, new(api.GetSettingsRequest))
 	if err != nil {

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 	"weak"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
 )
 
 // A ballot is 34 KB, and a poll may stay open for months. Once it is answered it has no place, so nothing else bounds those that are kept.
@@ -39,5 +42,23 @@ func TestAQuietLaneKeepsNoBallotThatItHasAnswered(t *testing.T) {
 		if kept > 0 || b.Places() > 0 {
 			t.Errorf("%s: %d ballots are in line, and %d in memory", name, b.Places(), kept)
 		}
+	}
+}
+
+// One ballot stays in line, the look-up for it hangs, and a voter sends one false proof after another.
+func TestALookUpThatHangsKeepsFewAnsweredBallots(t *testing.T) {
+	b := newBench(t, roomy)
+	b.cast(0)
+	b.drain()
+	b.prepared(b.last())
+	b.until(slow)
+	for range 200 {
+		b.cast(1)
+		b.until(b.now.Sub(epoch) + spacing)
+		b.drain()
+		b.Prepared(b.now, b.last(), []error{refusal(api.Reason_REASON_MALFORMED)})
+	}
+	if l := b.lane(1); !l.looking || b.Places() != 1 || len(l.ballots) > 2*ballot.MaxBatch {
+		t.Errorf("looking: %v; %d ballots are in line, and %d in memory", l.looking, b.Places(), len(l.ballots))
 	}
 }

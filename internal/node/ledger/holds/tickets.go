@@ -78,23 +78,29 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 	if !survivor {
 		wait = min(wait, returnWait)
 	}
-	failed, early := false, false
+	failed, early, deaf := false, false, false
 	for i, hold := range holds {
 		lapsed, gateway := hold.Lapses != nil, Key(p.record.Requested.Gateways[i].Key)
 		failed = failed || lapsed || seal.Restarted(p.record, p.release(i).GetServingSinceMs())
 		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
+		deaf = deaf || (!lapsed && l.deafTo(now, gateway, p))
 	}
 	p.missed = failed && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
 	if failed && (l.anyTicketed(now, p) || l.justWoke(now)) {
 		return true // until time runs out, which marks the poll as cut short
 	}
 	// With nobody known to be in line, the seal comes in time to say who has failed.
-	return (early || p.missed) && sealsBy.Sub(now) > min(grace/8, seal.LapseAfter)
+	return (early || p.missed || (failed && deaf)) && sealsBy.Sub(now) > min(grace/8, seal.LapseAfter)
 }
 
 // justWoke reports whether this replica was paused or started so lately that it may not have read every gateway's list.
 func (l *Listener) justWoke(now time.Time) bool {
 	return l.missedTicks(now) || now.Sub(l.woke).Abs() < (maxMissed+1)*TickEvery
+}
+
+// deafTo reports whether a gateway is silent here, but not at a quorum. This replica then lacks a list that others may have.
+func (l *Listener) deafTo(now time.Time, gateway Key, p *poll) bool {
+	return !l.config.Alone && l.quiet(now, gateway) && l.lapsesOf(now, gateway, p.record) == nil
 }
 
 // justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.
@@ -106,7 +112,7 @@ func (l *Listener) justLapsed(now time.Time, gateway Key, lapses []*api.Lapse) b
 // anyTicketed reports whether a gateway that is still heard has ballots that show a ticket.
 func (l *Listener) anyTicketed(now time.Time, p *poll) bool {
 	for gateway := range p.ticketed {
-		if now.Sub(l.quietSince[gateway]) < l.lapseAfter {
+		if !l.quiet(now, gateway) {
 			return true
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // failures are the ways in which the second gateway can lose its line, by how its hold then ends.
@@ -62,5 +63,34 @@ func TestAReplicaThatHasJustWokenDoesNotSealOverTickets(t *testing.T) {
 				t.Errorf("%s: it cannot know of tickets yet, and proposes %v", ending, describe(command))
 			}
 		}
+	}
+}
+
+// Its peers do hear the surviving gateway, so it is for them to say when that has no more ballots with tickets.
+func TestAReplicaThatCannotHearTheSurvivingGatewayLeavesTheSealToOthers(t *testing.T) {
+	for ending, fail := range failures {
+		for sealed, hearing := range map[string][]int{"20.2s 1": {0, 1}, "21.7s 2": {1, 2}} {
+			r := newTrio()
+			r.record()
+			r.hears[a] = hearing
+			r.run(closes - time.Second)
+			r.ticketed = []uint64{r.job.Id}
+			fail(r)
+			expect(t, r.run(20*time.Second), "nothing")
+			r.ticketed = nil
+			expect(t, r.run(time.Minute), sealed+" [held "+ending+"]")
+		}
+	}
+}
+
+// The names are in no log, and the gateway that gave them is dead.
+func TestBugAReplicaThatRestartsForgetsWhoIsMissing(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	r := withAVoterMissing()
+	r.listeners[2] = New(r.listeners[2].config)
+	if sealed := r.run(closes + 8*time.Second); sealed != "nothing" {
+		t.Errorf("a slow voter with a ticket is on the way, and the seal came at %s", sealed)
 	}
 }

@@ -1,0 +1,1 @@
+# Breaking the third fixes: the gateway, its holds and the seal
