@@ -98,11 +98,21 @@ var blemishes = map[string]func(*forgery) bool{
 	"requested after its close": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) { r.TimeMs = r.Spec.ClosesMs })
 	},
+	"its own gateway at a script":  withOwnGateway("javascript:alert(1)", "own.example:7402"),
+	"its own gateway with no port": withOwnGateway("https://own.example", "own.example"),
 	"its own gateway left out": func(g *forgery) bool {
 		return g.rerequest(func(r *api.Requested) {
-			r.Spec.Gateways = []*api.Gateway{{Key: keyfile.Public(g.network.Treasury), Url: "https://own.example"}}
+			r.Spec.Gateways = []*api.Gateway{{Key: keyfile.Public(g.network.Treasury), Url: "https://own.example", Address: "own.example:7402"}}
 		})
 	},
+}
+
+func withOwnGateway(url, address string) func(*forgery) bool {
+	return func(g *forgery) bool {
+		return g.rerequest(func(r *api.Requested) {
+			r.Spec.Gateways = []*api.Gateway{{Key: r.Gateways[0].Key, Url: url, Address: address}}
+		})
+	}
 }
 
 // end has the ledger fail the poll at its last deadline, as if it had come only so far.

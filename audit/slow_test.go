@@ -2,9 +2,11 @@ package audit_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quorumglass/quorumglass/api"
@@ -13,6 +15,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/lab/slowlink"
 	"github.com/quorumglass/quorumglass/internal/net/client"
+	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
 // Nothing fails here, and nobody lies.
@@ -49,5 +52,27 @@ func TestBugAnAuditorOnATenMegabitLinkFindsTheBallotsUnavailable(t *testing.T) {
 	if !report.Established {
 		t.Errorf("after %v and %d MB the verdict is %s: %d of %d ballots, in %d batches, could not be had, and %d members are named",
 			time.Since(began).Round(time.Second), link.Received()/1e6, report.Verdict, len(report.UnavailableSerials), voters, batches, len(report.Signers))
+	}
+}
+
+// The first gateway says that everything is gone. The audit has fetched nothing when it first hears so.
+func TestAFullAuditPassesAtTwoMegabitsPastALiar(t *testing.T) {
+	bugtest.Heavy(t)
+	const voters = 200
+	s := startSite(t, devnet.Config{Profile: "standard", Gateways: 1, Stakes: devnet.EqualStakes(5)})
+	id, _ := s.vote(spec(s.Network, 5, voters, 3*time.Minute), make([]uint32, voters)...)
+	s.await(id, api.Stage_STAGE_COMPLETE)
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		connect.NewErrorWriter().Write(w, r, rpc.Error(api.Refuse(api.Reason_REASON_GONE, "so I say")))
+	}))
+	defer liar.Close()
+
+	link := slowlink.New(2_000_000/8, http.DefaultTransport)
+	slow := must(client.New(client.Config{Genesis: s.Genesis, Gateways: append([]string{liar.URL}, s.GatewayURLs()...), HTTPClient: &http.Client{Transport: link}}))
+	began := time.Now()
+	report := must(audit.Live(t.Context(), slow, id, audit.Options{}))
+	t.Logf("it took %v for %d MB", time.Since(began).Round(time.Second), link.Received()/1e6)
+	if !report.Established {
+		t.Errorf("the verdict is %s: %v", report.Verdict, report.Checks)
 	}
 }

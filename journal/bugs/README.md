@@ -237,6 +237,24 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)
 - [An over-weight ballot took its batch with it](over-weight-ballot-takes-its-batch.md)
+- [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
+- [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
+- [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
+- [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
+- [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
+- [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
+- [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
+- [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
+- [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
+- [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)
+- [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
+- [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
+- ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
+- [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
+- [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
+- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
+- [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
+- [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)

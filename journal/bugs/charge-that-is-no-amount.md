@@ -6,6 +6,6 @@
 
 **Fix.** A fee or a charge that is not a whole number is a false answer.
 
-**Cost.** None. A liar can still quote a high charge. That is marked as its word, and the ledger takes only the true one.
+**Cost.** None. A liar can still quote a high charge. That is marked as its word, and the ledger takes only the true one. [Nor does it block a launch](liars-charge-blocked-a-launch.md).
 
 **Test.** `go test ./web/browsertest -run TestTheModulePaysOnNobodysWord/a_charge`, which fails without the fix.

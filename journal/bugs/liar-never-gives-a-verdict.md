@@ -7,6 +7,6 @@ So a voter whose link had been replaced was never told to use the new one.
 
 **Fix.** Five seconds after a refusal that has led to no verdict, Go and the module ask the log, while the casting goes on. A proof ends it. The policy is unchanged.
 
-**Cost.** One `GetFates` for each such refusal. One that the log cannot prove, such as `OverWeight`, still waits for the other gateway.
+**Cost.** One `GetFates` for each such refusal. For one that the log cannot prove yet, see [the sequel](log-was-asked-only-once.md).
 
 **Test.** `go test ./internal/net/client -run TestALiarCannotKeepAVoterFromAProvedRefusal` and `go test ./web/browsertest -run TestOddDevicesAndOneLiar`. Both fail without the fix.

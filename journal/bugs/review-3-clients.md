@@ -19,7 +19,7 @@ The order of reads in a replacement, the module's wait and the hint of `found jo
 - A result took 38 s at 400 kbit/s past a trickler, and 198 s at 64 kbit/s past a false refusal. The second verifier's quick audit took 250 s past a trickler.
 - An archive of version 2.0 passes both verifiers. The shell, JavaScript and Go of docs/api.md, and examples/members, work as written.
 
-**Left as it is.** With two gateways a liar can quote a high charge. That is marked as its word and never paid, but the console will not launch if the account cannot cover it.
+**Left as it was,** and since [taken up](review-3-break-clients.md) but for the last. With two gateways a liar can quote a high charge. That is marked as its word and never paid, but the console will not launch if the account cannot cover it.
 A refusal that the log cannot prove, such as `OverWeight`, waits for as long as the only other gateway says "in line". The module's `result` takes gateways' notes from one gateway, and then says that the count is not known.
 
 **Not tried:** a lying replica (the outside check does that), mail, real packet loss, and browsers other than Chromium.

@@ -4,7 +4,7 @@
 
 **Cause.** It checked only what the cryptography admits. The archives with one field changed hid that: their requests were also unsigned, so both verifiers said `faulty`, and only that was compared.
 
-**Fix.** It checks the request's numbers as the ledger does, and [the list of checks](../../docs/archives.md) has them. After a later review it checks the texts, labels and own gateways too, all but the form of their addresses.
+**Fix.** It checks the request's numbers as the ledger does, and [the list of checks](../../docs/archives.md) has them. After a later review it checks the texts, labels and own gateways too, and after another the form of their URLs and addresses. On 300,000 random ones of each, the two verifiers' rules agreed.
 
 **Cost.** None.
 

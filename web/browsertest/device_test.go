@@ -3,6 +3,7 @@ package browsertest
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,6 +55,24 @@ func TestOddDevicesAndOneLiar(t *testing.T) {
 		must(t, n.client.Revoke(t.Context(), n.Treasury, pass.Job, pass.Serial))
 		page.cast()
 		page.awaitRefusal("This link has been withdrawn")
+	})
+
+	t.Run("nor the end of the poll, after a refusal that has no proof", func(t *testing.T) {
+		brief := n.open(t, townMeeting(time.Hour))
+		var looks atomic.Int64
+		page := meddledBooth(t, b, own, n.pass(brief, 0), func(gateway, call string, w http.ResponseWriter) bool {
+			if gateway == own && call == "GetFates" && looks.Add(1) == 1 {
+				n.client.Cancel(t.Context(), n.Treasury, brief.Job.Id)
+				return sayRefusal(w, "NotFound")
+			}
+			return (gateway == other && sayRefusal(w, "Unavailable")) || (call == "cast" && sayRefusal(w, "OverWeight"))
+		})
+		page.answer()
+		page.encrypt()
+		page.cast()
+		if screen, text := awaitEnd(page, 2*time.Minute); screen != "refused" || !strings.Contains(text, "This poll has closed") {
+			t.Errorf("the page says: %s", text)
+		}
 	})
 
 	t.Run("a fast clock closes no poll", func(t *testing.T) {

@@ -67,3 +67,23 @@ test("a liar's refusal does not beat a file that takes five minutes at 64 kbit/s
   });
   assert.ifError(error);
 });
+
+// Blanks cost a liar no bytes on the wire, since fetch unpacks gzip.
+test("nor does it if the liar has made the link look fast", async (t) => {
+  const file = new Uint8Array(1_800_000);
+  const padded = { status: 404, body: { message: " ".repeat(4_000_000) }, rate: 5_000_000 };
+  const serve = (url) => (url.startsWith("http://liar") ? padded : { body: { blobs: [Buffer.from(file).toString("base64")] }, rate: 8000 });
+  const { error } = await timed(t, serve, () => new Gateways(["http://liar", "http://honest"]).blob("a file", sha256(file), "wrong key"));
+  assert.ifError(error);
+});
+
+test("a gateway that trickles does not hold back the refusal of a file, on a link that has been seen to be fast", async (t) => {
+  const file = new Uint8Array(900_000);
+  const answers = [{ body: { blobs: [Buffer.from(file).toString("base64")] }, rate: 5_000_000 }, refuses];
+  const { error, minutes } = await timed(t, (url) => (url.startsWith("http://liar") ? { rate: 2000 } : answers.shift()), async () => {
+    const gateways = new Gateways(["http://honest", "http://liar"]);
+    for (let i = 0; i < 2; i++) await gateways.blob("a file", sha256(file), "wrong key");
+  });
+  assert.match(error.message, /status 404/);
+  assert.ok(minutes < 5, `it took ${minutes} minutes`);
+});

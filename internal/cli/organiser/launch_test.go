@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -182,6 +183,44 @@ func TestBugAGatewayIsItsOwnWitnessInTheConsole(t *testing.T) {
 	if left, _ := o.Balance(o.Context()); funds-left > fair.Price {
 		t.Errorf("the poll costs %d, and the account paid %d. The console asks %v", fair.Price, funds-left, m.Gateways)
 	}
+}
+
+func TestOneGatewaysWordOnMoneyBlocksNoLaunch(t *testing.T) {
+	t.Parallel()
+	o, network := newLoneOffice(t)
+	var charge atomic.Uint64
+	for name, lie := range map[string]wire{
+		"the highest charge": altering("GetQuote", func(r *api.GetQuoteResponse) { r.Charge = math.MaxUint64 }),
+		"a rising charge":    altering("GetQuote", func(r *api.GetQuoteResponse) { r.Charge += charge.Add(1) }),
+		"an empty account":   altering("GetAccount", func(r *api.GetAccountResponse) { r.Balance = 0 }),
+	} {
+		var err error
+		o.id, err = o.Copy(o.id)
+		o.must(err)
+		before, err := o.Balance(t.Context())
+		o.must(err)
+		reform := withLiar(o, network, network.GatewayURLs(), lie, nil)
+		review, err := o.Review(t.Context(), o.id)
+		o.must(err)
+		err = o.Launch(t.Context(), o.id, uint64(float64(review.Price))) // as a page sends it back
+		reform()
+		if left, _ := o.Balance(t.Context()); err != nil || before-left != review.LeastPrice {
+			t.Errorf("with %s, the launch takes %d of a price of %d to %d: %v", name, before-left, review.LeastPrice, review.Price, err)
+		}
+	}
+}
+
+// The ledger refuses what the console could not rule out, and the draft can be launched afterwards.
+func TestALowChargeTakesNoMoreThanWasAgreed(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Config{Gateways: 2, Stakes: devnet.EqualStakes(4), FoundFlags: []string{"--draw-charge=5"}})
+	o := newOffice(t, network)
+	reform := withLiar(o, network, network.GatewayURLs(), altering("GetQuote", func(r *api.GetQuoteResponse) { r.Charge = 0 }), nil)
+	defer reform()
+	review, err := o.Review(t.Context(), o.id)
+	o.must(err)
+	o.refused(o.Launch(t.Context(), o.id, review.Price-1), "nothing was paid")
+	o.must(o.Launch(t.Context(), o.id, review.Price))
 }
 
 func TestANewDraftIsLaunchedWithOneGatewayDown(t *testing.T) {

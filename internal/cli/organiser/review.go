@@ -139,10 +139,15 @@ type Review struct {
 	Warnings     []string `json:"warnings"`
 	ClosesMs     int64    `json:"closes_ms"`
 	Price        uint64   `json:"price"`
+	// LeastPrice is below Price if gateways differ. The true one is taken.
+	LeastPrice uint64 `json:"least_price"`
 	// Refundable is the part of the price that comes back if the poll fails.
 	Refundable uint64 `json:"refundable"`
 	Odds       string `json:"odds"`
 }
+
+// maxPageNumber is the most that a page can send back exactly.
+const maxPageNumber = 1<<53 - 1
 
 // Review returns the first thing that stands in the way of a launch, if anything does.
 func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
@@ -168,6 +173,7 @@ func (d *Desk) Review(ctx context.Context, id string) (*Review, error) {
 	return &Review{
 		Voters: spec.RollSize, Spare: spec.MaxVoters - spec.RollSize, Groups: spec.Groups, MinBallots: spec.MinBallots,
 		GroupMinimum: spec.GroupMinimum, Warnings: proposed.warnings,
-		ClosesMs: spec.ClosesMs, Price: quote.Total(), Refundable: quote.Fee, Odds: plan.Odds(spec),
+		ClosesMs: spec.ClosesMs, Price: min(quote.Total(), max(quote.LeastTotal(), maxPageNumber)), LeastPrice: quote.LeastTotal(),
+		Refundable: quote.Fee, Odds: plan.Odds(spec),
 	}, nil
 }

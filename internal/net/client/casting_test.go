@@ -1,14 +1,18 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
@@ -116,4 +120,59 @@ func TestALiarCannotKeepAVoterFromAProvedRefusal(t *testing.T) {
 		}
 	}
 	casting.Wait()
+}
+
+// The log proves nothing when it is first asked, and the other gateway never comes to a verdict.
+func TestTheLogIsAskedUntilItEndsACasting(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	var casting sync.WaitGroup
+	for said, want := range map[api.Reason]api.Reason{
+		api.Reason_REASON_OVER_WEIGHT: api.Reason_REASON_TOO_LATE,
+		api.Reason_REASON_NOT_COUNTED: api.Reason_REASON_NOT_COUNTED,
+	} {
+		poll := w.open(ctx, time.Hour)
+		var ending sync.Once
+		endsAfterOneLook := lie{"GetFates", func(reply http.ResponseWriter, r *http.Request, honest http.Handler) {
+			honest.ServeHTTP(reply, r)
+			ending.Do(func() { must(0, w.client.Cancel(ctx, w.Treasury, poll.Job.Id)) })
+		}}
+		refuser, _ := w.liar(t, refuses("cast", said), endsAfterOneLook)
+		liar, _ := w.liar(t, refuses("cast", api.Reason_REASON_UNAVAILABLE), refuses("GetFates", api.Reason_REASON_UNAVAILABLE))
+		casting.Go(func() {
+			if _, err := w.via(liar, refuser).Cast(ctx, w.ballot(poll, 0)); api.ReasonOf(err) != want {
+				t.Errorf("a gateway said %s, the poll has ended, and the voter is told %v", said.Name(), err)
+			}
+		})
+	}
+	casting.Wait()
+}
+
+// One gateway refuses falsely, and the other is slow to give its receipt. The log is asked meanwhile.
+func TestALookAtTheLogEndsNoCastingThatIsCounted(t *testing.T) {
+	t.Parallel()
+	w := startWorld(t, devnet.Config{Gateways: 1, Stakes: devnet.EqualStakes(3)})
+	poll := w.open(t.Context(), time.Hour)
+	must(0, w.client.Revoke(t.Context(), w.Treasury, poll.Job.Id, 1))
+	looked := make(chan struct{})
+	look := sync.OnceFunc(func() { close(looked) })
+	liar, _ := w.liar(t, refuses("cast", api.Reason_REASON_REVOKED), lie{"GetFates", func(reply http.ResponseWriter, r *http.Request, honest http.Handler) {
+		another := must(proto.Marshal(&api.GetFatesRequest{Job: poll.Job.Id, Serials: []uint32{1}}))
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(another)), int64(len(another))
+		honest.ServeHTTP(reply, r)
+		time.AfterFunc(time.Second, look)
+	}})
+	slow, _ := w.liar(t, lie{"cast", func(reply http.ResponseWriter, r *http.Request, honest http.Handler) {
+		select {
+		case <-looked:
+			honest.ServeHTTP(reply, r)
+		default:
+			refuses("cast", api.Reason_REASON_UNAVAILABLE).serve(reply, r, honest)
+		}
+	}})
+	if _, err := w.via(liar, slow).Cast(t.Context(), w.ballot(poll, 0)); err != nil {
+		t.Error(err)
+	}
 }

@@ -213,7 +213,7 @@ func withFirstWord(ctx context.Context, q question[int64], size int, word error,
 func TestTheWaitForASecondWordGoesByTheLink(t *testing.T) {
 	const kbit, record = 1000 / 8, 40_000
 	gone, trickles := api.Refuse(api.Reason_REASON_GONE, "so I say"), sender{rate: 2 * leastRate, floods: true}
-	bulk, doubted := question[int64]{patience: bulkPatience}, question[int64]{doubt: always[int64], grave: true}
+	bulk, doubted := question[int64]{patience: bulkPatience, large: true}, question[int64]{doubt: always[int64], grave: true}
 	for _, test := range []struct {
 		name     string
 		question question[int64]
@@ -286,4 +286,51 @@ func TestALiarsNoDoesNotBeatADownloadThatBeginsAgain(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+// A script is a link's far end: each gateway's answers have the sizes that its requests' paths name.
+type script struct{}
+
+func (script) RoundTrip(r *http.Request) (*http.Response, error) {
+	size, _ := strconv.Atoi(r.URL.Path[1:])
+	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(&sending{sender{}, r.Context(), size})}, nil
+}
+
+// A burst hands an answer's body over with its headers, as when one TLS record holds both.
+type burst struct{ http.RoundTripper }
+
+func (b burst) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := b.RoundTripper.RoundTrip(r)
+	if size, _ := strconv.Atoi(r.URL.Path[1:]); err == nil && size < 16<<10 {
+		body, _ := io.ReadAll(response.Body)
+		response.Body = io.NopCloser(bytes.NewReader(body))
+	}
+	return response, err
+}
+
+// A liar refuses at once, and the honest gateway sends a record and then 7 MB, at 400 kbit/s.
+func TestALiarsNoDoesNotBeatADownloadOnALinkThatIsMisjudged(t *testing.T) {
+	for name, before := range map[string]int{"it has not been measured yet": 0, "a short answer came at once": 12_000} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := connectTo(new(Client), honest, honest)
+				c.link.client = &http.Client{Transport: burst{slowlink.New(400_000/8, script{})}}
+				fetch := func(ctx context.Context, size int) (int64, error) {
+					return fetchFrom(ctx, c, &gateway{url: "http://gateway/" + strconv.Itoa(size)})
+				}
+				fetch(t.Context(), before)
+				_, err := ask(t.Context(), c, question[int64]{patience: bulkPatience, large: true, put: func(ctx context.Context, g *gateway) (int64, error) {
+					if g == c.gateways[0] {
+						return 0, api.Refuse(api.Reason_REASON_GONE, "so I say")
+					}
+					fetch(ctx, 40_000)
+					return fetch(ctx, 7<<20)
+				}})
+				if err != nil {
+					t.Error(err)
+				}
+				time.Sleep(time.Minute)
+			})
+		})
+	}
 }

@@ -27,6 +27,8 @@ type linkMeter struct {
 	mu        sync.Mutex
 	roundTrip time.Duration
 	perKB     time.Duration
+	// surePerKB counts from the request. A short body can come with its headers, in no time on any link.
+	surePerKB time.Duration
 }
 
 func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
@@ -36,7 +38,7 @@ func (m *linkMeter) Do(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	m.keepLeast(&m.roundTrip, time.Since(sent))
-	body := &timedBody{ReadCloser: response.Body, meter: m, began: time.Now()}
+	body := &timedBody{ReadCloser: response.Body, meter: m, sent: sent, began: time.Now()}
 	if response.StatusCode == http.StatusOK { // refusals are no progress
 		body.flow = flowOf(request.Context())
 	}
@@ -60,14 +62,18 @@ func (m *linkMeter) estimate(size int) voter.Link {
 }
 
 // timeFor returns how long so many bytes would take to come, or zero if that is not known.
-func (m *linkMeter) timeFor(size int) time.Duration { return m.estimate(size).Upload / uploadFactor }
+func (m *linkMeter) timeFor(size int) time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.surePerKB * time.Duration(size/1000)
+}
 
 type timedBody struct {
 	io.ReadCloser
-	meter *linkMeter
-	flow  *flow
-	began time.Time
-	size  int
+	meter       *linkMeter
+	flow        *flow
+	sent, began time.Time
+	size        int
 }
 
 // Read asks for little at a time. Over HTTP/1.1 a read returns only once it is full,
@@ -79,6 +85,7 @@ func (b *timedBody) Read(p []byte) (int, error) {
 	b.flow.add(n)
 	if err == io.EOF && b.size >= leastTimed {
 		b.meter.keepLeast(&b.meter.perKB, time.Since(b.began)/time.Duration(b.size/1000))
+		b.meter.keepLeast(&b.meter.surePerKB, time.Since(b.sent)/time.Duration(b.size/1000))
 	}
 	return n, err
 }

@@ -15,7 +15,8 @@ export async function launchTab({ home, poll, path }) {
     if (!(error instanceof Problem)) throw error;
     return [notice("warn", "It is not ready to launch", error.message), h("div.actions", button("review-again", "", "Check again", reload))];
   }
-  const { voters, spare, groups, min_ballots, group_minimum, warnings, closes_ms, price, refundable, odds } = review;
+  const { voters, spare, groups, min_ballots, group_minimum, warnings, closes_ms, price, least_price, refundable, odds } = review;
+  const upTo = least_price < price ? "at most " : "";
   const balance = await get("balance").catch(() => Infinity); // the launch itself says what is wrong
   return h("div.columns",
     h("div.stack",
@@ -30,13 +31,14 @@ export async function launchTab({ home, poll, path }) {
           groups && ["A group's result needs", count(group_minimum, "vote")],
         ),
         h("p.muted.small", "After the launch, the questions and the closing time cannot be changed. No mail is sent until you say so."),
-        h("div.actions", button("launch", ".primary", `Launch, and pay ${count(price, "coin")}`, () => api("POST", `${path}/launch`, price))),
+        h("div.actions", button("launch", ".primary", `Launch, and pay ${upTo}${count(price, "coin")}`, () => api("POST", `${path}/launch`, price))),
       ),
-      balance < price && fundingCard(home.network),
+      upTo && notice("warn", "The gateways differ on the price", `One says ${count(least_price, "coin")}. Only the true price is taken.`),
+      balance < least_price && fundingCard(home.network),
     ),
     h("div.stack",
       card("Price", null, live(async () => h("p", { id: "price" },
-        "This poll costs ", h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
+        `This poll costs ${upTo}`, h("strong", count(price, "coin")), `, of which ${number(refundable)} comes back if it has no result. Your account holds ${number(await get("balance"))}.`))),
       card("Secrecy", null, h("p", odds)),
     ),
   );

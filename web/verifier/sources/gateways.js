@@ -32,8 +32,8 @@ export class Gateways {
   #slicers = [];
   /** The bytes so far from each gateway, whose calls share the link. */
   #received = new Map();
-  /** The best that any call has done, if one has been timed. */
-  #msPerByte;
+  /** The best at which a file has come. Nothing else is timed: a liar can pad an answer with what gzip sends for nothing. */
+  #msPerByte = Infinity;
   /** The answers that contradicted the log, each as {gateway, fault, detail}. They are the gateway's fault, and not the poll's. */
   falseAnswers = [];
 
@@ -54,10 +54,8 @@ export class Gateways {
     signal.addEventListener("abort", abort);
     try {
       const options = { method: "POST", headers: { "Content-Type": "application/json" }, body: JSON.stringify(request), signal: call.signal };
-      const began = performance.now();
       const response = await fetch(`${url}/quorumglass.v1.${method}`, options);
       const body = await readAtMost(response.body, longestAnswer, (length) => this.#received.set(url, received() + length));
-      if (body.length >= leastTimed) this.#msPerByte = Math.min((performance.now() - began) / body.length, this.#msPerByte ?? Infinity);
       need(response.ok, `it answered with status ${response.status}`);
       return parse(`${method.split("/")[1]}Response`, body);
     } finally {
@@ -73,7 +71,7 @@ export class Gateways {
   async *#replies(method, request) {
     const [unasked, underWay, hangUp] = [[...this.#urls], new Map(), new AbortController()];
     const abort = () => hangUp.abort();
-    let [timer, longestWaitMs, lastAsked] = [undefined, Infinity, 0];
+    let [timer, firstTookMs, lastAsked] = [undefined, Infinity, 0];
     this.#signal?.addEventListener("abort", abort);
     try {
       while (unasked.length + underWay.size > 0) {
@@ -82,13 +80,13 @@ export class Gateways {
         if (url) {
           underWay.set(url, this.#reply(url, method, request, hangUp.signal));
           lastAsked = performance.now();
-        } else if (performance.now() - lastAsked >= longestWaitMs) return;
+        } else if (performance.now() - lastAsked >= this.#timeForSecond(method, firstTookMs)) return;
         const reply = await Promise.race([...underWay.values(), new Promise((resolve) => (timer = setTimeout(resolve, patienceMs)))]);
         clearTimeout(timer);
         this.#signal?.throwIfAborted();
         if (!reply) continue;
         underWay.delete(reply.url);
-        if (reply.answer || reply.error instanceof Invalid) longestWaitMs = this.#timeForSecond(method, reply.tookMs);
+        if (reply.answer || reply.error instanceof Invalid) firstTookMs = reply.tookMs;
         yield reply;
       }
     } finally {
@@ -100,7 +98,7 @@ export class Gateways {
   // How long an honest gateway could need, once another has had its say. It goes by what the
   // link has shown: the same again, or for files, which are fetched side by side, the longest answer.
   #timeForSecond(method, firstTookMs) {
-    const forFiles = method.endsWith("/GetBlobs") ? (this.#msPerByte ?? 0) * longestAnswer : 0;
+    const forFiles = method.endsWith("/GetBlobs") ? this.#msPerByte * longestAnswer : 0;
     return witnessWaitMs + 2 * Math.max(firstTookMs, forFiles);
   }
 
@@ -115,10 +113,10 @@ export class Gateways {
   // Asks the gateways in turn, until `take` gives something for an answer. If it finds the answer false, it throws a Finding.
   async #ask(what, method, request, take) {
     const complaints = [];
-    for await (const { url, answer, error: failure } of this.#replies(method, request)) {
+    for await (const { url, answer, error: failure, tookMs } of this.#replies(method, request)) {
       try {
         if (failure) throw failure;
-        const taken = take(answer, url);
+        const taken = take(answer, url, tookMs);
         if (taken !== undefined) return taken;
       } catch (error) {
         if (error.fault === "forked log") throw error;
@@ -182,8 +180,9 @@ export class Gateways {
   }
 
   blob(name, hash, fault) {
-    return this.#ask(name, "LedgerService/GetBlobs", { hashes: [base64(hash)] }, ({ blobs }) => {
+    return this.#ask(name, "LedgerService/GetBlobs", { hashes: [base64(hash)] }, ({ blobs }, _, tookMs) => {
       requiring(fault)(blobs.length === 1 && equal(sha256(blobs[0]), hash), `${name} is not the one that the record names`);
+      if (blobs[0].length >= leastTimed) this.#msPerByte = Math.min(this.#msPerByte, tookMs / blobs[0].length);
       return blobs[0];
     });
   }
