@@ -255,6 +255,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
 - [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
+- [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)

@@ -22,7 +22,7 @@ import (
 const (
 	maxPart    = 128 << 20
 	maxColumns = 256
-	// maxItem bounds the bytes of one row, shared text or tag. A part that is read whole may have eight times as many.
+	// maxItem bounds the bytes of one row, shared text or tag, with the tags around it. A part that is read whole may have four times as many.
 	maxItem  = 512 << 10
 	maxDepth = 32
 	// maxKept bounds the memory of all cells and texts, and of the voters that are made of them.
@@ -171,8 +171,10 @@ func eachElement[T any](archive *zip.Reader, name, element string, found func(T)
 	defer part.Close()
 	item := &io.LimitedReader{R: part}
 	decoder := xml.NewDecoder(item)
-	for depth := 0; depth <= maxDepth && decoder.InputOffset() <= maxPart; {
-		item.N = maxItem
+	// open has the bytes of the open tags, summed to each depth. The decoder keeps the name spaces that they declare.
+	for open := []int64{0}; len(open) <= maxDepth+1 && decoder.InputOffset() <= maxPart; {
+		before, held := decoder.InputOffset(), open[len(open)-1]
+		item.N = maxItem - held
 		token, err := decoder.Token()
 		if err != nil {
 			return err
@@ -189,11 +191,11 @@ func eachElement[T any](archive *zip.Reader, name, element string, found func(T)
 				return err
 			}
 		case isStart:
-			depth++
-		case isEnd && depth == 1:
+			open = append(open, held+decoder.InputOffset()-before)
+		case isEnd && len(open) == 2:
 			return nil
 		case isEnd:
-			depth--
+			open = open[:len(open)-1]
 		}
 	}
 	return errWorkbook
@@ -238,7 +240,7 @@ func readPart(archive *zip.Reader, name string, into any) error {
 		return err
 	}
 	defer part.Close()
-	return xml.NewDecoder(io.LimitReader(part, 8*maxItem)).Decode(into)
+	return xml.NewDecoder(io.LimitReader(part, 4*maxItem)).Decode(into)
 }
 
 // placeCells puts each cell in its column, since a workbook leaves out empty ones.

@@ -73,6 +73,7 @@ func TestHostileWorkbooks(t *testing.T) {
 	for name, parts := range map[string][2]string{
 		"deep nesting":          {"<s/>", strings.Repeat("<w>", 1<<20)},
 		"one vast tag":          {"<s/>", "<w" + strings.Repeat(` a=""`, 1<<20) + "/>"},
+		"vast tags in tags":     {"<s/>", strings.Repeat("<w"+strings.Repeat(` xmlns=""`, 50_000)+">", 30) + strings.Repeat("</w>", 30)},
 		"one text used often":   {long, "<w>" + strings.Repeat(`<row><c t="s"><v>0</v></c></row>`, 5000) + "</w>"},
 		"wide and sparse rows":  {"<s/>", "<w>" + strings.Repeat(`<row><c r="IV1"><v>1</v></c></row>`, 100_000) + "</w>"},
 		"countless empty texts": {"<s>" + strings.Repeat("<si/>", 2<<20) + "</s>", "<w/>"},
