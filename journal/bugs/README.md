@@ -421,6 +421,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the gate, the floor, the reset, the rules and signed settings](review-2-replica.md)
 - [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
+- [Breaking the third fixes: the clients, the audits and the pages](review-3-break-clients.md)
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)
