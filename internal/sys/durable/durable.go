@@ -25,7 +25,31 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 
 // CreateFile is like WriteFile, but fails with fs.ErrExist if path is taken.
 func CreateFile(path string, data []byte, perm fs.FileMode) error {
-	return place(path, data, perm, os.Link)
+	return place(path, data, perm, func(from, to string) error { return moveToNew(from, to, os.Link) })
+}
+
+// moveToNew never replaces a file. A disk with no hard links, such as a USB stick, has
+// the name taken by an empty file first, which a crash at that moment leaves there.
+func moveToNew(from, to string, link func(from, to string) error) error {
+	err := link(from, to)
+	if err == nil || errors.Is(err, fs.ErrExist) || !lacksLinks(err) {
+		return err
+	}
+	empty, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	empty.Close()
+	err = os.Rename(from, to)
+	if err != nil {
+		os.Remove(to)
+	}
+	return err
+}
+
+// lacksLinks takes any error of Windows for that, since its file systems say so in many ways.
+func lacksLinks(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) || runtime.GOOS == "windows"
 }
 
 func place(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
