@@ -192,6 +192,9 @@ func remindCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remind POLL",
 		Short: "Send their link again to those who have not voted",
+		Long: `Send their link again to those who have not voted.
+
+If it is cut short, run it again: it finishes that reminder, and begins no other.`,
 	}
 	o.addMailFlags(cmd, cmd.Flags())
 	cmd.Flags().StringVar(&at, "at", "0s", "wait until this `time`, such as 2d or \"2030-05-01 09:00\"")
@@ -200,9 +203,8 @@ func remindCommand() *cobra.Command {
 		if err != nil {
 			return usageError{err}
 		}
-		remind := func(desk *lentDesk) error { return o.remind(ctx, s, desk, due) }
 		if time.Until(due) <= 0 {
-			return o.withDesk(ctx, s, poll, remind)
+			return o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return o.remindNow(ctx, s, desk, due) })
 		}
 		if err := o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return o.setReminder(desk, due) }); err != nil {
 			return err
@@ -211,12 +213,17 @@ func remindCommand() *cobra.Command {
 		if !s.json {
 			s.note("Waiting until %s. Leave this running; Ctrl-C calls the reminder off.", localTime(due))
 		}
+		remind := func(desk *lentDesk) error { return o.remind(ctx, s, desk, due) }
 		return whenDue(ctx, due, func() error { return o.withDesk(ctx, s, poll, remind) })
 	})
 }
 
+func (o *outreach) rewordReminder(desk *lentDesk) error {
+	return o.reword(desk.Desk, desk.id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder })
+}
+
 func (o *outreach) setReminder(desk *lentDesk, due time.Time) error {
-	if err := o.reword(desk.Desk, desk.id, func(w *organiser.Wording) *organiser.Text { return &w.Reminder }); err != nil {
+	if err := o.rewordReminder(desk); err != nil {
 		return err
 	}
 	return desk.Remind(desk.id, due)
@@ -226,6 +233,27 @@ func (o *outreach) remind(ctx context.Context, s *session, desk *lentDesk, due t
 	if err := o.setReminder(desk, due); err != nil {
 		return err
 	}
+	return sendOn(ctx, s, desk)
+}
+
+// remindNow begins no reminder while one is unfinished, since this is then most likely the same command again.
+func (o *outreach) remindNow(ctx context.Context, s *session, desk *lentDesk, due time.Time) error {
+	unfinished, err := desk.IsReminding(desk.id)
+	if err != nil {
+		return err
+	}
+	if !unfinished {
+		return o.remind(ctx, s, desk, due)
+	}
+	s.warn("an earlier reminder was cut short, so this only finishes it; to remind everyone anew, run this again afterwards")
+	if err := o.rewordReminder(desk); err != nil {
+		return err
+	}
+	return sendOn(ctx, s, desk)
+}
+
+// sendOn is sendAll after any pause.
+func sendOn(ctx context.Context, s *session, desk *lentDesk) error {
 	if err := desk.Pause(desk.id, false); err != nil {
 		return err
 	}

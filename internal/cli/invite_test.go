@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/emersion/go-smtp"
+
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
 )
 
@@ -124,4 +126,27 @@ func TestInviteFailsIfAMessageIsNotSent(t *testing.T) {
 		once.Do(func() { s.try("poll cancel 1") })
 		return nil
 	})+" --per-minute 1")
+}
+
+func TestAReminderThatWasCutShortIsFinishedAndNotRepeated(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	s.run(createPoll)
+	box, err := mailbox.Start(func(m mailbox.Message) error {
+		if m.To == "ann@example.org" {
+			return nil
+		}
+		return &smtp.SMTPError{Code: 421, Message: "going down"}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer box.Close()
+	s.try(fmt.Sprint("poll remind 1 --smtp-port ", box.Port))
+	for _, want := range []int{2, 5} { // the third run is a new reminder
+		output := s.run("poll remind 1")
+		if first, later := len(box.Messages()), len(s.box.Messages()); first != 1 || later != want {
+			t.Fatalf("%d messages went at first, and %d since, not 1 and %d:\n%s", first, later, want, output)
+		}
+	}
 }

@@ -18,7 +18,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
 - [Starved replicas seal late when a gateway falls silent after the close](starved-replicas-seal-late.md)
-- [A message that was put off by a fast clock waits for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A replica waits 3 s at its gate for a peer that has just failed](gate-waits-for-a-failed-peer.md)
 - [Two limits on a receipt are missed by up to a fifth of a second](receipts-past-their-limits.md)
 - [Ballots in line are lost to an outage that lasts until the close + G](outage-that-outlasts-the-seal.md)
@@ -75,13 +74,18 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
 - [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
 - [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
+- [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
+- [A disk with no hard links took no key, backup or passes](no-hard-links.md)
+- [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
+- [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
 - [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
 - [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
 - [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
+- [A small roll could still take gigabytes](small-roll-took-gigabytes.md)
 - [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
 - [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
@@ -107,6 +111,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
+- [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)

@@ -1,12 +1,12 @@
-# A message that was put off by a fast clock waits for as long as that was off
+# A message that was put off by a fast clock waited for as long as that was off
 
 **Showed.** In [the outside check](../outside-check-3.md). A console ran for a moment with its clock 200 s fast, and the mail server hung up at one message.
 It was started again with the right time, and a minute later that message was still waiting.
 
-**Cause.** The second try is due at once, which `sender.handle` writes down as the clock's present time. `nextMessage` takes a time for a wrong clock's only if it is over 40 minutes off.
+**Cause.** The second try is due at once, which `sender.handle` wrote down as the clock's present time. `nextMessage` took a time for a wrong clock's only if it was over 40 minutes off.
 
-**Fix.** Open, and not tried: it was found in the session's last minutes. `nextMessage` could judge a time by the longest wait that the message's own number of tries allows.
+**Fix.** That try is written down with no clock. Any later one is due if it is further off than the message's own number of tries allows, so a fast clock adds at most five minutes to a wait.
 
-**Cost.** None so far. The message is late, and is lost only if the poll closes meanwhile.
+**Cost.** A clock that is set back can bring a try forward.
 
-**Test.** `go test ./internal/cli/organiser -run TestBugAMessageWaitsForAsLongAsTheClockWasFast`, expected to fail.
+**Test.** `go test ./internal/cli/organiser -run TestBugAMessageWaitsForAsLongAsTheClockWasFast`. Its steps are as they were when it was expected to fail.

@@ -169,7 +169,10 @@ func readRoll(s source, p *Poll) (*Import, error) {
 		in.Faults = []Fault{{What: what}}
 		return in, nil
 	}
-	p.Reading.mend(sheet)
+	if err := p.Reading.mend(sheet); err != nil {
+		in.Faults = []Fault{{What: Explain(err)}}
+		return in, nil
+	}
 	top := sheet.Rows[0].Number
 	in.LeftOut = sheet.Take(p.Reading.LeftOut)
 	if len(sheet.Rows) > 0 && sheet.Rows[0].Number != top && mayHaveAddress(sheet.Rows[0]) { // it is the headings that were left out
@@ -211,12 +214,14 @@ func faultOf(layout roll.Layout) string {
 	return ""
 }
 
-func (r Reading) mend(sheet *roll.Sheet) {
-	width := len(sheet.Rows[0].Cells)
+func (r Reading) mend(sheet *roll.Sheet) error {
+	const mostAdded = 1 << 20 // cells, since a short row is filled out to the column that is changed
+	width, added := len(sheet.Rows[0].Cells), 0
 	spellings := map[string]string{}
 	for i := range sheet.Rows {
 		row := &sheet.Rows[i]
-		if r.Layout.Name > 0 && r.Layout.Name <= width && r.Surname != r.Layout.Name {
+		had, isVoter := len(row.Cells), i > 0 || !r.Layout.Header
+		if isVoter && r.Layout.Name > 0 && r.Layout.Name <= width && r.Surname != r.Layout.Name {
 			row.Set(r.Layout.Name, row.Cell(r.Layout.Name)+" "+row.Cell(r.Surname))
 		}
 		for column, text := range r.Mended[row.Number] {
@@ -228,7 +233,7 @@ func (r Reading) mend(sheet *roll.Sheet) {
 			row.DropEmptyBeyond(width)
 		}
 		group := row.Cell(r.Layout.Group)
-		if r.JoinGroups && group != "" && (i > 0 || !r.Layout.Header) {
+		if r.JoinGroups && group != "" && isVoter {
 			folded := strings.ToLower(group)
 			spellings[folded] = cmp.Or(spellings[folded], group)
 			row.Set(r.Layout.Group, spellings[folded])
@@ -236,7 +241,12 @@ func (r Reading) mend(sheet *roll.Sheet) {
 		if to, moved := r.Regroup[row.Cell(r.Layout.Group)]; moved && r.Layout.Group > 0 && r.Layout.Group <= width {
 			row.Set(r.Layout.Group, to)
 		}
+		added += max(0, len(row.Cells)-had)
+		if added > mostAdded {
+			return Problem("Too many rows end long before the columns that are chosen. Choose others, or delete the columns that are not needed.")
+		}
 	}
+	return nil
 }
 
 // takeFaults removes the rows that have problems, and returns one fault for each.

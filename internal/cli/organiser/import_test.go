@@ -110,3 +110,34 @@ func TestNoVoterIsTakenForATitleOrForHeadings(t *testing.T) {
 		}
 	}
 }
+
+// imported returns what the console first makes of a file.
+func imported(t *testing.T, file string) *Import {
+	o := &office{T: t}
+	var err error
+	o.Desk, err = Open(Config{Path: filepath.Join(t.TempDir(), "desk.sqlite")})
+	o.must(err)
+	defer o.Close()
+	id, err := o.NewDraft(draft("1h"))
+	o.must(err)
+	o.must(o.Import(id, "list.csv", []byte(file)))
+	in, err := o.ReadRoll(id)
+	o.must(err)
+	return in
+}
+
+func TestHeadingsWithASurnameAreNotQuestioned(t *testing.T) {
+	t.Parallel()
+	if in := imported(t, "Name,Surname,Contact\nAnn,Lee,ann@example.org\n"); in.Voters != 1 || in.roll[0].Name != "Ann Lee" || in.Warnings != nil {
+		t.Errorf("got %+v", in)
+	}
+}
+
+// Each of these rows would be made as long as the first, to hold its name.
+func TestShortRowsAreNotFilledOutToAFarColumn(t *testing.T) {
+	t.Parallel()
+	in := imported(t, "Surname"+strings.Repeat(",", 2000)+"Name\n"+strings.Repeat("a\n", 2000))
+	if len(in.Faults) != 1 || in.Faults[0].Row.Number != 0 {
+		t.Errorf("there are %d faults", len(in.Faults))
+	}
+}

@@ -9,7 +9,6 @@ import (
 	"github.com/emersion/go-smtp"
 
 	"github.com/quorumglass/quorumglass/internal/cli/mailbox"
-	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
 // Nobody lies. The poll closes in an hour, and the computer starts once with its clock two hours fast, as after a change of time zone.
@@ -35,9 +34,6 @@ func TestBugAFastClockDropsAllInvitationsForGood(t *testing.T) {
 // The session broke at one message while the clock was 200 s fast. Its second try is due at once, and the clock is now right.
 func TestBugAMessageWaitsForAsLongAsTheClockWasFast(t *testing.T) {
 	t.Parallel()
-	if bugtest.Open(t) {
-		return
-	}
 	o, _ := newLoneOffice(t)
 	o.open()
 	o.mailbox(func(mailbox.Message) error { return nil })

@@ -121,6 +121,33 @@ func TestNothingIsGuessed(t *testing.T) {
 	}
 }
 
+// A spreadsheet that puts semicolons or tabs between cells puts no quotes around a comma.
+func TestATitleMayHaveAComma(t *testing.T) {
+	for _, separator := range []string{";", "\t"} {
+		sheet, err := roll.Parse([]byte(strings.ReplaceAll("Members, January 2027;\n;\nName;Email\nAnn;\nLee, Bo;b@x.org\n", ";", separator)))
+		if err != nil || sheet.Separator != separator {
+			t.Errorf("got %+v and %v", sheet, err)
+		}
+	}
+}
+
+func TestTextThatIsLargerThanAnyRollIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("this reads millions of cells")
+	}
+	t.Parallel()
+	for name, text := range map[string]string{
+		"countless rows":        strings.Repeat("a\n", 2<<20),
+		"countless cells":       strings.Repeat("a"+strings.Repeat(",", 10_000)+"\n", 2000),
+		"one vast row":          "name,email\na" + strings.Repeat(",", 1<<20),
+		"one row of many lines": "name,email\n" + strings.Repeat("\"a\n\",", 1<<20),
+	} {
+		if _, err := roll.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "too large") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
 func TestAWorkbooksRowsMayBeRagged(t *testing.T) {
 	sheet := roll.NewSheet([][]string{nil, {"Name", "Group", "Weight"}, {"Ann", "N", "2", "a note"}, {"Bob", "", "1"}, {"Cy", "N", "4"}})
 	layout, _ := sheet.Layout(roll.Choice{})

@@ -28,6 +28,15 @@ const (
 	saveAsCSV  = `save it as "CSV UTF-8"`
 )
 
+// Limits on text. They admit the largest roll that a poll can have, and keep any other file to about its memory.
+const (
+	maxRows     = 1<<20 + 1000
+	maxCells    = 16 << 20
+	maxRowCells = 64 << 10
+)
+
+var errTooLarge = refuse(0, "leave out the rows and columns that are not needed", "this file is too large to be a roll")
+
 // A Sheet is the rows of a file that are not empty.
 type Sheet struct {
 	Rows []Row
@@ -154,12 +163,19 @@ func Parse(data []byte) (*Sheet, error) {
 		}
 	}
 	s := &Sheet{Encoding: encoding, Separator: string(separator)}
+	kept := 0
+	fits := func() bool { return len(s.Rows) <= maxRows && kept <= maxCells }
 	err = split(text, separator, func(number int, cells []string) bool {
+		before := len(s.Rows)
 		s.add(number, cells)
-		return true
+		kept += (len(s.Rows) - before) * len(cells)
+		return fits()
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !fits() {
+		return nil, errTooLarge
 	}
 	return s, nil
 }
@@ -197,7 +213,7 @@ func cutDeclaration(text string) (separator byte, rest string) {
 
 // findSeparator goes by the first row alone, since the others may hold the likes
 // of "Smith, Ann" or "1,5" without quotes. If several separators split that row,
-// it takes the one that gives headings or addresses, there or else in the next row.
+// it takes the one that gives headings or addresses, there or else in the next few.
 func findSeparator(text string) (byte, error) {
 	var splitting, telling []byte
 	var first int
@@ -236,26 +252,48 @@ func findSeparator(text string) (byte, error) {
 		"both %q and %q could be what separates the cells", splitting[0], splitting[1])
 }
 
-// addressFollows reports whether the row after this one has a cell that is just an address.
+// addressFollows reports whether a row soon after this one, which may be a title, has a cell that is just an address.
 func addressFollows(text string, separator byte, row int) (found bool) {
+	const soon = 20
 	split(text, separator, func(number int, cells []string) bool {
 		found = number > row && slices.ContainsFunc(cells, func(cell string) bool { return isAddress(tidy(cell)) })
-		return number <= row
+		return !found && number < row+soon
 	})
 	return found
+}
+
+// A rowMeter ends a row of too many cells before the CSV reader has made room for them all.
+type rowMeter struct {
+	text      io.Reader
+	separator byte
+	cells     int
+}
+
+func (m *rowMeter) Read(p []byte) (int, error) {
+	if m.cells > maxRowCells {
+		return 0, errTooLarge
+	}
+	n, err := m.text.Read(p)
+	m.cells += bytes.Count(p[:n], []byte{m.separator})
+	return n, err
 }
 
 // split calls found for each row until it returns false. A cell in quotes can
 // hold several lines, so a row's number is not that of its line.
 func split(text string, separator byte, found func(number int, cells []string) bool) error {
-	reader := csv.NewReader(strings.NewReader(text))
+	meter := &rowMeter{text: strings.NewReader(text), separator: separator}
+	reader := csv.NewReader(meter)
 	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = rune(separator), -1, true
 	reader.TrimLeadingSpace = separator != '\t' // or it would swallow empty cells
 	extraLines := 0
 	for {
+		meter.cells = 0
 		cells, err := reader.Read()
 		if err == io.EOF {
 			return nil
+		}
+		if meter.cells > maxRowCells {
+			return errTooLarge
 		}
 		if err != nil {
 			row := 0
