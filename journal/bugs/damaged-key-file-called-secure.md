@@ -6,7 +6,7 @@ A poll's file that was damaged there also kept the epoch key from being erased.
 
 **Cause.** The check before each signature, and with each heartbeat, compared only the secret and the file's length.
 
-**Fix.** It compares the rest too, and writes that again from memory. It does so in place, so a misread or a crash cannot cost the secret.
+**Fix.** It compares the rest too, and writes that again from memory. It does so in place, so a misread or a crash cannot cost the secret. The secret's own mending [does so too](mending-destroys-a-key.md).
 
 **Cost.** 16 KB more are read for each batch, from the kernel's cache. Damage that the cache hides, or that comes while the operator is stopped, still costs the key.
 

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 )
 
@@ -51,14 +53,15 @@ func TestBugAKeyFoundAtTheStartIsNotSynced(t *testing.T) {
 	}
 }
 
-// withFailingSyncs does some work on a thread of its own, on which fsync fails.
-func withFailingSyncs(t *testing.T, work func()) {
-	filter := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // the call's number
-		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSYNC, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+// withFailing does some work on a thread of its own, on which these system calls fail.
+func withFailing(t *testing.T, work func(), calls ...uint32) {
+	filter := []unix.SockFilter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}} // the call's number
+	for _, call := range calls {
+		filter = append(filter,
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 1},
+			unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EIO)})
 	}
+	filter = append(filter, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
 	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	done := make(chan unix.Errno)
 	go func() {
@@ -80,7 +83,7 @@ func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 	ring := open(t.TempDir())
 	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
 	var err error
-	withFailingSyncs(t, func() { err = ring.Keep(seat, testOpening()) })
+	withFailing(t, func() { err = ring.Keep(seat, testOpening()) }, unix.SYS_FSYNC)
 	if err == nil || ring.Keeps(seat) {
 		t.Fatal("an opening that was not synced counts as kept")
 	}
@@ -89,5 +92,41 @@ func TestBugAPollsSecretIsLeftIfItsSyncFailed(t *testing.T) {
 	}
 	if _, err := os.Stat(ring.path(pollFormat, seat.Job)); err == nil {
 		t.Error("the poll's file is still there")
+	}
+}
+
+// The files are sound. The disk fails for a moment, and the member stops before it has looked again.
+func TestBugAMendingOnAFailingDiskDestroysASoundKey(t *testing.T) {
+	ring := open(t.TempDir())
+	seat := seatOf(must(ring.Generate(1, time.Now())), 9)
+	check(t, ring.Keep(seat, testOpening()))
+	check(t, ring.Answer(seat, bfv.Digest{1}))
+	var err error
+	withFailing(t, func() { _, err = ring.Mend() }, unix.SYS_READ, unix.SYS_PREAD64, unix.SYS_FSYNC)
+	if err == nil {
+		t.Error("files that can be neither read nor synced were called secure")
+	}
+	again := open(ring.dir)
+	if again.Pinned(seat) == nil || !again.Keeps(seat) {
+		t.Fatal("a secret has gone")
+	}
+	if err := again.Answer(seat, bfv.Digest{2}); !errors.Is(err, ErrOtherTotal) {
+		t.Errorf("another total got %v", err)
+	}
+}
+
+// A crash could otherwise leave a sound secret without its answers.
+func TestASecretIsWrittenAgainOnlyOnceItsAnswersAreSynced(t *testing.T) {
+	ring := open(t.TempDir())
+	key := must(ring.Generate(1, time.Now()))
+	check(t, ring.Answer(seatOf(key, 9), bfv.Digest{1}))
+	check(t, os.Remove(key.path))
+	withFailing(t, func() { ring.Mend() }, unix.SYS_FSYNC)
+	if open(ring.dir).Key(1) != nil {
+		t.Error("the secret was written, though no sync has worked")
+	}
+	must(ring.Mend())
+	if err := open(ring.dir).Answer(seatOf(key, 9), bfv.Digest{2}); !errors.Is(err, ErrOtherTotal) {
+		t.Errorf("another total got %v", err)
 	}
 }
