@@ -85,11 +85,11 @@ func (d badDisk) ReadAt(buffer []byte, offset int64) (int, error) {
 	return bytes.NewReader(d.contents).ReadAt(buffer, offset)
 }
 
-// fileOf returns a file of so many pieces, each of one ballot's size.
-func fileOf(t *testing.T, pieces int) []byte {
+// fileOf returns a file of so many pieces of one size.
+func fileOf(t *testing.T, pieces, size int) []byte {
 	s := open(t, t.TempDir())
 	for number := range pieces {
-		put(t, s, Piece{Batch: piece(number).Batch, Data: make([]byte, 11_000)})
+		put(t, s, Piece{Batch: piece(number).Batch, Data: make([]byte, size)})
 	}
 	return must(os.ReadFile(s.path(job)))
 }
@@ -111,7 +111,7 @@ func (d *fitfulDisk) ReadAt(buffer []byte, offset int64) (int, error) {
 // The file would stay open, and deny pieces that it has, for as long as it is in use.
 func TestReadsThatFailForAMomentHideNoPiece(t *testing.T) {
 	const pieces, reads = 3, 80
-	contents := fileOf(t, pieces)
+	contents := fileOf(t, pieces, 11_000)
 	for from := range reads {
 		for to := from; to < reads; to++ {
 			found := 0
@@ -125,7 +125,7 @@ func TestReadsThatFailForAMomentHideNoPiece(t *testing.T) {
 
 func TestBugABadSectorCostsAPollsWholeFile(t *testing.T) {
 	const pieces, sector = 6, 4096
-	contents := fileOf(t, pieces)
+	contents := fileOf(t, pieces, 11_000)
 	size := int64(len(contents))
 	for from := int64(0); from < size; from += sector {
 		found := 0
@@ -161,4 +161,22 @@ func TestAPieceThatCannotBeMendedInPlaceIsAppended(t *testing.T) {
 			t.Errorf("the piece is still damaged: %v", err)
 		}
 	})
+}
+
+func TestBugABadSectorHidesASoundPieceAfterIt(t *testing.T) {
+	const pieces, sector = 20, 4096
+	contents := fileOf(t, pieces, 1500)
+	size := int64(len(contents))
+	for from := int64(0); from < size; from += sector {
+		var want, found []int64
+		scan(bytes.NewReader(contents), size, func(offset int64, h header) {
+			if offset+h.size() <= from || offset >= from+sector {
+				want = append(want, offset)
+			}
+		})
+		_, err := scanPastBadSectors(badDisk{contents, from, from + sector}, size, func(offset int64, _ header) { found = append(found, offset) })
+		if err != nil || !slices.Equal(found, want) {
+			t.Errorf("with a bad sector at %d: found %d of the %d pieces that begin elsewhere, and got %v", from, len(found), len(want), err)
+		}
+	}
 }

@@ -163,10 +163,11 @@ func readHeader(r io.ReaderAt, offset int64, buffer []byte) (h header, ok bool, 
 }
 
 // findMagic returns the first offset from the given one at which a record may
-// begin, or size if there is none.
+// begin, or size if there is none. It reads from each page's start, so a bad page hides nothing in the next.
 func findMagic(r io.ReaderAt, offset, size int64) (int64, error) {
-	buffer := make([]byte, 4096)
-	for ; offset < size; offset += int64(len(buffer) - len(magic)) {
+	const page = 4096
+	buffer := make([]byte, page+len(magic))
+	for ; offset < size; offset += page - offset%page {
 		n, err := r.ReadAt(buffer, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return 0, err
