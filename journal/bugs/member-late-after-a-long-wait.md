@@ -1,5 +1,7 @@
 # A restarted member that has waited over a minute for the ledger comes back late
 
+**Open** for a member with no note of its poll.
+
 **Showed.** In simulated time. After outages of under a minute its watch begins within 0.2 s of the ledger's return. After longer ones it often does not, and by reading takes up to 2 s.
 Ballots in line can be lost if the seal's last moment falls in that time.
 
@@ -15,3 +17,4 @@ A member that has lost its note is still up to 2 s late after a minute, as is a 
 
 **Test.** `go test ./internal/net/ledgerclient -run AMemberThatHasWaited` and `go test ./internal/node/operator -run KnowsWhenItsPollsClose`.
 The first has the same outages and limit as when it was open, but its member now has a poll that is closing. One with none must ask seldom: see `TestADeadLedgerIsAskedSeldomAndFoundSoon`.
+The case as it was is `TestBugAMemberWithNoNoteOfItsPollReturnsLate`, which is expected to fail.

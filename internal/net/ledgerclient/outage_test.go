@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/api/apiconnect"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
@@ -94,6 +95,14 @@ func TestBugAReturningMemberFindsTheLedgerAtOnce(t *testing.T) {
 // It remembers a poll that has closed, and may yet take ballots.
 func TestBugAMemberThatHasWaitedForAMinuteReturnsLate(t *testing.T) {
 	returnsAtOnce(t, time.Minute, 2*time.Minute, func(time.Duration) bool { return true })
+}
+
+// The power cut took its note of the poll, or the poll was drawn while it was away.
+func TestBugAMemberWithNoNoteOfItsPollReturnsLate(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	returnsAtOnce(t, time.Minute, 2*time.Minute, nil)
 }
 
 func TestAMemberThatHasWaitedForLongReturnsAtOnceWhileItsPollCloses(t *testing.T) {

@@ -16,6 +16,8 @@ import (
 const (
 	// While a replica tells of an overload, the others are asked once in so long.
 	confirmEvery = 10 * time.Second
+	// If they deny it they may only be a moment behind, so that pause is short at first, and doubles.
+	leastAfterDenial, mostAfterDenial = 2 * time.Second, 16 * time.Second
 	// confirmPatience is how long each is waited for. A swamped replica is slow.
 	confirmPatience = 5 * time.Second
 )
@@ -26,7 +28,9 @@ type overload struct {
 	// confirmedMs is when k replicas last told of one, in ledger time.
 	confirmedMs int64
 	asking      bool
-	asked       time.Time
+	// next is when the others may be asked again, and afterDenial the pause that followed their last denial.
+	next        time.Time
+	afterDenial time.Duration
 }
 
 // OverloadedSince reports whether many polls are due for shares together, and the ledger has been swamped
@@ -45,15 +49,18 @@ func (c *Client) noteOverload(server int) {
 	switch {
 	case c.clock.believes == 1:
 		o.confirmedMs = c.Now().UnixMilli()
-	case !o.asking && time.Since(o.asked) >= confirmEvery:
-		o.asking, o.asked = true, time.Now()
+	case !o.asking && time.Since(o.next) >= 0:
+		if time.Since(o.next) > confirmEvery { // nobody has told of one since, so this is another
+			o.afterDenial = 0
+		}
+		o.asking = true
 		go c.confirmOverload(server)
 	}
 }
 
 // confirmOverload asks no more replicas than it must, and first those that heartbeats keep a connection to.
 func (c *Client) confirmOverload(teller int) {
-	told := 1
+	told, began := 1, time.Now()
 	for _, server := range c.Pool.Order(context.Background()) {
 		if told < c.clock.believes && server != teller && c.tellsOfOverload(server) {
 			told++
@@ -64,8 +71,11 @@ func (c *Client) confirmOverload(teller int) {
 	defer o.mu.Unlock()
 	o.asking = false
 	if told == c.clock.believes {
-		o.confirmedMs = c.Now().UnixMilli()
+		o.confirmedMs, o.next, o.afterDenial = c.Now().UnixMilli(), began.Add(confirmEvery), 0
+		return
 	}
+	o.afterDenial = min(max(2*o.afterDenial, leastAfterDenial), mostAfterDenial)
+	o.next = began.Add(o.afterDenial)
 }
 
 func (c *Client) tellsOfOverload(server int) bool {

@@ -28,6 +28,21 @@ func (c *counted) RoundTrip(request *http.Request) (*http.Response, error) {
 	return recorder.Result(), nil
 }
 
+// clientInRush believes two replicas, and has its home at the first.
+func clientInRush(areSwamped ...bool) (*Client, []*counted) {
+	var replicas []*counted
+	var servers []hedge.Server
+	for _, swamped := range areSwamped {
+		replica := &counted{fake: &fake{replica: 1, leader: 1, rush: true, swamped: swamped}}
+		replicas = append(replicas, replica)
+		servers = append(servers, hedge.Server{URL: "http://replica", Client: &http.Client{Transport: replica}})
+	}
+	c := (&Client{direct: true}).connect(network, servers, time.Second)
+	c.clock.believes = 2
+	c.Pool.SetHome(0)
+	return c, replicas
+}
+
 func TestBugOneReplicasWordIsTakenForAnOverload(t *testing.T) {
 	for name, test := range map[string]struct {
 		swamped []bool
@@ -38,16 +53,7 @@ func TestBugOneReplicasWordIsTakenForAnOverload(t *testing.T) {
 		"the next one denies ": {[]bool{true, false, true}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			var replicas []*counted
-			var servers []hedge.Server
-			for _, swamped := range test.swamped {
-				replica := &counted{fake: &fake{replica: 1, leader: 1, rush: true, swamped: swamped}}
-				replicas = append(replicas, replica)
-				servers = append(servers, hedge.Server{URL: "http://replica", Client: &http.Client{Transport: replica}})
-			}
-			c := (&Client{direct: true}).connect(network, servers, time.Second)
-			c.clock.believes = 2
-			c.Pool.SetHome(0)
+			c, replicas := clientInRush(test.swamped...)
 			for range 60 {
 				closed := c.Now().UnixMilli()
 				time.Sleep(time.Second)
@@ -62,6 +68,31 @@ func TestBugOneReplicasWordIsTakenForAnOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Replicas are not swamped at one instant, and a member settles its turn at the seal, which can be 5 s after the close.
+func TestBugAnOverloadThatOneReplicaMeetsFirstIsKnownLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, replicas := clientInRush(true, false, false)
+		for range 2 { // what one overload has cost does not slow the next
+			closed := c.Now().UnixMilli()
+			for range 2 {
+				time.Sleep(2500 * time.Millisecond) // a member's keepalive
+				c.status(hedge.Pin(t.Context(), 0))
+				synctest.Wait()
+				replicas[1].swamped = true
+			}
+			if !c.OverloadedSince(closed) {
+				t.Error("two replicas are swamped, and there is no overload")
+			}
+			replicas[1].swamped = false
+			for range 60 {
+				time.Sleep(time.Second)
+				c.status(hedge.Pin(t.Context(), 0))
+			}
+			time.Sleep(time.Minute)
+		}
+	})
 }
 
 // A member asks for no status while its watch speaks.
