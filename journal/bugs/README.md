@@ -14,6 +14,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
 - [Polls that stood still held another poll to a few places in a gateway's line](still-polls-shorten-a-line.md)
+- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [Replicas that stop applying can have the members of a short window blamed](lag-blames-a-short-window.md)
 - [With a gateway down, the seal of a poll with a long window was overdue](seal-overdue-for-tickets.md)
 - [A gateway that kept restarting held the seal](flapping-gateway-holds-the-seal.md)
@@ -37,6 +38,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Go's audit left out checks that the documents list](audit-left-out-checks.md)
 - [On a slow link an audit accused honest members](audit-on-a-slow-link.md)
 - [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
+- [A bad sector hid the sound pieces that began just after it](bad-sector-hides-its-neighbours.md)
 - [A ballot never got through a link that had slowed](ballot-never-through-a-slow-link.md)
 - [A gateway went on sending batches that no member would sign](batches-after-the-last-moment.md)
 - [A flood of batches put off the erasure of an epoch key](batches-put-an-erasure-off.md)
@@ -77,6 +79,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A disk with no hard links took no key, backup or passes](no-hard-links.md)
 - [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
+- [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
+- [An overload that one replica met first was known 10 s late](overload-known-late.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
@@ -193,7 +197,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
 - [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
-- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
@@ -377,7 +380,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
 - [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
 - [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
-- [A restarted member that has waited over a minute for the ledger comes back late](member-late-after-a-long-wait.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
 - [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
 - [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
@@ -432,6 +434,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: the command line, the console and the runbook](review-3-console.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)
 - [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
+- [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
 - [Third review: replication](review-3-replica.md)
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Third review: the checker and the simulation](review-3-sim.md)

@@ -42,6 +42,8 @@ type gateway struct {
 	ticketed []uint64
 	// cameInTime has, for the judge, the ballots that this process put in line before their close.
 	cameInTime map[string]bool
+	// showedTicket has the voters who came to it afterwards, with a ticket.
+	showedTicket map[pass]bool
 	// hoard has the ballots that a dishonest gateway may use again.
 	hoard []*vote
 }
@@ -66,7 +68,7 @@ func bootGateway(p *process) {
 		process: p, key: public(w.gatewayKeys[p.index]), pool: newPool(p, true),
 		lines:   line.New(line.Config{Capacity: w.Line, Workers: 1}),
 		streams: make([]*member, len(w.members)), unsent: make([][]*api.KeepHoldsRequest_Released, len(w.replicas)),
-		answered: make([]time.Time, len(w.replicas)), cameInTime: map[string]bool{},
+		answered: make([]time.Time, len(w.replicas)), cameInTime: map[string]bool{}, showedTicket: map[pass]bool{},
 	}
 	w.gateways[p.index] = g
 	g.alarm = alarm{in: p, ring: func() { g.step(g.lines.Tick) }}

@@ -211,7 +211,9 @@ func (w *world) checkMark(p *poll, job *api.Job) {
 		}
 		lines := 0
 		for _, g := range w.gateways {
-			if g.honest() && g.cameInTime[cast.Ballot] {
+			since := w.clock.Of(bigBang.Add(g.started))
+			heldIt := func(try history.Try) bool { return try.Gateway == g.name && try.InLine != nil && try.Sent >= since }
+			if g.honest() && (g.cameInTime[cast.Ballot] || slices.ContainsFunc(cast.Tries, heldIt)) && !g.hadOnlyATicket(p.votes[cast.Number]) {
 				lines++
 			}
 		}
@@ -219,6 +221,11 @@ func (w *world) checkMark(p *poll, job *api.Job) {
 			w.violate("sealing: voter %d of poll %d was left in %d lines, and it is not marked as cut short", cast.Serial, p.Index, lines)
 		}
 	}
+}
+
+// hadOnlyATicket reports whether a ballot's voter was here on another gateway's word alone. It then holds no poll here.
+func (g *gateway) hadOnlyATicket(v *vote) bool {
+	return g.showedTicket[pass{v.poll.job, v.Serial}] && !g.cameInTime[history.Short(v.Digest[:])]
 }
 
 // checkAnswer demands that an honest gateway's receipts hold, and that it left nobody in line who came to it in time, if its release sealed the poll.
@@ -230,7 +237,7 @@ func (w *world) checkAnswer(g *gateway, a line.Answer) {
 	if a.Err == nil && !w.counts(a.Proof, v.vote) {
 		w.violate("clashes: %s gave voter %d of poll %d a false receipt", g.name, v.Serial, v.poll.Index)
 	}
-	if api.ReasonOf(a.Err) != api.Reason_REASON_NOT_COUNTED || !g.cameInTime[history.Short(v.Digest[:])] {
+	if api.ReasonOf(a.Err) != api.Reason_REASON_NOT_COUNTED || g.hadOnlyATicket(v.vote) {
 		return
 	}
 	for _, event := range eventsAt(w.log, v.poll.leaves) {

@@ -97,6 +97,9 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 	if timely && b.InLine() {
 		g.cameInTime[history.Short(v.Digest[:])] = true
 	}
+	if !timely && sent.hasTicket {
+		g.showedTicket[pass{v.poll.job, v.Serial}] = true
+	}
 	placeOf(b).replies = append(placeOf(b).replies, reply)
 	switch {
 	case timely && b.InLine() && seal.NamesVoters(v.poll.spec, now):

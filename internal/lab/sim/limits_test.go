@@ -111,6 +111,14 @@ func TestBugAReceiptWaitsBehindAnAnchor(t *testing.T) {
 	}
 }
 
+// The limits are of warm members. A real one fetches a poll's key at its first batch.
+func TestBugAPollsFirstReceiptWaitsForItsKey(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	holdTo(t, sizes, 1, func(s *Schedule) { alone(s); s.Warm = false }, loneReceipt)
+}
+
 func surge(s *Schedule) { s.Workload.Polls[0].Arrival = workload.Surge }
 
 func TestLimitsInASurge(t *testing.T) {
