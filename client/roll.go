@@ -24,7 +24,7 @@ type Roll struct {
 
 // Roll refuses a key that is not the one which signs this poll's passes.
 func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64) (*Roll, error) {
-	job, err := n.client().Job(ctx, poll)
+	job, err := n.client().AnyRecord(ctx, poll)
 	if err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (p *pollFlags) copyPoll(ctx context.Context, s *session, number string) err
 	}
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	job, err := c.Job(ctx, id)
+	job, err := c.AnyRecord(ctx, id)
 	if err != nil {
 		return err
 	}

@@ -147,7 +147,7 @@ func (s *session) findPoll(ctx context.Context, c *client.Client, text string) (
 	}
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	_, err = c.Job(ctx, id)
+	_, err = c.AnyRecord(ctx, id)
 	return id, err
 }
 

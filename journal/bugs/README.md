@@ -452,3 +452,6 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
+- [Third review: the clients, the audits and the pages](review-3-clients.md)
+- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
+- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)

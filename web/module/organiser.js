@@ -90,7 +90,7 @@ class Organiser {
     if (signed.signer !== this.#key || write.network !== evidence.id || !write.request) throw new TypeError("this is not a request of this key, on this network");
     const record = await settleWrite(this.#network, signed, async (call, outcome) => {
       const id = Number(outcome?.job);
-      const response = await call("GetJob", { id, withProof: true });
+      const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" });
       const record = checked(() => evidence.record(id, response));
       // An earlier poll may have the same requester and the same spec.
       const { nonce, expiresMs } = evidence.requestWrite(response) ?? {};
@@ -113,7 +113,7 @@ class Organiser {
   }
 
   async #record(call, id) {
-    const response = await call("GetJob", { id, withProof: true });
+    const response = await call("GetJob", { id, withProof: true, atLeast: "STAGE_DRAWING" });
     return checked(() => this.#network.evidence.record(id, response));
   }
 

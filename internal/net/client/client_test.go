@@ -138,6 +138,7 @@ func TestClient(t *testing.T) {
 
 		"distant observer": w.testDistantObserverIsReadyByTheClose,
 		"recheck":          w.testTheFirstShareAlonePutsOffTheRecheck,
+		"latest record":    w.testFewReadsAskForTheLatest,
 		"one replica":      w.testOneReplicaSignsNoReceipt,
 		"fork":             w.testAForkNamesItsSigners,
 		"hung gateways":    w.testThreeGatewaysOfFourHang,

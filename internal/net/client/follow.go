@@ -74,6 +74,22 @@ type follower struct {
 type followed struct {
 	latest   *api.Job // nil until first proven
 	provenAt time.Time
+	rechecks rechecks
+}
+
+// latestEvery bounds how long a lying replica can hold up a reader whose watch is silent too.
+const latestEvery = 30 * time.Second
+
+// rechecks chooses what a repeated read of one poll asks for. The latest record costs a call
+// to every replica, so most name the stage that is known, and take the next replica's record.
+type rechecks struct{ askedLatest time.Time }
+
+func (r *rechecks) stage(known *api.Job) api.Stage {
+	if time.Since(r.askedLatest) < latestEvery {
+		return known.GetStage()
+	}
+	r.askedLatest = time.Now()
+	return api.Stage_STAGE_UNSPECIFIED
 }
 
 func (f *follower) run(ctx context.Context, updates <-chan *api.WatchJobsResponse_Update) {
@@ -115,7 +131,7 @@ func (f *follower) update(ctx context.Context, said *api.Job, proof *api.LogProo
 
 func (f *follower) recheck(ctx context.Context) bool {
 	for id, state := range f.open {
-		if time.Since(state.provenAt) >= recheckAfter && !f.prove(ctx, id, api.Stage_STAGE_UNSPECIFIED) {
+		if time.Since(state.provenAt) >= recheckAfter && !f.prove(ctx, id, state.rechecks.stage(state.latest)) {
 			return false
 		}
 	}
@@ -132,8 +148,10 @@ func (f *follower) prove(ctx context.Context, id uint64, expected api.Stage) boo
 		f.yield(nil, err)
 		return false
 	}
-	f.open[id].provenAt = time.Now()
-	return f.report(job)
+	state := f.open[id]
+	state.provenAt = time.Now()
+	isOlder := job.GetStage() == expected && expected == state.latest.GetStage() && job.GetRevision() < state.latest.GetRevision()
+	return isOlder || f.report(job)
 }
 
 // report yields a record unless it is no news.

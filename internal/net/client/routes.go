@@ -74,7 +74,7 @@ func (c *Client) route(ctx context.Context, id uint64) (route, error) {
 	case c.castViaGateways:
 		r.stripe = voter.LeastStripe
 	default:
-		job, err := c.Job(ctx, id)
+		job, err := c.AnyRecord(ctx, id)
 		if err != nil {
 			return r, err
 		}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 	"google.golang.org/protobuf/proto"
@@ -30,7 +31,12 @@ type worth struct {
 	shown int64
 	// harmless is set if what it lacks misleads nobody. It is then passed on even if Q replicas cannot be had.
 	harmless bool
+	// lacksOnlyNote is set if the rest of it is whole. That is then held back for at most noteWait.
+	lacksOnlyNote bool
 }
+
+// noteWait is far less than a client waits for a result.
+const noteWait = 2 * time.Second
 
 // A judge fails for an answer that is false.
 type judge[Request, Response any] func(*Request, *Response) (worth, error)
@@ -59,6 +65,8 @@ func passProved[Request, Response any](ctx context.Context, g *gateway, call pro
 		best.offer(response, found)
 		if found.whole {
 			enough()
+		} else if found.lacksOnlyNote {
+			time.AfterFunc(noteWait, enough)
 		}
 		return response, nil
 	}
@@ -121,7 +129,9 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	reached := record.Stage.Final() || (wanted > api.Stage_STAGE_UNSPECIFIED && record.Stage >= wanted)
 	lacksKey := request.WithKey && record.Keyed != nil && len(response.Key) == 0
 	lacksTotal := request.WithTotal && record.Closed != nil && len(response.Total) == 0
-	lacksNote := len(seal.Examine(record, notes).Unknown) > 0
+	// A voter who opens a poll reads no notes, and a gateway that died may never log one.
+	readsNotes := request.WithProof && (wanted == api.Stage_STAGE_UNSPECIFIED || wanted > api.Stage_STAGE_VOTING)
+	lacksNote := readsNotes && len(seal.Examine(record, notes).Unknown) > 0
 	shown := int64(len(record.Leaves) + len(notes) + min(len(response.Key), 1) + min(len(response.Total), 1))
 	switch {
 	case response.Job.GetStage() < record.Stage:
@@ -129,10 +139,12 @@ func (g *gateway) judgeJob(request *api.GetJobRequest, response *api.GetJobRespo
 	case !proto.Equal(settledIn(response.Job, record), settledIn(record, record)):
 		return worth{shown: belowAll + shown}, nil // its proof is true, but most readers look only at the record
 	}
+	hasValues := reached && !lacksKey && !lacksTotal
 	return worth{
-		whole:    reached && !lacksKey && !lacksTotal && !lacksNote,
-		shown:    shown,
-		harmless: reached, // or else the caller would take it for the latest
+		whole:         hasValues && !lacksNote,
+		shown:         shown,
+		harmless:      reached, // or else the caller would take it for the latest
+		lacksOnlyNote: hasValues && lacksNote,
 	}, nil
 }
 

@@ -196,9 +196,9 @@ func TestBugACallerThatNamesNoStageIsShownAnOldRecord(t *testing.T) {
 		})
 }
 
-func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
-	t.Parallel()
-	log := &signedLog{genesis: genesis.New("test", "toy")}
+// notedLog has a poll that was sealed without its gateway, and that gateway's note.
+func notedLog() (log *signedLog, milestones, notes *api.LogProof) {
+	log = &signedLog{genesis: genesis.New("test", "toy")}
 	keys := checkpointtest.Enrol(log.genesis, 2, 3)
 	for _, event := range []*api.Event{
 		{Kind: &api.Event_Requested{Requested: &api.Requested{Gateways: []*api.Gateway{{}}}}}, {Kind: &api.Event_Drawn{Drawn: new(api.Drawn)}},
@@ -212,16 +212,52 @@ func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
 	}
 	log.latest = checkpointtest.Sign(log.genesis, log.Head(), keys...)
 	const seal, closed, note = keyed + 1, keyed + 2, keyed + 3
-	milestones := log.prove(requested, drawn, keyed, seal, closed)
+	return log, log.prove(requested, drawn, keyed, seal, closed), log.prove(note)
+}
+
+func TestBugAReplicaKeepsAGatewaysNoteBack(t *testing.T) {
+	t.Parallel()
+	log, milestones, notes := notedLog()
 	job := log.record(milestones)
 	liar := answering(&api.GetJobResponse{Job: job, Proof: milestones})
-	honest := slowly(answering(&api.GetJobResponse{Job: job, Proof: milestones, Notes: log.prove(note)}))
+	honest := slowly(answering(&api.GetJobResponse{Job: job, Proof: milestones, Notes: notes}))
 	public := apiconnect.NewLedgerServiceClient(http.DefaultClient, publicURL(t, log.at(standIns(t, 2, liar, honest, honest))), rpc.ClientOptions())
 	for call := range 3 { // calls begin at the replicas in turn
 		got, err := public.GetJob(t.Context(), &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: job.Stage})
 		if got.GetNotes() == nil {
 			t.Errorf("call %d gave no note, and the error is %v", call, err)
 		}
+	}
+}
+
+// A gateway that died at the close may never log its note.
+func TestOnlyAReaderOfNotesPaysForOneThatIsMissing(t *testing.T) {
+	t.Parallel()
+	log, milestones, _ := notedLog()
+	g := log.at(standIns(t, 2, http.NotFoundHandler()))
+	response := &api.GetJobResponse{Job: log.record(milestones), Proof: milestones}
+	for request, whole := range map[*api.GetJobRequest]bool{
+		{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_VOTING}:     true,
+		{Id: 1, AtLeast: api.Stage_STAGE_DECRYPTING}:                  true,
+		{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_DECRYPTING}: false,
+	} {
+		if found, err := g.judgeJob(request, response); found.whole != whole {
+			t.Errorf("for %v it is worth %+v, and the error is %v", request, found, err)
+		}
+	}
+}
+
+func TestAMissingNoteDoesNotMakeARecordWaitForHungReplicas(t *testing.T) {
+	t.Parallel()
+	log, milestones, _ := notedLog()
+	up := answering(&api.GetJobResponse{Job: log.record(milestones), Proof: milestones})
+	hung := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
+	g := log.at(standIns(t, 4, up, up, up, hung, hung))
+	ctx, cancel := context.WithTimeout(t.Context(), relayTimeout-time.Second)
+	defer cancel()
+	_, err := g.passJob(ctx, &api.GetJobRequest{Id: 1, WithProof: true, AtLeast: api.Stage_STAGE_DECRYPTING})
+	if err != nil || ctx.Err() != nil {
+		t.Errorf("got %v, and its caller has %v", err, ctx.Err())
 	}
 }
 

@@ -12,6 +12,24 @@ export function ask(method, request) {
   return call(location.origin, method, request);
 }
 
+/** How long a lying replica can hold a page at a stage that has passed. */
+const latestEveryMs = 30_000;
+
+/** Returns a function that fetches a poll's record. The latest costs a call to every replica, so most reads name the stage that is shown. */
+export function readerOf(id) {
+  let shown;
+  let askedLatest = -Infinity;
+  return async () => {
+    if (performance.now() - askedLatest < latestEveryMs) {
+      const { job } = await ask("GetJob", { id, atLeast: shown.stage });
+      if (Number(job.revision) >= Number(shown.revision)) return (shown = job);
+    }
+    shown = (await ask("GetJob", { id })).job;
+    askedLatest = performance.now();
+    return shown;
+  };
+}
+
 /** Also sets the clock that deadlines are shown by, since this device's may be wrong. */
 export async function status() {
   const answer = await ask("GetStatus");

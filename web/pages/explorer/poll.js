@@ -8,7 +8,7 @@ import { facts, h, notice, patch, quoted } from "../common/dom.js";
 import { instruction } from "../form/form.js";
 import { committeeCard, lossNotice } from "./committee.js";
 import { count, date, duration, hex, number, percent, timeOfDay } from "./format.js";
-import { ask, keepFresh, status } from "./live.js";
+import { ask, keepFresh, readerOf, status } from "./live.js";
 import { bar, card, deadlineOf, stagePill } from "./parts.js";
 import { resultCard } from "./result.js";
 import { sealCard, shutOutNotice } from "./seal.js";
@@ -19,10 +19,11 @@ const notesWaitMs = 60_000;
 
 export function pollPage(main, id) {
   const view = {};
+  const read = readerOf(id);
   let ledger;
   keepFresh(main, 1000, async () => {
     ledger ??= await status();
-    const { job } = await ask("GetJob", { id });
+    const job = await read();
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
     const draw = () => patch(main, pollView(job, view, draw));
     document.title = `${titleOf(job.id, job.requested.spec.title)} · Quorumglass`;

@@ -6,15 +6,16 @@ import { h, notice, patch, quoted } from "../common/dom.js";
 import { answersCard, breakdown } from "./answers.js";
 import { check } from "./check.js";
 import { count, date, number } from "./format.js";
-import { ask, keepFresh } from "./live.js";
+import { keepFresh, readerOf } from "./live.js";
 import { card } from "./parts.js";
 import { notesOn } from "./poll.js";
 import { explainFailure, titleOf } from "./words.js";
 
 export function sharePage(main, id) {
   document.body.classList.add("shared");
+  const read = readerOf(id);
   keepFresh(main, 5000, async () => {
-    const { job } = await ask("GetJob", { id });
+    const job = await read();
     if (job.sealed?.holds?.some(({ release }) => !release)) job.notes = await notesOn(id);
     const view = {};
     const draw = () => patch(main, shareView(job, view, draw));
