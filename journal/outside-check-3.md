@@ -35,7 +35,7 @@ Each new liar comes with the allowance that the documents give it, and [docs/bla
 2. **Mended in da4aeee. P44: a poll's secret stayed on a member's disk** if the sync of its file had failed. The second whole run did not show it, but nor need it have met that fault.
 3. **Mended in 64b8511. P11: a gateway that says "in line" for ever kept an uncounted voter from being told,** though the log proved the honest gateway's refusal.
 4. **Stands. P4, P5, P7, P10: replicas that restart took 2.4 to 6 s to serve,** on crowded cores or with slow syncs. That lost 56 ballots in line in the first whole run, and 94 in the second. Each voter was told.
-   It also failed one poll that had 5 s of quorum: the ledger served 1.9 s before its close, and none is now drawn in the last 2.5 s after an outage. A [known issue](bugs/slow-restart-loses-voters.md).
+   It also failed one poll that had 5 s of quorum: the ledger served 1.9 s before its close, and none was then drawn in the last 2.5 s after an outage (now, the last second). A [known issue](bugs/slow-restart-loses-voters.md).
 5. **Stands. P10, P22: a gateway that gives tickets and releases early drops the last second's voters, and the result has no warning.** An honest gateway had said "in line" to them, after the seal. A [known issue](bugs/false-release-leaves-no-mark.md).
 6. **Stands. P43: a message [waits for as long as the console's clock was fast](bugs/message-waits-out-a-fast-clock.md).** The errand gave up and left its poll open, which the checker also reports as P6 and P44.
 7. **Stands. P34: three replicas stop if one restarts while another is down.** A [known issue](../README.md#known-issues).

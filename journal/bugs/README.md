@@ -10,6 +10,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
 - [Shares were put off in a rush that was no overload](shares-put-off-without-an-overload.md)
+- [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [A voter whose ticket is slow to come can be lost with its gateway](slow-ticket.md)
 - [A gateway that was cut off from the replicas named nobody, and lost its slow voters](cut-off-gateway-names-nobody.md)
 - [A replica that restarts forgets which voters are missing](restart-forgets-named-voters.md)
@@ -84,6 +85,10 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
+- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
+- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
+- [`console backup` saved an empty console, and said nothing](empty-backup.md)
+- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
 - [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
 - [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
@@ -99,7 +104,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
 - [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
-- [An election takes the key window of a late draw](election-after-a-late-draw.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
 - [With a replica of version 2.0, no voter could be added, and each try spoilt the roll](enlargement-with-no-leaf.md)
@@ -430,6 +434,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Breaking the third fixes: the clients, the audits and the pages](review-3-break-clients.md)
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
+- [Breaking the third review's fixes: the rules, and what a gateway relays](review-3-break-ledger.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)
@@ -453,5 +458,3 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
-- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
-- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)

@@ -3,7 +3,7 @@
 By somebody who wrote none of it. Read whole: `protocol/rules`, `authority`, `price`, `evidence`, `genesis`, `founding`, `checkpoint`, `wire`, and nearly all of `records` and `beacon`;
 the ledger's writes, reads, watches, state, editions, presence and backlog; `net/ledgerclient`, `limit`, `rpc` and `hedge`.
 
-**Known, and mended.** [The last spare number](last-spare-number.md), [an old record](old-record-with-no-stage.md), [a note kept back](note-kept-back.md) and [a late draw](election-after-a-late-draw.md).
+**Known, and mended.** [The last spare number](last-spare-number.md), [an old record](old-record-with-no-stage.md) and [a note kept back](note-kept-back.md). [A late draw](election-after-a-late-draw.md) is open again.
 
 **New, and mended.** A gateway passed on [a false result](old-record-with-no-stage.md) and [a false outcome](one-replicas-outcome.md) on one replica's word; the outside check noticed both too.
 An addition that lost the last spare number [raised the roll](last-spare-number.md). [An expired write got two refusals](expired-and-then-too-late.md), which a run of the outside check showed.

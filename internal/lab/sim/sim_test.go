@@ -180,6 +180,9 @@ func TestBugLongFaultsBreakAPromise(t *testing.T) {
 
 // An outage puts the draw off until 1.6 s before the close, and then the leader is paused.
 func TestBugAnElectionTakesTheKeyWindowOfALateDraw(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
 	passes(t, Draw(2000528).lengthened())
 }
 

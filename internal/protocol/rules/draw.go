@@ -67,11 +67,11 @@ func (s *State) drawAll(draw *rulespb.Draw) {
 	}
 }
 
-// lastDrawMs is what a key takes if the ledger loses its leader meanwhile.
-const lastDrawMs = 2500
+// lastDrawMs is what a key takes at 80 ms round trips, with no fault. Any longer would fail polls that could complete.
+const lastDrawMs = 1000
 
 // tooLateToDraw reports whether an outage has put a job's draw off until so near its close that
-// live members could not be sure of making the key. The job then fails undrawn, at its deadline.
+// no time would be left to vote with the key. The job then fails undrawn, at its deadline.
 func (s *State) tooLateToDraw(j *openJob) bool {
 	return s.edition >= SecondEdition && j.lostMs > 0 && j.record.Spec().ClosesMs-s.step.now < lastDrawMs
 }

@@ -384,25 +384,28 @@ func TestTheTimeOfAnOutageCountsTowardsNoMiss(t *testing.T) {
 	}
 }
 
-func TestAnOutageLeavesAPollUndrawnAtItsClose(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
+func TestAnOutageLeavesAPollUndrawnOnlyInItsLastSecond(t *testing.T) {
+	for _, c := range []struct {
+		upgraded, drawn bool
+		left            time.Duration
+	}{{false, true, 900 * time.Millisecond}, {true, false, 900 * time.Millisecond}, {true, true, time.Second}} {
 		w := oldWorld(t)
 		for _, name := range []string{"op1", "op2", "op3"} {
 			w.must(w.register(name, 10, 1))
 		}
-		if upgraded {
+		if c.upgraded {
 			w.upgrade()
 		}
 		spec := w.spec()
 		spec.ClosesMs = w.now.Add(20 * time.Second).UnixMilli()
 		late := w.must(w.request("alice", spec)).Job
-		w.now = w.now.Add(18 * time.Second)
-		w.apply(draw(late), 18*time.Second)
+		w.now = w.now.Add(20*time.Second - c.left)
+		w.apply(draw(late), 20*time.Second-c.left)
 		w.require(len(w.state.AwaitingBeacon()) == 0, "the leader would go on proposing the draw")
-		w.now = w.now.Add(2 * time.Second)
+		w.now = w.now.Add(c.left)
 		w.apply(nil, 0)
 		job := w.disk.job(late)
-		w.require((job.Drawn == nil) == upgraded && job.Final.GetFailure() == api.Failure_FAILURE_LEDGER_UNAVAILABLE, "upgraded is %v, and the poll is %v", upgraded, job)
+		w.require((job.Drawn != nil) == c.drawn && job.Final.GetFailure() == api.Failure_FAILURE_LEDGER_UNAVAILABLE, "with %+v, the poll is %v", c, job)
 	}
 }
 
