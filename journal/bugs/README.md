@@ -37,6 +37,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway kept answered ballots in memory for as long as their poll was quiet](answered-ballots-stay-in-memory.md)
 - [A replica that knew its log was not the network's went on answering](astray-replica-answers.md)
 - [Go's audit left out checks that the documents list](audit-left-out-checks.md)
+- [An ended poll could not be audited through a gateway that reached fewer than Q replicas](audit-needed-q-replicas.md)
 - [On a slow link an audit accused honest members](audit-on-a-slow-link.md)
 - [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
 - [A bad sector hid the sound pieces that began just after it](bad-sector-hides-its-neighbours.md)

@@ -13,7 +13,7 @@ By somebody who wrote none of them.
 | A checkpoint | 7.7 and 6.7 ms |
 
 With one or two followers paused, no read at the new gateway took over 0.2 s. With three, ended polls and a named stage were still answered.
-Mended: [our own repeated reads](repeated-reads-asked-every-replica.md), and [a note that never comes](missing-note-held-reads-up.md).
+Mended: [audits with fewer than Q in reach](audit-needed-q-replicas.md), [our own repeated reads](repeated-reads-asked-every-replica.md), and [a note that never comes](missing-note-held-reads-up.md).
 With a majority but fewer than Q, the latest record of an open poll stays `Unavailable`: that is the fix's cost.
 
 **No draw in the last 2.5 s** only changed how a poll failed. It is [narrowed to a second, and the bug is open again](election-after-a-late-draw.md).

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -19,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 	"github.com/quorumglass/quorumglass/internal/net/hedge"
+	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/protocol/evidence"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 )
@@ -186,6 +188,32 @@ func judgeBlobs(request *api.GetBlobsRequest, response *api.GetBlobsResponse) (w
 	return worth{whole: true}, nil
 }
 
+// passBatches needs no Q replicas for an empty page if the log proves that the poll has no
+// more batches. An audit ends on that page, and is wanted most when the ledger is in trouble.
+func (g *gateway) passBatches(ctx context.Context, request *api.ListBatchesRequest) (*api.ListBatchesResponse, error) {
+	var sawEmpty atomic.Bool
+	judge := func(request *api.ListBatchesRequest, response *api.ListBatchesResponse) (worth, error) {
+		found, err := g.judgeBatches(request, response)
+		if err == nil && !found.whole {
+			sawEmpty.Store(true)
+		}
+		return found, err
+	}
+	response, err := passProved(ctx, g, g.relayed.ListBatches, request, judge)
+	if api.ReasonOf(err).Retryable() && sawEmpty.Load() && g.endedWithout(ctx, request.Job, request.From) {
+		return new(api.ListBatchesResponse), nil
+	}
+	return response, err
+}
+
+// endedWithout reports whether the log proves that a poll has ended, and had no batch of this number.
+func (g *gateway) endedWithout(ctx context.Context, id uint64, batch uint32) bool {
+	limit.Work(ctx, limit.PerRequest)
+	response, _ := g.passJob(ctx, &api.GetJobRequest{Id: id, AtLeast: api.Stage_STAGE_DRAWING, WithProof: true})
+	record, _ := g.network.Record(id, response.GetProof())
+	return record.GetFinal() != nil && batch >= record.Turnout.GetBatches()
+}
+
 // judgeBatches and judgeLeaves doubt an empty page, which its reader takes for the end.
 func (g *gateway) judgeBatches(request *api.ListBatchesRequest, response *api.ListBatchesResponse) (worth, error) {
 	if len(response.Batches) == 0 && response.Proof == nil {
@@ -217,6 +245,7 @@ func (g *gateway) judgeLeaves(request *api.GetLeavesRequest, response *api.GetLe
 }
 
 // judgeCheckpoint takes none for whole, since any may be an old one.
+// But whoever asks whether the log has only grown has the answer in any that is long enough.
 func (g *gateway) judgeCheckpoint(request *api.GetCheckpointRequest, response *api.GetCheckpointResponse) (worth, error) {
 	tree, err := g.network.Checkpoint(response.Checkpoint)
 	if err != nil || request.SinceSize == 0 || request.SinceSize > uint64(tree.N) {
@@ -226,7 +255,7 @@ func (g *gateway) judgeCheckpoint(request *api.GetCheckpointRequest, response *a
 		return worth{}, errors.New("it shows no earlier root")
 	}
 	_, err = g.network.Extends(tlog.Tree{N: int64(request.SinceSize), Hash: tlog.Hash(response.SinceRoot)}, response)
-	return worth{shown: tree.N}, err
+	return worth{shown: tree.N, harmless: true}, err
 }
 
 func (g *gateway) judgeOperator(_ *api.GetOperatorRequest, response *api.GetOperatorResponse) (worth, error) {

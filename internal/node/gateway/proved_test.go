@@ -320,6 +320,36 @@ func TestOneReplicaAloneDoesNotSayWhereTheLogEnds(t *testing.T) {
 	}
 }
 
+func TestAnAuditOfAnEndedPollTakesOneReplica(t *testing.T) {
+	t.Parallel()
+	log := &signedLog{genesis: genesis.New("test", "toy")}
+	keys := checkpointtest.Enrol(log.genesis, 2, 3)
+	for _, event := range []*api.Event{
+		{Kind: &api.Event_Requested{Requested: new(api.Requested)}},
+		{Kind: &api.Event_Final{Final: &api.Final{Failure: api.Failure_FAILURE_CANCELLED, Turnout: &api.Turnout{Batches: 1}}}},
+		{Kind: &api.Event_Payment{Payment: new(api.Payment)}},
+	} {
+		event.Job = 1
+		leaf, _ := proto.Marshal(event)
+		log.Append(leaf)
+	}
+	log.latest = checkpointtest.Sign(log.genesis, log.Head(), keys...)
+	ended, head, down := log.prove(0, 1, 2), log.Head(), refusing(api.Reason_REASON_UNAVAILABLE)
+	up := http.NewServeMux()
+	up.Handle(apiconnect.LedgerServiceGetJobProcedure, answering(&api.GetJobResponse{Job: log.record(ended), Proof: ended}))
+	up.Handle(apiconnect.LedgerServiceListBatchesProcedure, answering(new(api.ListBatchesResponse)))
+	up.Handle(apiconnect.LedgerServiceGetCheckpointProcedure, answering(&api.GetCheckpointResponse{Checkpoint: log.latest, SinceRoot: head.Hash[:]}))
+	r := relay{gateway: log.at(standIns(t, 2, up, down, down))}
+	for from, isEnd := range []bool{false, true} {
+		if _, err := r.ListBatches(t.Context(), &api.ListBatchesRequest{Job: 1, From: uint32(from), WithProof: true}); (err == nil) != isEnd {
+			t.Errorf("an empty page from batch %d, of a poll that had one: %v", from, err)
+		}
+	}
+	if _, err := r.GetCheckpoint(t.Context(), &api.GetCheckpointRequest{SinceSize: uint64(head.N)}); err != nil {
+		t.Errorf("a proof that the log has only grown: %v", err)
+	}
+}
+
 func TestAFalseAnswerIsNotPassedOnWhenNoOtherCanBeHad(t *testing.T) {
 	t.Parallel()
 	down := refusing(api.Reason_REASON_UNAVAILABLE)
