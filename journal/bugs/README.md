@@ -27,6 +27,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
+- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 
 ## Mended
 
@@ -265,7 +266,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
 - [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
 - [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
-- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
 - [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
 - [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
