@@ -58,6 +58,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
 - [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
 - [One gateway could make the console run the gateway's own poll, or pay twice](console-took-a-gateways-poll.md)
+- [On a disk with no hard links, a power cut after a snapshot spoilt the database](copied-snapshot-is-not-synced.md)
 - [A counted ballot was refused as `Gone`, and the page said that none was counted](counted-ballot-refused-as-gone.md)
 - [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
 - [Counted ballots that were sent again could put a false warning on a result](counted-ballots-turned-away.md)
@@ -121,7 +122,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A liar's false start of a snapshot cost an honest peer its turn](false-part-blames-a-peer.md)
 - [One gateway's quote emptied the organiser's account](false-quote.md)
 - [Through an honest gateway, one replica could still give a verifier a false total, or keep a result back](false-total-relayed.md)
-- [A gateway that keeps restarting holds the seal (open)](flapping-gateway-holds-the-seal.md)
 - [A fast clock dropped all invitations, for good](fast-clock-dropped-mail.md)
 - [A replica that could open few files hung up on its peers, and did not say why](few-files-cut-peers-off.md)
 - [A gateway could plant a finding in an export](finding-planted-in-an-export.md)
@@ -172,6 +172,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A key that came back was destroyed, though a poll needed it](key-that-comes-back.md)
 - [A poll with next to no key window was taken, and blamed live members](key-window-of-100-ms.md)
 - [A key from a pipe, or in a folder that cannot be written, could no longer pay](key-with-no-folder.md)
+- [A wrong data folder let a second process at a running replica's floor](keys-folder-is-not-locked.md)
 - [Knocks that waited kept voters from the voting page](knocks-crowd-out-the-page.md)
 - [The lab rolled replicas back late, so `mixed-5-of-7` had no valid run](lab-rolls-back-late.md)
 - [A signer that lagged stopped all checkpoints, while deadlines ran](lagging-signer.md)
@@ -182,16 +183,20 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [An operator that had left rejoined at the next boot](leaver-rejoins-at-boot.md)
 - [A liar could still have a live operator marked away](liar-has-two-heartbeats-running.md)
 - [A liar that kept a gateway's watch could hide a new poll](liar-hides-a-poll.md)
+- [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
 - [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
 - [One lying replica could put a repair or a hand-over off for half an hour](liar-puts-a-repair-off.md)
 - [A liar could make an honest replica wait half an hour for a new snapshot](liar-spaces-out-savepoints.md)
 - [Where one replica can fork, it could make gateways and operators exit without a fork](liar-stops-a-gateway.md)
 - [A liar's address stopped the network, through the bar and the reset](liars-address-stops-the-network.md)
+- [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
 - [A voter was given a liar's reason, though the other gateway's could be proved](liars-reason-given-to-a-voter.md)
 - [A liar's reason stood when the true one was not proved](liars-reason-when-none-is-proved.md)
+- [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
 - [One peer that could not list its blobs kept a replica at the gate, if disks were slow](list-fails-before-the-poll.md)
 - [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
 - [A member that had left a hung replica went back to it for a proof](log-proved-by-a-hung-replica.md)
+- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
@@ -205,6 +210,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
+- [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
+- [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
@@ -212,6 +219,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
 - [Operators that joined together each called every replica three times](newcomers-call-every-replica.md)
 - [A transfer that was refused to a new account was made later](newcomers-refused-transfer.md)
+- [A disk with no hard links took no key, backup or passes](no-hard-links.md)
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
@@ -246,6 +254,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
 - [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
+- [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
 - [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
@@ -269,6 +278,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
 - [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
 - [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
+- [An overload that one replica met first was known 10 s late](overload-known-late.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
 - [The page believed one gateway's refusal](page-believed-one-refusal.md)
@@ -283,10 +293,12 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A wrong clock alone deleted pieces, and stopped the renewal of keys](pieces-deleted-by-a-wrong-clock.md)
 - [One replica had honest members overwrite their pieces](pieces-overwritten.md)
 - [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
+- [A plan that was applied again after a start destroyed the database from before the reset](plan-applied-after-a-start.md)
 - [Polls that were sealed together all missed their deadline](polls-sealed-together-all-miss.md)
 - [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [After a power cut the gate dropped confirmed entries, and a second history was signed](promises-not-synced.md)
 - [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
+- [A leader that heard only proposals took itself for deaf](proposals-taken-for-silence.md)
 - [A gateway that trickled held the second verifier for a minute at each call](quick-check-held-by-a-trickle.md)
 - [On a slow link, a liar's quick "no" beat an honest gateway's answer](quick-no-beat-a-slow-download.md)
 - [Two of a poll's own gateways could fill its members' disks](quota-taken-over.md)
@@ -299,6 +311,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A refused ballot with a ticket made the seal overdue](refused-ticket-delays-the-seal.md)
 - [The cures for refused writes gave strangers work that they did not pay for](refused-writes-unpaid.md)
 - [A lost register, made again from a sorted roll, gave each voter another's pass](register-from-a-sorted-roll.md)
+- [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
 - [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
 - [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
 - [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
@@ -323,6 +336,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
 - [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
 - [A saved ballot could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
+- [A replica that often restarted never checked its last blobs](scrub-always-begins-at-the-first-blob.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)
 - [Starved replicas proposed the same seals again and again](seals-proposed-again-and-again.md)
 - [Refusals put a seat to sleep through its window](seat-sleeps-through-its-window.md)
@@ -337,6 +351,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A starved replica never finished the beginning of a resumed watch](slow-watch-starts-over.md)
 - [A gateway whose link to the ledger had slowed fell silent, and its holds lapsed](slowed-gateway-falls-silent.md)
 - [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
+- [A small roll could still take gigabytes](small-roll-took-gigabytes.md)
 - [The state in a snapshot did not resume](snapshot-does-not-resume.md)
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
@@ -350,6 +365,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A ballot that had been in line was called late, if its pass was revoked meanwhile](ticket-for-a-spent-pass.md)
 - [A voter whose link had seemed slow showed its ticket only after the seal](ticket-shown-after-the-seal.md)
 - [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
+- [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)
 - [A tiny workbook took gigabytes](tiny-workbook.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
@@ -362,45 +378,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)
 - [Two copies of a console that replaced links at once left a voter with none](two-replacements-at-once.md)
 - [A node that a signal ended stayed stopped](units-and-signals.md)
-- [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
-- [The JavaScript, and the gateway, still cut a download after a fixed time](javascript-on-a-slow-link.md)
-- [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
-- [The voting page gave one gateway's word as a fact](page-gave-a-lone-word-as-fact.md)
-- [The second verifier passed a group's weight with no ballot](weight-with-no-ballot.md)
-- [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
-- [Two copies of a console that replaced one voter's link at once gave two votes](one-voter-replaced-twice.md)
-- [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
-- [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
-- [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
-- [A leader that heard only proposals took itself for deaf](proposals-taken-for-silence.md)
-- [On a disk with no hard links, a power cut after a snapshot spoilt the database](copied-snapshot-is-not-synced.md)
-- [A plan that was applied again after a start destroyed the database from before the reset](plan-applied-after-a-start.md)
-- [A wrong data folder let a second process at a running replica's floor](keys-folder-is-not-locked.md)
-- [A replica that often restarted never checked its last blobs](scrub-always-begins-at-the-first-blob.md)
-- [The second verifier passed requests that the ledger must refuse](second-verifier-passes-a-request.md)
-- [For a mistyped folder, `found join` told every keeper to empty their keys](join-says-start-again.md)
-- [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
-- [Four more calls cost a replica work that nobody paid for](every-procedure.md)
-- [Some harsh schedules failed through the checker](harsh-seeds-fail-in-the-checker.md)
-- [A replica whose log had just hung held an organiser's write for 5 s](hung-log-holds-writes.md)
-- [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
-- [A replica that replayed a long log said that its disk hung](long-replay-taken-for-a-hung-disk.md)
-- [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
-- [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
-- [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
-- [One unreadable sector cost a member all its pieces of a poll, and was never mended](bad-sector-costs-a-file.md)
-- [A poll's key file stayed on the disk if its sync had failed](secret-left-after-a-failed-sync.md)
-- [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
-- [The ledger's own delay can excuse members who really were absent (open)](dead-committee-is-excused.md)
-- [A gateway passed on one replica's word that a write was made](one-replicas-outcome.md)
-- [One write was refused as `Expired`, and later as `TooLate`](expired-and-then-too-late.md)
-- [A lying replica can keep a gateway's note back](note-kept-back.md)
-- [One replica can show an old record to a caller that names no stage](old-record-with-no-stage.md)
-- [A reset from a deposed leader's copy made a refused write, and was said to lose nothing](reset-from-a-deposed-leader.md)
-- [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
-- [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
-- [A replica counted a blob as held that it could not read](restart-forgets-a-damaged-blob.md)
-- [A power cut during a start could leave a database that does not open](power-cut-keeps-the-marker-alone.md)
 - [One failed list of blobs could keep a replica at the gate for good](unlisted-peers-pile-up.md)
 - [A stranger's reads stopped all key making, or took the ledger out](unpaid-reads.md)
 - [Five operators could stop everybody's repairs](unread-pieces-stop-repairs.md)
@@ -417,6 +394,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A floor that had been withdrawn could become good again](withdrawal-taken-back.md)
 - [A replica that had just woken could seal over ballots with tickets](woken-replica-seals-over-tickets.md)
+- [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
@@ -436,11 +414,11 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Breaking the third fixes: the clients, the audits and the pages](review-3-break-clients.md)
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Breaking the third review's fixes: the rules, and what a gateway relays](review-3-break-ledger.md)
+- [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)
 - [Third review: the operator, its streams and pieces, and the cryptography](review-3-operator.md)
-- [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
 - [Third review: replication](review-3-replica.md)
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Third review: the checker and the simulation](review-3-sim.md)
