@@ -21,7 +21,7 @@ Only the simulation sets the marks below, so on a history of real processes no r
 - `TestLimitsOnARestart` can fail: with limits of zero, all 30 cases do.
 - In a run in which no poll begins, the first polls are still judged, and another must then be served. The old one only called such a run unfair.
 - The two replaced tests of excuses demand more than those that went.
-- **Looser in CI:** `upgrade` (90 s for 45) and `threshold` (6 s for 2), whose old forms need `make test-trials`; and two old mutants, which are now put to a test of their own and not to the drawn schedules.
+- **Looser in CI:** `upgrade` (90 s for 45) and `threshold` (6 s for 2), whose old forms need `make test-trials`; and two old mutants, which are now put to a test of their own and not to the drawn schedules. In 5,000 of those, one was caught and "a replica with no leader listens" was not.
 
 **Run.** The outside check passed on the mended build, with failing reads and syncs and lost keys (seed 41177).
-**Not tried.** A real bad sector, power cut or overload, a folder of version 2.0, the mutants, and `make test-trials`.
+**Not tried.** A real bad sector, power cut or overload, a folder of version 2.0, the other mutants, and `make test-trials`.
