@@ -415,6 +415,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Breaking the third review's fixes: the rules, and what a gateway relays](review-3-break-ledger.md)
 - [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
+- [Breaking the third round's fixes: the gate, elections and the store](review-3-break-replica.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
 - [Third review: the command line, the console and the runbook](review-3-console.md)
 - [A third review of the gateway, its holds and the seal](review-3-gateway.md)
