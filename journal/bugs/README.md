@@ -438,3 +438,4 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
 - [Third review: the clients, the audits and the pages](review-3-clients.md)
+- [Breaking the third review's fixes: the command line, the console and the runbook](review-3-break-console.md)
