@@ -10,4 +10,4 @@ The poll was sealed without them at 7.27 s, and was not marked as cut short. [pr
 **Cost.** Such a seal is up to 1.5 s later. It lists a failed gateway as one that had not released the poll, and not as silent or restarted. It may list so one whose release the replicas were keeping back, too.
 
 **Test.** `go test ./internal/node/ledger/holds ./internal/lab/sim -run 'UntilTimeRunsOut|CountedOrThePollIsCutShort'`. Both fail without the fix.
-The first replaces the case of `TestTheSealWaitsForAFailedGatewaysVoters` that demanded the early seal. In two runs of the outside check that killed every node for 3.5 s at a close, the polls that lost voters in line were sealed at G, and cut short.
+The first replaces the case of `TestTheSealWaitsForAFailedGatewaysVoters` that demanded the early seal. In a run of the outside check that killed every node for 3.5 s at a close, the three polls that lost ballots with tickets were sealed at G, and cut short.
