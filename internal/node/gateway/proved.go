@@ -38,7 +38,7 @@ type worth struct {
 }
 
 // noteWait is far less than a client waits for a result.
-const noteWait = 2 * time.Second
+const noteWait = 5 * time.Second
 
 // A judge fails for an answer that is false.
 type judge[Request, Response any] func(*Request, *Response) (worth, error)
