@@ -76,36 +76,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
-- [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
-- [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
-- [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
-- [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
-- [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
-- [A disk with no hard links took no key, backup or passes](no-hard-links.md)
-- [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
-- [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
-- [An overload that one replica met first was known 10 s late](overload-known-late.md)
-- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
-- [`console backup` saved an empty console, and said nothing](empty-backup.md)
-- [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
-- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
-- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
-- [`console backup` saved an empty console, and said nothing](empty-backup.md)
-- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
-- [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
-- [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
-- [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
-- [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
-- [A small roll could still take gigabytes](small-roll-took-gigabytes.md)
-- [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
-- [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
-- [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
-- [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
-- [The console still rounded totals beyond 2^53](console-rounded-large-totals.md)
-- [`export`, `devnet` and `genesis fetch` failed when they were run again, or with a gateway down](commands-that-could-not-be-run-again.md)
-- [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
-- [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
@@ -196,7 +166,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One peer that could not list its blobs kept a replica at the gate, if disks were slow](list-fails-before-the-poll.md)
 - [One wrong bit in `log-head` kept an operator from starting](log-head-taken-for-a-later-version.md)
 - [A member that had left a hung replica went back to it for a proof](log-proved-by-a-hung-replica.md)
-- [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 - [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
 - [A lone replica that was cut off blamed every member](lone-replica-blames-everybody.md)
 - [A lone replica that was cut off sealed a poll on every line](lone-replica-sealed-on-every-line.md)
@@ -214,6 +183,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
 - [A gateway could cut the last milestones out of a failed poll](milestones-cut-out.md)
 - [One misread of a sound file destroyed a confirmed piece, or condemned a key](misread-destroys-a-piece.md)
+- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
 - [The module took one gateway under two names for two witnesses](module-counted-one-gateway-twice.md)
 - [Gateways offered the ledger more batches than it could take](more-batches-than-the-ledger-takes.md)
 - [A liar could have a replica with a new disk sign for a write that it had refused](new-disk-undoes-a-refusal.md)
@@ -260,24 +230,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [An outage made a miss out of a short window](outage-makes-a-miss.md)
 - [A replica whose state had been outvoted answered again after a restart](outvoted-replica-forgets.md)
 - [An over-weight ballot took its batch with it](over-weight-ballot-takes-its-batch.md)
-- [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
-- [In an overload, members threw their anchors away](plain-shares-feed-an-overload.md)
-- [Small batches took the processors that the tallies needed](small-batches-crowd-out-anchors.md)
-- [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
-- [A quote raced with its own call to a slow gateway](quote-raced-with-a-slow-gateway.md)
-- [A gateway changed an answer that another of its calls was still reading](agreed-roll-raced.md)
-- [One broken connection let a liar's refusal beat an honest download](one-broken-download-let-a-liar-win.md)
-- [One gateway could give the module a charge that no request can hold](charge-that-is-no-amount.md)
-- [To the second verifier, its only gateway's false slices made an honest poll faulty](lone-gateway-framed-a-member.md)
-- [One gateway could cut the audit of the log short](old-checkpoint-cut-the-logs-audit.md)
-- [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
-- [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
-- ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
-- [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
-- [One gateway of two could keep a voter from ever learning that their ballot was not counted](liar-never-gives-a-verdict.md)
-- [A liar's refusal beat an honest download of over two minutes](link-misjudged-for-a-liar.md)
-- [One gateway of two could keep a console from launching any poll](liars-charge-blocked-a-launch.md)
-- [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
 - [An overload that one replica met first was known 10 s late](overload-known-late.md)
 - [One organiser's gateways could shut another's out of a member](own-gateways-hoard-the-budget.md)
 - [An organiser's own gateways could give honest members misses](own-gateways-make-misses.md)
@@ -314,6 +266,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
 - [A repair that was once told "gone" was put off for half an hour](repair-put-off-by-gone.md)
 - [One replica could stop a wiped member's repair](repair-stopped-by-one-replica.md)
+- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
 - [A reset that was cut short and run again destroyed the database that it had set aside](repeated-reset-destroys-copy.md)
 - [`poll issue --replace --address` checked nothing](replace-checked-no-address.md)
 - [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
@@ -412,6 +365,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Second review: what the reviewers themselves changed](review-2-second-reader.md)
 - [Second review: the checkers, the simulation and its fixes](review-2-sim.md)
 - [Breaking the third fixes: the clients, the audits and the pages](review-3-break-clients.md)
+- [Breaking the third review's fixes: the command line, the console and the runbook](review-3-break-console.md)
 - [Breaking the third fixes: the gateway, its holds and the seal](review-3-break-gateway.md)
 - [Breaking the third review's fixes: the rules, and what a gateway relays](review-3-break-ledger.md)
 - [Breaking the third round's fixes: the operator, and the checker's strictness](review-3-break-operator.md)
@@ -437,5 +391,3 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Suspicions and smaller things: the clients, the console and the pages](suspicions-clients.md)
 - [Suspicions about the gateway, the operator and the audits](suspicions-gateway.md)
 - [Suspicions about the ledger, and what came of each](suspicions-replica.md)
-- [Third review: the clients, the audits and the pages](review-3-clients.md)
-- [Breaking the third review's fixes: the command line, the console and the runbook](review-3-break-console.md)
