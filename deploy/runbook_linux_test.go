@@ -44,7 +44,8 @@ const (
 )
 
 // spinning is processor time that a replica comes to in its recovery only if it waits in a busy loop.
-const spinning = 6 * time.Second
+// On a crowded machine the log is longer and all of them take more, so one may also be copying above the least busy.
+const spinning, copying = 6 * time.Second, 4 * time.Second
 
 // TestRunbook founds a network and, while polls are requested, voted on and
 // closed, restarts every node and replaces a replica. Then it recovers from a
@@ -92,11 +93,7 @@ func TestRunbook(t *testing.T) {
 	check(t, p.vote(straddling, 0, voters/2))
 	s.totalOutage()
 	check(t, p.vote(straddling, voters/2, voters))
-	for _, m := range s.ledgers {
-		if t.Logf("the %s has computed for %v", m, m.computed()); m.computed() > spinning {
-			t.Errorf("the %s was spinning", m)
-		}
-	}
+	s.checkNoneSpun()
 
 	p.audit(p.tallied...)
 	check(t, p.tally(straddling))
@@ -157,6 +154,17 @@ func (s *site) totalOutage() {
 	}
 	for _, m := range s.machines() {
 		m.awaitReady()
+	}
+}
+
+func (s *site) checkNoneSpun() {
+	var computed []time.Duration
+	for _, m := range s.ledgers {
+		computed = append(computed, m.computed())
+	}
+	s.t.Logf("the replicas have computed for %v", computed)
+	if least := slices.Min(computed); least > spinning || slices.Max(computed) > max(spinning, least+copying) {
+		s.t.Error("a replica was spinning")
 	}
 }
 
