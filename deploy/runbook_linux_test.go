@@ -45,7 +45,8 @@ const (
 
 // spinning is processor time that a replica comes to in its recovery only if it waits in a busy loop.
 // On a crowded machine the log is longer and all of them take more, so one may also be copying above the least busy.
-const spinning, copying = 6 * time.Second, 4 * time.Second
+// That one has a lower limit, or a loop that all of them are in would go unseen for longer.
+const spinning, copying, allSpinning = 6 * time.Second, 4 * time.Second, 5 * time.Second
 
 // TestRunbook founds a network and, while polls are requested, voted on and
 // closed, restarts every node and replaces a replica. Then it recovers from a
@@ -163,7 +164,7 @@ func (s *site) checkNoneSpun() {
 		computed = append(computed, m.computed())
 	}
 	s.t.Logf("the replicas have computed for %v", computed)
-	if least := slices.Min(computed); least > spinning || slices.Max(computed) > max(spinning, least+copying) {
+	if least := slices.Min(computed); least > allSpinning || slices.Max(computed) > max(spinning, least+copying) {
 		s.t.Error("a replica was spinning")
 	}
 }
