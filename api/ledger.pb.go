@@ -273,7 +273,9 @@ func (x *KeepHoldsRequest) GetProcess() uint64 {
 type KeepHoldsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Polls that have closed, and whose release by this gateway the replica lacks.
-	Awaited       []uint64 `protobuf:"varint,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	Awaited []uint64 `protobuf:"varint,1,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// Those of them whose tallies need the time that their lines would take.
+	Pressed       []uint64 `protobuf:"varint,2,rep,packed,name=pressed,proto3" json:"pressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (*KeepHoldsResponse) Descriptor() ([]byte, []int) {
 func (x *KeepHoldsResponse) GetAwaited() []uint64 {
 	if x != nil {
 		return x.Awaited
+	}
+	return nil
+}
+
+func (x *KeepHoldsResponse) GetPressed() []uint64 {
+	if x != nil {
+		return x.Pressed
 	}
 	return nil
 }
@@ -2850,9 +2859,10 @@ const file_quorumglass_v1_ledger_proto_rawDesc = "" +
 	"\x04Line\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
 	"\x06joined\x18\x02 \x03(\rR\x06joined\x12\x18\n" +
-	"\arefused\x18\x03 \x03(\rR\arefused\"-\n" +
+	"\arefused\x18\x03 \x03(\rR\arefused\"G\n" +
 	"\x11KeepHoldsResponse\x12\x18\n" +
-	"\aawaited\x18\x01 \x03(\x04R\aawaited\"=\n" +
+	"\aawaited\x18\x01 \x03(\x04R\aawaited\x12\x18\n" +
+	"\apressed\x18\x02 \x03(\x04R\apressed\"=\n" +
 	"\x0fGetFatesRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aserials\x18\x02 \x03(\rR\aserials\"\\\n" +

@@ -1795,7 +1795,10 @@ type Release struct {
 	ServingSinceMs int64  `protobuf:"varint,2,opt,name=serving_since_ms,json=servingSinceMs,proto3" json:"serving_since_ms,omitempty"`
 	Signature      []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Bit m - 1 is set if member m had no stream to it.
-	Unreached     uint32 `protobuf:"varint,50,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	Unreached uint32 `protobuf:"varint,50,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// From edition 2: how many it still had in line, if an overload made it give way
+	// to the tally. The poll is then cut short.
+	LeftInLine    uint32 `protobuf:"varint,51,opt,name=left_in_line,json=leftInLine,proto3" json:"left_in_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1854,6 +1857,13 @@ func (x *Release) GetSignature() []byte {
 func (x *Release) GetUnreached() uint32 {
 	if x != nil {
 		return x.Unreached
+	}
+	return 0
+}
+
+func (x *Release) GetLeftInLine() uint32 {
+	if x != nil {
+		return x.LeftInLine
 	}
 	return 0
 }
@@ -4550,13 +4560,15 @@ const file_quorumglass_v1_records_proto_rawDesc = "" +
 	"\bEnlarged\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1b\n" +
 	"\troll_size\x18\x02 \x01(\rR\brollSize\x12!\n" +
-	"\fnumbers_used\x18\x03 \x01(\rR\vnumbersUsed\"\x90\x01\n" +
+	"\fnumbers_used\x18\x03 \x01(\rR\vnumbersUsed\"\xb2\x01\n" +
 	"\aRelease\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\rR\n" +
 	"turnedAway\x12(\n" +
 	"\x10serving_since_ms\x18\x02 \x01(\x03R\x0eservingSinceMs\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x1c\n" +
-	"\tunreached\x182 \x01(\rR\tunreached\"s\n" +
+	"\tunreached\x182 \x01(\rR\tunreached\x12 \n" +
+	"\fleft_in_line\x183 \x01(\rR\n" +
+	"leftInLine\"s\n" +
 	"\x05Lapse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x19\n" +

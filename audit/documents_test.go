@@ -83,6 +83,16 @@ var byTheDocuments = []tampering{
 	{"a voter turned away", func(g *forgery) { g.release(1, g.job.Keyed.TimeMs) }, nil, false},
 	{"a gateway that served just long enough", func(g *forgery) { g.release(0, g.job.Keyed.TimeMs+10_000) }, nil, false},
 	{"a gateway that began again", func(g *forgery) { g.release(0, g.job.Keyed.TimeMs+10_001) }, nil, false},
+	{"an early release", func(g *forgery) { g.releaseEarly() }, nil, false},
+	{"an early release that is not marked", func(g *forgery) { g.releaseEarly(); g.job.Sealed.CutShort = false }, faults(audit.WrongSeal), true},
+	{"an early release whose count was lowered", func(g *forgery) { g.releaseEarly().LeftInLine-- }, faults(audit.WrongSeal), true},
+	{"an early release passed off as a plain one", func(g *forgery) {
+		g.releaseEarly().LeftInLine = 0
+		g.job.Sealed.CutShort = false
+	}, faults(audit.WrongSeal), true},
+	{"a plain release passed off as an early one", func(g *forgery) {
+		g.job.Sealed.Holds[0].Release.LeftInLine, g.job.Sealed.CutShort = 3, true
+	}, faults(audit.WrongSeal), true},
 	{"no gateway, and so not cut short", func(g *forgery) { g.job.Requested.Gateways, g.job.Sealed.Holds = nil, nil }, faults(audit.WrongCommittee), true},
 	{"a lapse", func(g *forgery) { g.lapse(1500, 0, 1) }, nil, false},
 	{"a note", func(g *forgery) { g.note(g.gatewayKey()) }, nil, false},
@@ -160,6 +170,18 @@ func (g *forgery) release(turnedAway uint32, servingSinceMs int64) {
 	message = binary.BigEndian.AppendUint64(message, uint64(servingSinceMs))
 	signature := ed25519.Sign(g.gatewayKey(), message)
 	g.job.Sealed.Holds[0] = &api.Hold{Release: &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSinceMs, Signature: signature}}
+}
+
+// releaseEarly has the only gateway release the poll with three voters in line.
+func (g *forgery) releaseEarly() *api.Release {
+	network, release := g.network.Genesis.ID(), &api.Release{ServingSinceMs: g.job.Keyed.TimeMs, LeftInLine: 3}
+	message := slices.Concat([]byte("quorumglass/v2/release\n"), network[:], g.job.Requested.Digest)
+	for _, number := range []uint64{0, uint64(release.ServingSinceMs), 0, uint64(release.LeftInLine)} {
+		message = binary.BigEndian.AppendUint64(message, number)
+	}
+	release.Signature = ed25519.Sign(g.gatewayKey(), message)
+	g.job.Sealed.Holds[0], g.job.Sealed.CutShort = &api.Hold{Release: release}, true
+	return release
 }
 
 // lapse ends the only gateway's hold on the word of some replicas, who listened for so long up to the close.

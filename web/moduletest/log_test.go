@@ -221,3 +221,19 @@ func TestSealsReadTheSame(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlyReleaseReadsTheSame(t *testing.T) {
+	t.Parallel()
+	holds := []*api.Hold{{Release: &api.Release{LeftInLine: 3}}, {Release: new(api.Release)}, {}}
+	job := &api.Job{
+		Requested: &api.Requested{Spec: &api.JobSpec{ClosesMs: 200_000}, Gateways: []*api.Gateway{{Url: "a"}, {Url: "b"}, {Url: "c"}}},
+		Keyed:     &api.Keyed{TimeMs: 1},
+		Sealed:    &api.Sealed{CutShort: true, Holds: holds},
+	}
+	note := &api.LeftInLine{Gateway: 2, Ballots: 4}
+	want := seal.Examine(job, []*api.LeftInLine{note}).Sentences()
+	got := ask[[]string](t, "shutOut", []object{{"job": asJSON(job), "notes": []any{asJSON(note)}}})[0]
+	if !slices.Equal(got.Value, want) || !strings.Contains(fmt.Sprint(want), "own counts: 7.") {
+		t.Errorf("got %+v, want %q", got, want)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/net/transport"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
+	"github.com/quorumglass/quorumglass/internal/protocol/rules"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 	"github.com/quorumglass/quorumglass/internal/protocol/seal"
 	"github.com/quorumglass/quorumglass/internal/protocol/wire"
@@ -113,8 +114,14 @@ func (n *node) KeepHolds(ctx context.Context, request *api.KeepHoldsRequest) (*a
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &api.KeepHoldsResponse{Awaited: s.listener.Heard(n.replica.Now(), holds.Key(gateway))}, nil
+	response := &api.KeepHoldsResponse{Awaited: s.listener.Heard(n.replica.Now(), holds.Key(gateway))}
+	if s.takesEarlyReleases() {
+		response.Pressed = s.listener.Pressed(response.Awaited)
+	}
+	return response, nil
 }
+
+func (s *sealer) takesEarlyReleases() bool { return s.state.Summary().Edition >= rules.SecondEdition }
 
 // namedIn counts a line that names nobody as one.
 func namedIn(lines []*api.KeepHoldsRequest_Line) (voters int) {
@@ -201,6 +208,9 @@ func (s *sealer) wordOf(gateway []byte, record *api.Job, r *api.KeepHoldsRequest
 		return &api.Hold{Report: word}, s.seals.ReportClaim(gateway, record, word)
 	}
 	word.TurnedAway, word.ServingSinceMs = r.Release.GetTurnedAway(), r.Release.GetServingSinceMs()
+	if s.takesEarlyReleases() {
+		word.LeftInLine = r.Release.GetLeftInLine()
+	}
 	return &api.Hold{Release: word}, s.seals.ReleaseClaim(gateway, record, word)
 }
 

@@ -41,6 +41,8 @@ func (s *State) planSeal(command *rulespb.Seal, now int64) (plan, error) {
 	for _, named := range command.GetJobs() {
 		j, open := s.open[named.GetJob()]
 		switch {
+		case s.edition < SecondEdition && slices.ContainsFunc(named.GetHolds(), countsLine):
+			return refuse(api.Reason_REASON_MALFORMED, "a release can leave voters in line only from edition %d", SecondEdition)
 		case !open:
 		case now < j.record.Spec().ClosesMs:
 			return refuse(api.Reason_REASON_TOO_EARLY, "job %d closes at %s", named.Job, clock(j.record.Spec().ClosesMs))
@@ -56,6 +58,9 @@ func (s *State) planSeal(command *rulespb.Seal, now int64) (plan, error) {
 		}
 	}), nil
 }
+
+// countsLine reports whether a hold has the field that version 2.0 cannot read. In a report it is not even signed.
+func countsLine(hold *api.Hold) bool { return seal.Early(hold) || hold.GetReport().GetLeftInLine() > 0 }
 
 // endHolds seals a job if all its holds have ended. Otherwise it keeps only the
 // releases and reports, since a gateway that has lapsed may be back before the others are done.

@@ -57,7 +57,10 @@ func (n Network) message(label string, name []byte, numbers ...uint64) []byte {
 
 func (n Network) releaseMessage(job *api.Job, r *api.Release) []byte {
 	numbers := []uint64{uint64(r.GetTurnedAway()), uint64(r.GetServingSinceMs())}
-	if r.GetUnreached() != 0 {
+	switch {
+	case r.GetLeftInLine() != 0:
+		numbers = append(numbers, uint64(r.Unreached), uint64(r.LeftInLine))
+	case r.GetUnreached() != 0:
 		numbers = append(numbers, uint64(r.Unreached))
 	}
 	return n.message(releaseLabel, job.GetRequested().GetDigest(), numbers...)
@@ -69,7 +72,12 @@ func (n Network) lapseMessage(gateway []byte, l *api.Lapse) []byte {
 
 // Release signs a gateway's release of a job, and its word on the members that have no stream to it.
 func (n Network) Release(gateway ed25519.PrivateKey, job *api.Job, turnedAway uint32, servingSince time.Time, unreached ...int) *api.Release {
-	release := &api.Release{TurnedAway: turnedAway, ServingSinceMs: servingSince.UnixMilli(), Unreached: maskOf(unreached)}
+	return n.ReleaseLeaving(gateway, job, 0, turnedAway, servingSince, unreached...)
+}
+
+// ReleaseLeaving is Release for a gateway that may still have voters in line.
+func (n Network) ReleaseLeaving(gateway ed25519.PrivateKey, job *api.Job, left, turnedAway uint32, servingSince time.Time, unreached ...int) *api.Release {
+	release := &api.Release{LeftInLine: left, TurnedAway: turnedAway, ServingSinceMs: servingSince.UnixMilli(), Unreached: maskOf(unreached)}
 	release.Signature = ed25519.Sign(gateway, n.releaseMessage(job, release))
 	return release
 }
@@ -151,13 +159,16 @@ func (n Network) checkLapses(job *api.Job, hold *api.Hold) error {
 // Ended reports whether a hold was released or has lapsed.
 func Ended(hold *api.Hold) bool { return hold.GetRelease() != nil || len(hold.GetLapses()) > 0 }
 
+// Early reports whether a hold was released with voters in line.
+func Early(hold *api.Hold) bool { return hold.GetRelease().GetLeftInLine() > 0 }
+
 // AllEnded reports whether holds are enough to seal a job before its time runs out.
 func AllEnded(holds []*api.Hold) bool {
 	return !slices.ContainsFunc(holds, func(hold *api.Hold) bool { return !Ended(hold) })
 }
 
 // CutShort reports whether a seal with these holds may have left a ballot that was
-// in line at two gateways, or at the only ones: because time ran out, or because
+// in line at two gateways, or at the only ones: because time ran out or was kept for the tally, or because
 // two gateways that were lately at work lapsed, or all did.
 func CutShort(job *api.Job, holds []*api.Hold) bool {
 	lapsed, lately := 0, 0
@@ -170,5 +181,5 @@ func CutShort(job *api.Job, holds []*api.Hold) bool {
 			lately++
 		}
 	}
-	return !AllEnded(holds) || lately >= 2 || (lapsed > 0 && lapsed == len(holds))
+	return !AllEnded(holds) || slices.ContainsFunc(holds, Early) || lately >= 2 || (lapsed > 0 && lapsed == len(holds))
 }

@@ -34,6 +34,6 @@ export function sealCard(job) {
 }
 
 function leftOut({ release, leftInLine }) {
-  if (release) return release.turnedAway ? `${number(release.turnedAway)} turned away` : "None";
+  if (release) return [leftInLine && `${number(leftInLine)} in line`, release.turnedAway && `${number(release.turnedAway)} turned away`].filter(Boolean).join(", ") || "None";
   return leftInLine === undefined ? "Not known" : `${number(leftInLine)} in line`;
 }

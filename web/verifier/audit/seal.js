@@ -5,8 +5,9 @@ import { requiring } from "./report.js";
 
 const sealing = requiring("wrong seal");
 
-function checkRelease({ network, record }, gateway, { turnedAway, servingSinceMs, unreached, signature }) {
-  const numbers = [turnedAway, servingSinceMs, ...(unreached ? [unreached] : [])].map((number) => bigEndian(number));
+function checkRelease({ network, record }, gateway, { turnedAway, servingSinceMs, unreached, leftInLine, signature }) {
+  const rest = leftInLine ? [unreached, leftInLine] : unreached ? [unreached] : [];
+  const numbers = [turnedAway, servingSinceMs, ...rest].map((number) => bigEndian(number));
   const holds = signed(gateway.key, signature, "quorumglass/v2/release\n", network.id, record.requested.digest, ...numbers);
   sealing(holds, `${gateway.url} did not sign its release`);
 }
@@ -43,7 +44,8 @@ export function checkSeal(poll) {
   const released = holds.filter((hold) => hold.release).length;
   const lapsed = holds.filter((hold) => hold.lapses.length > 0);
   const lately = lapsed.filter((hold) => hold.lapses.some((lapse) => lapse.fromMs > spec.closesMs - 60_000n));
-  const due = released + lapsed.length < holds.length || (released === 0 && holds.length > 0) || lately.length >= 2;
+  const early = holds.some((hold) => hold.release?.leftInLine > 0);
+  const due = early || released + lapsed.length < holds.length || (released === 0 && holds.length > 0) || lately.length >= 2;
   sealing(cutShort === due, `the poll is ${due ? "not" : "wrongly"} marked as cut short`);
   return `${released} of ${holds.length} gateways released the poll; ballots counted after its close: ${poll.turnout.afterClose}`;
 }
@@ -61,7 +63,7 @@ export function shutOut({ record, spec }, notes) {
   const turnedAway = holds.reduce((sum, hold) => sum + (hold.release?.turnedAway ?? 0), 0);
   if (!record.sealed.cutShort && silent.length + restarted.length + turnedAway === 0) return [];
 
-  const left = silent.reduce((sum, hold) => sum + (hold.left ?? 0), 0);
+  const left = holds.reduce((sum, hold) => sum + (hold.release?.leftInLine ?? hold.left ?? 0), 0);
   const naming = (text, some) => some.length > 0 && `${text} ${some.map((hold) => hold.url).join(", ")}.`;
   return [
     "Voters who came in time may have been shut out.",

@@ -42,7 +42,7 @@ const messages = {
   Revoked: "1 timeMs int64, 2 serials []uint32, 3 numbersUsed uint32",
   Sealed: "1 timeMs int64, 2 holds []Hold, 3 cutShort bool, 4 serialsHash bytes",
   Hold: "1 release Release, 2 lapses []Lapse, 3 report Release",
-  Release: "1 turnedAway uint32, 2 servingSinceMs int64, 3 signature bytes, 50 unreached uint32",
+  Release: "1 turnedAway uint32, 2 servingSinceMs int64, 3 signature bytes, 50 unreached uint32, 51 leftInLine uint32",
   Lapse: "1 replica uint32, 2 fromMs int64, 3 untilMs int64, 4 signature bytes",
   LeftInLine: "1 timeMs int64, 2 gateway uint32, 3 ballots uint32",
   Turnout: "1 ballots uint32, 2 weight uint64, 3 batches uint32, 4 groups []uint32, 5 groupWeights []uint64, 9 afterClose uint32",

@@ -63,7 +63,7 @@ func (l *lane) tellOfTickets(now time.Time) {
 	if uploading {
 		l.wakeAt(now, lastUpload)
 	}
-	if ticketed := l.closed && !l.ended && (l.byTicket > 0 || uploading); ticketed != l.anyTicketed {
+	if ticketed := l.closed && !l.ended && !l.givenUp && (l.byTicket > 0 || uploading); ticketed != l.anyTicketed {
 		l.anyTicketed = ticketed
 		l.lines.act(Ticketed{l.ID, ticketed})
 	}
