@@ -17,19 +17,19 @@ func (ls *Lines) Press(now time.Time, replica int, polls []uint64) {
 	if len(polls) == 0 || !ls.holdsBack() {
 		return
 	}
-	held := 0
+	behind := 0
 	for _, l := range ls.lanes {
-		if l.isHeld() {
-			held++
+		if l.isBehind() {
+			behind++
 		}
 	}
 	for _, id := range polls {
 		at, open := ls.find(id)
-		if !open || !ls.lanes[at].isHeld() {
+		if !open || !ls.lanes[at].isBehind() {
 			continue
 		}
 		l := ls.lanes[at]
-		if l.pressedBy(now, replica) >= ls.config.Witnesses && l.batchesToCome(now) < held {
+		if l.pressedBy(now, replica) >= ls.config.Witnesses && l.batchesToCome(now) < behind {
 			l.released, l.givenUp = true, true
 			ls.act(Release{Poll: id, TurnedAway: l.shutOut(), Left: uint32(l.holding)})
 			ls.advance(now, l)
@@ -49,7 +49,10 @@ func (l *lane) pressedBy(now time.Time, replica int) int {
 	return len(l.presses)
 }
 
-func (l *lane) isHeld() bool { return l.closed && !l.released && !l.ended && !l.mayRelease() }
+// isBehind reports whether a poll is held by ballots that wait for this gateway's processors, and not only for members or the ledger.
+func (l *lane) isBehind() bool {
+	return l.closed && !l.released && !l.ended && !l.mayRelease() && (!l.dueSince.IsZero() || len(l.copies) > 0)
+}
 
 // batchesToCome is how many more batches all closed polls will have by this one's last seal, at their pace since its close.
 func (l *lane) batchesToCome(now time.Time) int {

@@ -69,6 +69,11 @@ func TestAGatewayGivesWayOnlyWhenItMust(t *testing.T) {
 			}
 			return []int{0, 1, 2}
 		},
+		"with all its ballots in batches": func(b *bench) []int {
+			b.certify(b.last())
+			b.until(63 * time.Second)
+			return []int{0, 1, 2}
+		},
 		"with a line that is moving": func(b *bench) []int {
 			b.until(62 * time.Second)
 			b.prepared(b.last())
@@ -105,7 +110,12 @@ func TestABatchThatIsAtTheLedgerOutlivesItsLine(t *testing.T) {
 	b := swamped(t)
 	first := b.last()
 	b.certify(first)
-	b.giveUp()
+	b.until(time.Second) // the worker has the other two
+	b.cast(4)
+	b.until(63 * time.Second)
+	if got := b.press(0, 1); !slices.Equal(got, []Release{{Poll: 1, Left: 4}}) {
+		t.Fatalf("the releases are %v", got)
+	}
 	b.drain()
 	b.Submitted(b.now, first, b.logged([]uint32{1}), nil)
 	b.expect("1 receipt")

@@ -35,7 +35,7 @@ func pressed(now time.Time, voting []*api.Job) map[uint64]bool {
 	load := 0.0 // in networks: an organiser can hold open any amount of work that is not due for a day
 	for _, job := range voting {
 		closes, grace := graceOf(job)
-		if now.Sub(closes) >= grace/unpressedPart && !records.TooFew(job.Turnout, job.Spec()) {
+		if lacking(job) > 0 && now.Sub(closes) >= grace/unpressedPart && !records.TooFew(job.Turnout, job.Spec()) {
 			shares := time.Duration(lacking(job)) * perPlainShare
 			held, work, load = append(held, job), work+shares, load+shares.Seconds()/forTally(job).Seconds()
 		}

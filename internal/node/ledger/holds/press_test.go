@@ -70,6 +70,14 @@ func TestNoPollIsPressedWhoseTallyGainsNothing(t *testing.T) {
 	}
 }
 
+func TestAPollThatHasItsAnchorsIsNotPressedWithTheRest(t *testing.T) {
+	jobs := unanchored(nil, 300, time.Minute)
+	jobs[0].Anchors = make([]*api.Anchor, 7)
+	if slices.Contains(everPressed(jobs, a), 1) {
+		t.Error("it is pressed")
+	}
+}
+
 func TestAPollWithTimeToSpareIsNotPressedWithTheRest(t *testing.T) {
 	jobs := unanchored(unanchored(nil, 1, time.Hour), 300, time.Minute)
 	for _, after := range []time.Duration{20 * time.Second, time.Minute} {
