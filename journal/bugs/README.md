@@ -178,6 +178,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The lab rolled replicas back late, so `mixed-5-of-7` had no valid run](lab-rolls-back-late.md)
 - [A signer that lagged stopped all checkpoints, while deadlines ran](lagging-signer.md)
 - [The loser of a race for a poll's last spare number has no link](last-spare-number.md)
+- [A replica's late answer could pass a probe, and draw a watch away](late-answer-passed-a-probe.md)
 - [A ballot that was late at several gateways was uploaded again to all of them](late-ballot-uploaded-everywhere.md)
 - [Late ballots crowded those in line out of every look-up](late-ballots-crowd-look-ups.md)
 - [With one of two gateways down, the console launched nothing](launch-with-one-gateway-down.md)
