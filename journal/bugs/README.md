@@ -160,6 +160,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [One flipped bit in a key file gave a node another identity](identity-has-no-checksum.md)
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
 - [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
+- [A test of insisting on a suspect failed now and then](insist-test-raced-with-a-probe.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
 - [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
 - [A rush that the ledger could not drain blamed the members](jam-blames-members.md)

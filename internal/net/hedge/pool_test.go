@@ -395,8 +395,8 @@ func TestACallerWhoInsistsReachesASuspect(t *testing.T) {
 			if got, err := get(ctx, pool, "/work"); got != want {
 				t.Errorf("server %q answered (%v), want %q", got, err, want)
 			}
+			time.Sleep(time.Second) // for this call's probe to end, or it would clear the next suspicion
 		}
-		time.Sleep(time.Second)
 	})
 }
 
