@@ -353,6 +353,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A liar's ticket could crowd the honest one out of a second run of `vote`](ticket-with-spaces.md)
 - [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)
+- [A test that one replica's word does not tell the time failed now and then](time-test-raced-with-a-survey.md)
 - [A tiny workbook took gigabytes](tiny-workbook.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)

@@ -77,6 +77,7 @@ func TestTimeTakesKReplicas(t *testing.T) {
 func TestTimeIsNotKnownOnOneReplicasWord(t *testing.T) {
 	const day = 24 * time.Hour
 	c := clientOf(t, &teller{}, &teller{ahead: -day}, &teller{ahead: -day})
+	c.followLeader = false // or it would ask the others in the background, and rightly learn the time
 	c.clock.believes = 2
 	c.Pool.SetHome(0)
 	if _, err := c.Status(t.Context()); err != nil || c.KnowsTime() {
