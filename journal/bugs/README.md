@@ -76,37 +76,6 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
 - [A gateway that restarted over a minute before the close lost its line with no warning](early-restart-and-no-warning.md)
-- [A replica waits 3 s at its gate for a peer that has just failed (open)](gate-waits-for-a-failed-peer.md)
-- [A replica whose disk had just hung kept a new poll shut for 5 s](hung-replica-keeps-a-poll-shut.md)
-- [Replicas that stop applying can have the members of a short window blamed (open)](lag-blames-a-short-window.md)
-- [One replica could hide new settings from a gateway](liar-hides-settings-from-a-gateway.md)
-- [A message that was put off by a fast clock waited for as long as that was off](message-waits-out-a-fast-clock.md)
-- [A disk with no hard links took no key, backup or passes](no-hard-links.md)
-- [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
-- [Mending a key file on a failing disk destroyed a sound key](mending-destroys-a-key.md)
-- [An overload that one replica met first was known 10 s late](overload-known-late.md)
-- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
-- [`console backup` saved an empty console, and said nothing](empty-backup.md)
-- [A `poll remind` that was cut short, run again, reminded some voters twice](reminded-twice.md)
-- [A note that was never logged made every read of its poll ask every replica](missing-note-held-reads-up.md)
-- [`settings propose` and `ledger reset` wrote over any file, even a key](proposal-over-a-key.md)
-- [`console backup` saved an empty console, and said nothing](empty-backup.md)
-- [Pages and watchers made a gateway ask every replica, again and again](repeated-reads-asked-every-replica.md)
-- [`poll issue` guessed whose pass to replace, and what a newcomer weighs](replace-took-a-name-for-a-number.md)
-- [An error after a payment made the same command pay again](paid-twice-after-a-late-error.md)
-- [Commands exited with 0 when no mail had gone, or their result was not written](commands-exited-0-on-failure.md)
-- [With a full disk one voter was mailed again and again, and nothing was shown](full-disk-repeats-a-message.md)
-- [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)
-- [`TestRunbook` took honest work for a busy loop](runbook-took-replay-for-spinning.md)
-- [A small roll could still take gigabytes](small-roll-took-gigabytes.md)
-- [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
-- [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
-- [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
-- [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
-- [The console still rounded totals beyond 2^53](console-rounded-large-totals.md)
-- [`export`, `devnet` and `genesis fetch` failed when they were run again, or with a gateway down](commands-that-could-not-be-run-again.md)
-- [A name could put a formula in an export, and a long one spoil a message](formula-after-a-semicolon.md)
-- [`doctor` found a clock right that it had compared with itself](doctor-passed-a-clock-on-its-own-word.md)
 - [A `poll create` that was edited and run again paid twice](edited-create-paid-twice.md)
 - [`console backup` saved an empty console, and said nothing](empty-backup.md)
 - [One replica could stop a repair with a list that never ends](endless-list-of-batches.md)
@@ -225,6 +194,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A disk with no hard links took no key, backup or passes](no-hard-links.md)
 - [The alert for no quorum lapsed after a week with no replica](no-quorum-alert-lapses.md)
 - [The alert for no quorum did not fire when every replica was down](no-quorum-alert-silent.md)
+- [An overload left no time for the tallies of polls that it held open](no-time-kept-for-tallies.md)
 - [A request's nonce that was used again could make replicas disagree](nonce-stored-and-deleted.md)
 - [A lying replica can keep a gateway's note back](note-kept-back.md)
 - [The count of voters left in line was lost on its way to results and audits](notes-lost-on-the-way.md)
@@ -321,6 +291,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A ledger whose disks were all rolled back served its old state](rolled-back-ledger-serves.md)
 - [A first row's weight of 1,200 was read as 1, and a workbook's escapes as part of an address](rolls-misread-in-silence.md)
 - [A test of the heartbeats' turns failed now and then](rota-test-raced-with-a-probe.md)
+- [`TestRunbook` took honest work for a busy loop](runbook-took-replay-for-spinning.md)
 - [A saved ballot could not get in line while the ledger was out](saved-ballot-needs-the-ledger.md)
 - [A replica that often restarted never checked its last blobs](scrub-always-begins-at-the-first-blob.md)
 - [After an outage a poll was sealed a second later than it could have been](seal-waits-for-a-look-up.md)

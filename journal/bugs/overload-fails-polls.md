@@ -58,8 +58,27 @@ But its median receipt took 1.4 to 1.9 s, against 0.3 to 0.5 s.
 What decides `rush-4` is how many of its 1,800 anchors are made by the close. The run that missed had about 1,250, and the others 1,550 and 1,850. That follows the machine's speed, which varied from hour to hour.
 On the way here, 27 runs of builds with some of these fixes completed 7 to 300 polls.
 
+## With early release
+
+All of these ran on halves of a virtual machine of 32 cores that ran nothing else. Its speed varied much, so each run is given as *anchors made by the close: polls complete*.
+The workload is `rush-4` with 336 polls in place of 300, which need 2,016 anchors. The builds had some counters added.
+
+| Build | Runs | Owed and lost |
+|---|---|--:|
+| with no early release | 230: 24, 708: 52, 953: 41, 1,160: 64, 1,211: 108, 1,225: 106, 1,360: 71 | 5,504 to 9,072 |
+| members make their missing anchors after the close; not kept | 329: 3, 590: 5, 777: 5, 1,629: 54 | 6,073 to 8,960 |
+| a trial that releases every poll early, by the clock | 843: 120, 1,149: 240, 1,261: 307 | 6,979 to 9,049 |
+| [early release](no-time-kept-for-tallies.md), before its review | 633: 77, 646: 109, 649: 45, 705: 76, 729: 74, 782: 76, 1,066: 106, 1,204: 206, 1,578: 325 | 7,066 to 9,433 |
+| early release, as it is | 186: 28, 623: 106, 1,231: 239 | 7,474 to 9,221 |
+
+Beside those last three, `rush-4` itself gave 757: 87 (with 2.2% steal), 1,435: 201 and 1,367: 298. So 211, 98 and no polls missed their window, and 7,683, 6,320 and 6,200 owed ballots were lost.
+Two hours earlier, on a faster machine and with no early release, six runs made 1,848 to 2,426 anchors and completed 297 to 300 polls.
+`rush-tight` passed three times of three with the early release before its review, and no poll was cut short.
+
+With the nodes on three cores, and no early release, eight runs completed 0 to 13 polls. Three runs at once on one machine were as bad, or did not end.
+In a profile on three cores, over a thousand calls stood at each replica's door after the seal, and gateways still spent a quarter to over a third of the processors on uploads.
+
 **Left to try.**
-- *Keep time for the tallies.* A trial build had a starved gateway release its polls one after another from 2 s after the close, with voters in line. In two runs no poll missed its window, and all had ended about 5 s sooner than without.
-  It lost 5,959 and 6,690 owed ballots. It is not merged: such a release must mark its poll as cut short, which is a change to the rules, and it must not happen where the line would have drained.
-- *Have the ledger call the polls in turn.* Members now go by the clock. With processors for 80% of the shares, the model completes 119 polls of 300, where 240 could be.
+- *Let the door serve members poll by poll.* A share takes up to three calls, and each waits behind those of all other polls. A caller must not be able to jump the queue by naming an early poll.
+- *Leave late uploads unread while tallies run.* Voters then upload again, so their policy would have to change too.
 - *The ballots in line.* No build came near saving them. Reading uploads takes a third of the four cores in the surge, and batches get a quarter after the close.

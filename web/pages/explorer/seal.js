@@ -20,7 +20,7 @@ export function sealCard(job) {
   const { sealed, turnout, requested } = job;
   const ending = (hold) => h(`span.mark.${endings[hold.ending][0]}`, endings[hold.ending][1]);
   return card("The seal", sealed.cutShort && h("span.pill.warn", "Cut short"),
-    h("p.muted.small", "Whoever is in line at the close is counted. So the poll is sealed only when each gateway has released it or fallen silent, or time runs out."),
+    h("p.muted.small", "Whoever is in line at the close is counted. So the poll is sealed only when each gateway has released it or fallen silent, or time runs out. In an overload a gateway may release it with voters in line, to keep time for the tally."),
     table("Gateways", [
       ["Gateway", ({ url }) => h("code", quoted(url))],
       ["Its hold", ending],
