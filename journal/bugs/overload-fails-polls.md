@@ -75,7 +75,7 @@ Beside those last three, `rush-4` itself gave 757: 87 (with 2.2% steal), 1,435: 
 Two hours earlier, on a faster machine and with no early release, six runs made 1,848 to 2,426 anchors and completed 297 to 300 polls.
 `rush-tight` passed three times of three with the early release before its review, and no poll was cut short.
 
-With the nodes on three cores, and no early release, eight runs completed 0 to 13 polls. Three runs at once on one machine were as bad, or did not end.
+With the nodes on three cores, and no early release, eight runs completed 0 to 13 polls; five of them had the late anchors. Three runs at once on one machine were as bad, or did not end.
 In a profile on three cores, over a thousand calls stood at each replica's door after the seal, and gateways still spent a quarter to over a third of the processors on uploads.
 
 **Left to try.**
