@@ -63,7 +63,7 @@ export function shutOut({ record, spec }, notes) {
   const turnedAway = holds.reduce((sum, hold) => sum + (hold.release?.turnedAway ?? 0), 0);
   if (!record.sealed.cutShort && silent.length + restarted.length + turnedAway === 0) return [];
 
-  const left = holds.reduce((sum, hold) => sum + (hold.release?.leftInLine ?? hold.left ?? 0), 0);
+  const left = holds.reduce((sum, hold) => sum + ((hold.release ? hold.release.leftInLine : hold.left) ?? 0), 0);
   const naming = (text, some) => some.length > 0 && `${text} ${some.map((hold) => hold.url).join(", ")}.`;
   return [
     "Voters who came in time may have been shut out.",
