@@ -19,6 +19,8 @@ import (
 )
 
 var (
+	// Times an audit at full size: 3.8 s for 50,000 ballots (journal/audit-archive.md). Off, because it takes
+	// minutes and gigabytes. Turn it on after a change to how an audit fetches or checks.
 	scaleBallots = flag.Int("ballots", 0, "run TestScale with this many ballots")
 	scaleVoting  = flag.Duration("voting", time.Minute, "how long TestScale's poll is open")
 )

@@ -17,7 +17,11 @@ import (
 )
 
 var (
-	plant  = flag.Bool("plant", false, "also plant lies in the first history, each of which the checker must catch")
+	// Shows that the checker can fail: it caught 54 planted lies (journal/outside-check-2.md). Off, because it
+	// needs a history with all kinds of call. Turn it on after a change to the checker, as run.sh does.
+	plant = flag.Bool("plant", false, "also plant lies in the first history, each of which the checker must catch")
+	// Shows what two known issues cost: 464 ballots were excused in one run (journal/outside-check-1.md). Off,
+	// because their runs would always fail. Turn it on to try a fix for either.
 	strict = flag.Bool("strict", false, "take the README at its word: a starved node is live, and a ballot in line is owed even if the ledger is out until the close + G")
 	show   = flag.Int("show", 4, "violations to print for each promise and run")
 )

@@ -22,6 +22,10 @@ import (
 	"github.com/quorumglass/quorumglass/client"
 )
 
+// Each switch here but -keep adds a kind of client, fault or liar to a run; what each finds by itself was not
+// measured. They are off so that a run has only what it asks for. Turn one on after a change to what it strikes;
+// run.sh gives each a run (journal/outside-check-1.md and those after it). -keep keeps what explains a violation.
+// It is off because the folders take room: turn it on when a run has failed.
 var (
 	bin          = flag.String("bin", "", "the folder of the quorumglass binary; without it, the arguments are histories to judge")
 	out          = flag.String("out", "", "a new folder for the run; the history and logs stay in it")

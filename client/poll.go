@@ -35,10 +35,14 @@ type Question struct {
 	// Labels name a Scale's steps, from Min to Max.
 	Labels []string
 	// Optional lets a Scale or a Number be given [NoAnswer].
+	// It is off so that a mean is of all who voted; set it if some cannot answer. The gain of this and of the next
+	// two was not measured; journal/slots-and-questions.md has what they cost.
 	Optional bool
 	// Variance has a Number's variance counted too.
+	// It is off because it takes more slots; set it if the spread of the answers matters.
 	Variance bool
 	// Ties lets options of a Ranking or a Borda share a place, or be given [NoAnswer], which comes last.
+	// It is off because a Ranking then takes twice the slots; set it if voters may not know every option.
 	Ties bool
 }
 
@@ -62,8 +66,11 @@ type Poll struct {
 	// GroupMinimum is the fewest ballots that give a group a tally of its own. Zero means 20.
 	GroupMinimum uint32
 	// Shuffle has the voting page show each voter the options in an order of their own.
+	// It is off because an order often means something; set it for candidates. Not measured, and no journal entry.
 	Shuffle bool
 	// Unlisted leaves the poll out of the explorer's list, which does not make it secret.
+	// It is off because it hides nothing from those who look; set it for a trial. Not measured, and no journal
+	// entry.
 	Unlisted bool
 }
 

@@ -54,6 +54,9 @@ func asPart(cmd *cobra.Command, s *settings, run func(args []string, start time.
 	flags := cmd.Flags()
 	flags.StringVar(&startText, "start", "", "the workload's time zero, the same on every machine: Unix seconds or RFC 3339")
 	flags.StringVar(&historyPath, "history", "", "write this part's history to this `file`")
+	// Takes the lab's relay out of what is measured; the gain was not measured by itself. Off, because the
+	// workload's round trip is then not kept. Turn it on to measure the machines' own links
+	// (journal/version-1-many-machines.md).
 	flags.BoolVar(&s.RealLatency, "real-latency", false, "leave round_trip_ms to the real network, and add no delay")
 	cmd.MarkFlagRequired("start")
 	cmd.MarkFlagRequired("history")
@@ -100,6 +103,9 @@ before --start. It keeps the nodes up until it is stopped: do that once every pa
 	s.addBinary(cmd)
 	s.addNodes(cmd)
 	cmd.Flags().StringVar(&data, "data", "", "keep the nodes' data in this `folder` for good, and carry on from it if it has been used, as after a power cut")
+	// Lets a run count though the clock is set; there is no gain to measure. Off, because a machine that was
+	// really suspended then goes unnoticed. Turn it on to play a clock's jump
+	// (journal/version-1-many-machines.md).
 	cmd.Flags().BoolVar(&s.ClockJumps, "clock-jumps", false, "this machine's clock will be set during the run, so do not take that for a suspension")
 	cmd.Flags().StringVar(&s.KeepLogs, "keep", "", "keep the nodes' logs in this `folder`")
 	return asPart(cmd, &s, func(args []string, start time.Time, options lab.Options) error {

@@ -34,6 +34,8 @@ func replicaCommand() *cobra.Command {
 	flags.IntVar(&config.Members, "members", trial.Members, "the size of every committee")
 	flags.StringSliceVar(&casts, "casts", nil, fmt.Sprintf("play only these of %q", liar.Casts))
 	flags.StringSliceVar(&config.Only, "acts", nil, "play only these of "+strings.Join(liar.Acts(), ", "))
+	// Saves the six minutes of the last five acts (docs/lab.md). Off, because their lies then go untried. Turn it
+	// on for a first look (journal/lying-replica.md).
 	flags.BoolVar(&config.Quick, "quick", false, "leave out the acts that take a network of their own, and minutes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		chosen := slices.DeleteFunc(slices.Clone(liar.Casts), func(c liar.Cast) bool { return casts != nil && !slices.Contains(casts, c.String()) })

@@ -54,6 +54,8 @@ func (r *runner) addFlags(cmd *cobra.Command) {
 	r.addFounding(cmd)
 	r.addNodes(cmd)
 	cmd.Flags().StringVar(&r.reportPath, "report", "", "write the report to this JSON `file`")
+	// Keeps what explains a failure. Off, because the logs take room. Turn it on when a run has failed. Not
+	// measured, and no journal entry.
 	cmd.Flags().BoolVar(&r.keep, "keep", false, "keep the nodes' logs, in a folder NAME.logs")
 }
 

@@ -44,6 +44,8 @@ func (s *settings) addBinary(cmd *cobra.Command) {
 func (s *settings) addNodes(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&s.Dir, "dir", "", "keep the nodes' data under this `folder`, and not in the temporary one")
+	// Shows where a run's time goes. Off, because it needs fixed ports. Turn it on to take a profile. Not
+	// measured, and no journal entry.
 	flags.IntVar(&s.admin, "admin", 0, "serve profiles on loopback: the lab's at this `port`, replica N's at port+N, operator N's (up to 5) at port+10+N, gateway N's at port+20+N")
 	s.nodeFlags = map[devnet.Kind]*string{}
 	for _, kind := range []devnet.Kind{devnet.Ledger, devnet.Gateway, devnet.Operator} {

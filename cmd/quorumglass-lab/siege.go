@@ -55,6 +55,9 @@ func siegeCommand() *cobra.Command {
 	flags.DurationVar(&options.Length, "length", 2*time.Minute, "how long the siege lasts")
 	flags.IntVar(&options.Addresses, "addresses", 256, "how many loopback addresses the strangers have")
 	flags.IntVar(&options.Idle, "idle", 17, "idle connections from each address to each port; the lab needs three descriptors for each")
+	// Attacks the nodes' output; its one run passed (docs/limits.md), and how much more it finds was not measured.
+	// Off, because replies that go unread are what tries their memory. Turn it on for a second run
+	// (journal/limits.md).
 	flags.BoolVar(&options.Read, "read", false, "have the attackers read all that they ask for")
 	flags.BoolVar(&compare, "compare", true, "first play the polls with no attack, and compare the waits for a receipt")
 	flags.StringSliceVar(&parts, "parts", all, "play only these. All but the first are raids, which have one size")

@@ -49,7 +49,12 @@ plays out in the same way. To see why one fails, run it alone with --trace.`,
 	}
 	cmd.Flags().Uint64Var(&first, "seed", 1, "the first seed")
 	cmd.Flags().Uint64Var(&count, "count", 1000, "how many seeds")
+	// Shows why a seed fails. Off, because it runs only one. Turn it on for a seed that has failed. There is no
+	// gain to measure (journal/simulation.md).
 	cmd.Flags().BoolVar(&trace, "trace", false, "run one seed, and print all that happens")
+	// Draws faults that the plain schedules lack; how much more it finds was not measured. Off, so that a seed
+	// keeps the faults that it has always had. Turn it on for a second run, after a change to a core
+	// (journal/simulating-the-fixes.md).
 	cmd.Flags().BoolVar(&harsh, "harsh", false, "add long faults, hung disks, lagging replicas, wrong clocks and false answers")
 	cmd.MarkFlagsMutuallyExclusive("count", "trace")
 	return cmd

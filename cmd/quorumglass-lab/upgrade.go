@@ -21,6 +21,8 @@ func upgradeCommand() *cobra.Command {
 	r.addFlags(cmd)
 	cmd.Flags().StringVar(&profile, "profile", "standard", "standard or toy")
 	cmd.Flags().StringVar(&next, "next", "", "the `binary` with one more edition; by default it is built from the source that this is run in")
+	// Lets the trial finish where restarts are slow. Off, because it makes the trial longer, and less strict on
+	// time. Turn it on for a crowded machine. The gain was not measured (journal/changed-tests.md).
 	cmd.Flags().DurationVar(&spare, "spare", 0, "keep polls starting and closing for this much longer, for a machine on which nodes are slow to restart")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		old, err := findProduct(r.Binary)

@@ -39,8 +39,12 @@ not get all that it needs: then the result is not established, and it names the
 members that signed for the missing ballots.`,
 		Args: cobra.ExactArgs(1),
 	}
+	// Saves time: 0.05 s against 3.8 s, for 50,000 ballots (journal/audit-archive.md). Off, because it cannot
+	// catch a false sum (journal/what-a-check-establishes.md). Turn it on for a first look, or on a slow link.
 	cmd.Flags().BoolVar(&quick, "quick", false, "take the sums on trust, and fetch no dealings or ballots")
 	cmd.Flags().StringVar(&receiptPath, "receipt", "", "also check that the ballot of this receipt `file` was counted")
+	// Shows spare voter numbers that were used; there is no gain to measure. Off, because the list is as long as
+	// the turnout. Turn it on to compare with the roll (journal/rolls.md).
 	cmd.Flags().BoolVar(&counted, "counted", false, "also list the voter numbers that were counted")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
 		if args[0] == "log" {

@@ -47,6 +47,8 @@ runs; what falls due while it is shut is done at its next start.`,
 	}
 	cmd.PersistentFlags().StringVar(&dir, "dir", "", "the `folder` for its keys, drafts, rolls and archives (default one in your user's settings)")
 	cmd.Flags().IntVar(&port, "port", 0, "its port on 127.0.0.1 (default any free one)")
+	// Opens no window. Off, because the console is used through one. Turn it on where there is no screen, or to
+	// choose the browser. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&noBrowser, "no-browser", false, "do not open a browser")
 	cmd.AddCommand(backupCommand(&dir), restoreCommand(&dir))
 	return cmd

@@ -53,7 +53,11 @@ work, and does not pay twice.`,
 	cmd.Flags().SortFlags = false
 	cr.plan.addFlags(cmd.Flags())
 	cr.issuer.addFlags(cmd.Flags())
+	// Returns sooner. Off, because the poll may yet fail to get its key, and nobody can vote until it has. Turn it
+	// on in a script that checks later. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&cr.noWait, "no-wait", false, "do not wait for the poll's key")
+	// Shows the price and pays nothing. Off, because no poll is made. Turn it on before a large poll. There is no
+	// gain to measure (journal/prices.md).
 	cmd.Flags().BoolVar(&cr.onlyQuote, "quote", false, "only say what the poll would cost, and the odds that its votes could be read")
 	addPaymentFlag(cmd.Flags(), &cr.paymentsDir)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {

@@ -68,6 +68,8 @@ This one machine is every party and holds every key, so it could read any ballot
 	cmd.Flags().IntVar(&d.port, "port", 8080, "the first gateway's port, or the next free one")
 	cmd.Flags().IntVar(&d.voters, "voters", 100, "how many simulated voters")
 	cmd.Flags().DurationVar(&d.voting, "closes", 0, "how long after its request the poll closes (default 12s, or more on a slow machine)")
+	// Keeps the network up to be tried. Off, so that a script which runs the demo ends. Turn it on under a pipe or
+	// a service. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&d.stay, "stay", false, "stay up afterwards even if the output is not a terminal")
 	return cmd
 }

@@ -108,6 +108,8 @@ you edit the file. It needs no network and no roll, and casts nothing.`,
 			return nil
 		},
 	}
+	// --text shows the questions with no browser, and --no-browser serves the page but opens none. Both are off,
+	// because most want to see the page. Turn one on where there is no screen. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&asText, "text", false, `only print the questions, as "quorumglass vote" would`)
 	cmd.Flags().BoolVar(&noBrowser, "no-browser", false, "do not open a browser")
 	return cmd

@@ -87,6 +87,9 @@ func planningCommand(cmd *cobra.Command, run func(w io.Writer, folder string, g 
 	flags.StringSliceVar(&replicas, "replica", nil, "a replica's host:port; give 1 to 7")
 	flags.IntVar(&g.Signers, "signers", 0, "how many replicas must agree; a majority by default")
 	flags.StringArrayVar(&gateways, "gateway", nil, "a gateway, as `KEY,URL,ADDRESS`: its public key, its URL for voters, and its host:port for members")
+	// Lets a network run on one machine or a private network; there is no gain to measure. Off, because a poll's
+	// organiser names its gateways, and could have members dial their own inner hosts. Turn it on only for such a
+	// network (journal/members-dial-out.md).
 	flags.BoolVar(&g.AllowPrivate, "allow-private", false, "let members dial gateways at loopback and private addresses")
 	flags.StringSliceVar(&funds, "fund", nil, "an opening balance, as `KEY=AMOUNT`")
 	addSettingsFlags(flags, &g.Settings)

@@ -337,6 +337,8 @@ func votersCommand() *cobra.Command {
   quorumglass poll voters 7 --only no-address --letters letters.html`,
 	}
 	cmd.Flags().StringVar(&selection, "only", "all", "list these voters: all, voted, not-voted, no-address, or failed, whose message was refused")
+	// Gives a file for a spreadsheet. Off, because a terminal wants text. Turn it on to save the list. Not
+	// measured, and no journal entry.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "list them as CSV")
 	cmd.Flags().StringVar(&linksPath, "links", "", "write their links to this new CSV `file`, for a mail merge")
 	cmd.Flags().StringVar(&lettersPath, "letters", "", "write letters with QR codes to this new HTML `file`, to print")

@@ -43,7 +43,11 @@ func serveNode(cmd *cobra.Command, listen string, run func(context.Context, node
 	if listen != "" {
 		flags.StringVar(&f.listen, "listen", listen, "the `address` to serve on")
 	}
+	// Lets a node be watched. Off, because it opens a port that asks for no password. Turn it on, at a private
+	// address, for any node in real use. Not measured, and no journal entry.
 	flags.StringVar(&f.admin, "admin", "", "serve metrics, health and profiles on this private `address`")
+	// Reaches peers from a network that has no direct way out. Off, because most need none. Turn it on in such a
+	// network, or to cut links as the lab does. The gain was not measured (journal/lab-faults-and-load.md).
 	flags.StringVar(&f.proxy, "proxy", "", proxyHelp)
 	flags.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&f.logFormat, "log-format", "text", "text or json")

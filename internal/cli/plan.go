@@ -51,7 +51,11 @@ func (p *pollFlags) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&p.Organiser, "organiser", "", "the `name` of whoever runs the poll, for voters to see")
 	flags.StringVar(&p.Contact, "contact", "", "how voters can reach the organiser")
 	addQuestionFlags(flags, &p.flagged)
+	// Takes away the advantage of being listed first. Off, because an order often means something. Turn it on for
+	// candidates. Not measured, and no journal entry.
 	flags.BoolVar(&p.Shuffle, "shuffle", false, "show each voter the options in an order of their own")
+	// Keeps a poll from passers-by. Off, because it hides nothing from those who look. Turn it on for a trial, or
+	// a small group. Not measured, and no journal entry.
 	flags.BoolVar(&p.Unlisted, "unlisted", false, "leave the poll out of the explorer's list, which does not make it secret")
 	flags.StringVar(&p.Closes, "closes", "1h", "when voting ends: a `time` from now such as 90m or 7d, or \"2030-05-01 18:00\" in this machine's zone")
 	p.rollSource.addFlags(flags)

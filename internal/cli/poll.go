@@ -71,6 +71,8 @@ func listCommand() *cobra.Command {
 	filter := new(api.ListJobsRequest)
 	var mine bool
 	cmd := &cobra.Command{Use: "list", Short: "List polls, newest first", Args: cobra.NoArgs}
+	// These shorten the list. Off, so that no poll is hidden unasked. Turn them on in a busy network. Not
+	// measured, and no journal entry.
 	cmd.Flags().BoolVar(&filter.OpenOnly, "open", false, "only polls that have not ended")
 	cmd.Flags().BoolVar(&mine, "mine", false, "only polls that --key requested")
 	cmd.Flags().BytesHexVar(&filter.Operator, "member", nil, "only polls with this `operator` on their committee")

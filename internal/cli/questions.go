@@ -22,8 +22,13 @@ func addQuestionFlags(flags *pflag.FlagSet, p *plan.Question) {
 	p.Max = flags.Uint32("max", 0, "the most picks (default 1), the highest value, the budget, or the credits")
 	flags.Uint32Var(&p.Score, "score", 0, "have voters score every option from 0 to this: short for --kind scale --max")
 	flags.StringArrayVar(&p.Labels, "label", nil, "the name of a scale's step; repeat it for each, from the lowest")
+	// Lets voters leave a question out. Off, so that a mean is of all who voted. Turn it on if some cannot answer.
+	// Its gain was not measured (journal/slots-and-questions.md).
 	flags.BoolVar(&p.Optional, "optional", false, `let a scale or a number be answered with "none"`)
 	p.Variance = flags.Bool("variance", true, "give a number's variance as well as its mean")
+	// Lets voters rank options alike. Off, because it takes twice the slots: 16 options with ties make a ballot of
+	// 41 KB, as 23 do without (journal/slots-and-questions.md). Turn it on if voters may not know every option.
+	// Its gain was not measured.
 	flags.BoolVar(&p.Ties, "ties", false, "let a ranking have ties, and leave options out")
 }
 

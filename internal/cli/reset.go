@@ -63,6 +63,8 @@ func resetFloorCommand() *cobra.Command {
 		}
 		return s.print(floorView{report})
 	})
+	// Keeps a plan from trusting a floor that may be too low; there is no gain to measure. Off, because an unknown
+	// floor leaves a plan less to prove. Turn it on whenever the keys folder is from a copy (journal/reset.md).
 	cmd.Flags().BoolVar(&restored, "restored", false, "say that the keys folder is from a backup, so the replica may have signed more")
 	return cmd
 }
@@ -124,7 +126,12 @@ func resetApplyCommand() *cobra.Command {
 		}
 		return s.print(view)
 	})
+	// Restarts a network when no copy can be proved whole; there is no gain to measure. Off, because what was
+	// confirmed may then be lost. Turn it on only when no better copy is left (journal/reset.md).
 	cmd.Flags().BoolVar(&consent.Loss, "accept-loss", false, "go on even if what was confirmed may be lost")
+	// Restarts from a copy whose signed snapshot is gone; there is no gain to measure. Off, because its balances
+	// and sums then rest on one keeper's word. Turn it on only if no other copy loses nothing
+	// (journal/bugs/only-snapshot-damaged.md).
 	cmd.Flags().BoolVar(&consent.UnsignedState, "accept-unsigned-state", false, "go on even if the copy has lost its signed snapshot")
 	return cmd
 }

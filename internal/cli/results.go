@@ -25,7 +25,11 @@ word of the members that it names. To check it too, ballot by ballot, use
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
 	}
+	// Saves asking again. Off, because a poll may be open for weeks. Turn it on near the close, or in a script.
+	// Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&wait, "wait", false, "wait for the poll to end")
+	// These give a file for a spreadsheet or a printer. Off, because a terminal wants text. Turn one on to save
+	// the result. Not measured, and no journal entry.
 	cmd.Flags().BoolVar(&asCSV, "csv", false, "print CSV")
 	cmd.Flags().BoolVar(&asHTML, "html", false, "print a report, as HTML for printing")
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) error {

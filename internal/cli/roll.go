@@ -41,8 +41,15 @@ func (r *rollSource) addColumnFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.NameColumn, "name-column", "", "its `column` of names")
 	flags.StringVar(&r.WeightColumn, "weight-column", "", "its `column` of weights")
 	flags.StringVar(&r.GroupColumn, "group-column", "", "its `column` of groups, by which results are given too")
+	// Hides voters among others of the same weight. Off, because it changes the weights. Turn it on if "roll
+	// check" finds weights that nobody else has, and the poll's rules allow it. Not measured, and no journal
+	// entry.
 	flags.Uint8Var(&r.RoundWeights, "round-weights", 0, "round each weight to so many significant `digits`, which makes voters harder to tell apart")
+	// Reads a roll that has no headings; there is no gain to measure. Off, because a heading would get a vote.
+	// Turn it on if the first row is a voter (journal/rolls.md).
 	flags.BoolVar(&r.NoHeader, "no-header", false, "the roll's first row is a voter")
+	// Starts a poll without mending the roll; there is no gain to measure. Off, because those members get no vote.
+	// Turn it on once "roll check" has shown who they are (journal/rolls.md).
 	flags.BoolVar(&r.SkipBadRows, "skip-bad-rows", false, `leave out the rows that "roll check" finds fault with, such as repeated and bad addresses`)
 }
 

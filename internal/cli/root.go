@@ -47,6 +47,10 @@ func Main() int {
 // untilSignalled returns a context that ends when the process is asked to stop.
 // Catching signals takes three threads, half of an idle operator's, so those who
 // run thousands on one machine can do without: any node may be killed safely.
+//
+// QUORUMGLASS_NO_GRACE does that. With it, 5,000 operators had 3.5 threads each, and 250 without it had
+// 6.5 (journal/idle-operators.md). It is off because a node that is asked to stop then dies at once, and a
+// gateway does not serve its line first. Turn it on only for thousands of operators on one machine.
 func untilSignalled() (context.Context, context.CancelFunc) {
 	if os.Getenv("QUORUMGLASS_NO_GRACE") != "" {
 		return context.WithCancel(context.Background())

@@ -50,6 +50,9 @@ be old or empty. Restart replicas one at a time.`,
 	flags.StringVar(&config.DataDir, "data", "data", "the replica's data `folder`")
 	flags.StringVar(&config.Advertise, "advertise", "", "the `address` at which others reach it, if not that in the genesis")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	// Lets the others go on without a replica that is lost or lies; the gain was not measured. Off, because it is
+	// safe only if that replica never returns. Turn it on as the runbook says
+	// (journal/bugs/restart-while-another-is-down.md).
 	flags.IntSliceVar(&config.Barred, "bar", nil, "treat the replicas with these `numbers` as gone for good; read the runbook first")
 	flags.Uint64Var(&config.LogMiB, "log-mib", replica.DefaultLogBytes>>20, "how much recent log to keep; a replica that lags by more needs a snapshot")
 	flags.DurationVar(&config.ScrubRest, "scrub-rest", replica.DefaultScrubRest, "the least time between two checks of the whole data folder")
@@ -85,6 +88,9 @@ It dials the ledger and the gateways, and needs no open port.`,
 	flags.StringVar(&config.DataDir, "data", "data", "the `folder` for the ballots that it keeps")
 	flags.Uint64Var(&config.Stake, "stake", 0, "how much to stake")
 	flags.StringSliceVar(&config.Ledgers, "ledgers", nil, ledgersHelp)
+	// Keeps ballots from passing through the proxy; the gain was not measured. Off, because whoever sets a proxy
+	// expects all traffic to use it. Turn it on if only the ledger needs the proxy, as in the lab
+	// (journal/lab-faults-and-load.md).
 	flags.BoolVar(&config.DirectToGateways, "direct-to-gateways", false, "use --proxy only for the ledger")
 	flags.DurationVar(&config.Epoch, "epoch", operator.DefaultEpoch, "how often to replace its lattice key")
 	flags.DurationVar(&config.SpareDelay, "spare-delay", operator.DefaultSpareDelay, "how long to wait when others may well do the work")
@@ -111,10 +117,14 @@ polls that name that key, which is all of them if the network names it.`,
 	flags.StringVar(&keys, "keys", "keys", "the `folder` that holds identity.key")
 	flags.StringVar(&members, "listen-members", ":7402", "the `address` that members dial")
 	flags.StringVar(&config.Advertise, "advertise", "", "for a poll's own gateway: the `address` for members that its request lists")
+	// HTTPS keeps the pages from being changed on their way. Off, because it needs the site's own certificate.
+	// Turn it on for a public gateway, unless a reverse proxy does it. Not measured, and no journal entry.
 	flags.StringVar(&config.CertFile, "tls-cert", "", "serve HTTPS with this certificate `file`, read again when it is renewed")
 	flags.StringVar(&config.KeyFile, "tls-key", "", "the certificate's key `file`")
 	flags.IntVar(&config.Line, "line", gateway.DefaultLine, "the most ballots that may wait at once, at some 35 KB each; one poll may have half")
 	flags.Float64Var(&config.Rate, "rate", gateway.DefaultRate, "calls a second that all clients share, counting each 16 KiB of a reply as one; 0 for no limit")
+	// Gives each client behind a reverse proxy its own limits. Off, because anyone can write the header. Turn it
+	// on if only the proxy can reach the gateway. Not measured, and no journal entry.
 	flags.StringVar(&config.ClientHeader, "client-header", "", "behind a reverse proxy: the `header` in which it names the client")
 	return serveNode(cmd, ":8080", func(ctx context.Context, n node) (err error) {
 		config.Identity, err = keyfile.Read(filepath.Join(keys, "identity.key"))

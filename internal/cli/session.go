@@ -45,6 +45,8 @@ func userCommand(cmd *cobra.Command, run func(ctx context.Context, s *session, a
 	flags.StringSliceVar(&s.gateways, "gateway", nil, "a gateway's `URL`; give several, and the next is tried when one fails")
 	flags.StringVar(&s.keyPath, "key", "", "your account's key `file`")
 	flags.DurationVar(&s.timeout, "timeout", time.Minute, "how long to keep trying to reach the network")
+	// Gives output that a program can read. Off, because people read text. Turn it on in scripts. Not measured,
+	// and no journal entry.
 	flags.BoolVar(&s.json, jsonFlag, false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		s.in, s.out, s.notes = cmd.InOrStdin(), cmd.OutOrStdout(), cmd.ErrOrStderr()

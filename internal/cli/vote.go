@@ -56,6 +56,8 @@ command again: it sends that same ballot, and gets the same receipt.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	cmd.Flags().StringVar(&b.dir, "save-in", ".", "the `folder` for the ballot and its receipt")
+	// Lets another device check what was encrypted; the gain was not measured. Off, because nothing is cast. Turn
+	// it on to look for a fault: being told in advance, it catches no cheat (journal/cryptography-review.md).
 	cmd.Flags().BoolVar(&b.challenge, "challenge", false, `cast nothing, and save an opened ballot for "quorumglass ballot check"`)
 	return userCommand(cmd, func(ctx context.Context, s *session, args []string) (err error) {
 		b.session, b.args = s, args[1:]

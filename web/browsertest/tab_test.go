@@ -20,6 +20,8 @@ import (
 	"github.com/chromedp/chromedp"
 )
 
+// This lets a person see each screen. It is off because it writes files. Turn it on after a change to a page's
+// looks. Not measured, and no journal entry.
 var screenshots = flag.String("screenshots", "", "save a picture of every inspected screen in this `folder`")
 
 // patience is long, since no test here is about speed.

@@ -21,7 +21,11 @@ function readArguments() {
         genesis: { type: "string", default: process.env.QUORUMGLASS_GENESIS ?? "genesis.json" },
         gateway: { type: "string", default: process.env.QUORUMGLASS_GATEWAY ?? "" },
         receipt: { type: "string" },
+        // Fetches no ballots; the gain was measured only in Go (journal/audit-archive.md). Off, because it cannot
+        // catch a false sum (journal/what-a-check-establishes.md). Turn it on for a first look, or on a slow link.
         quick: { type: "boolean" },
+        // Gives output that a program can read. Off, because people read text. Turn it on in scripts. Not
+        // measured, and no journal entry.
         json: { type: "boolean" },
       },
     });

@@ -15,6 +15,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
 )
 
+// This saves writing vectors by hand. It is off because the test then checks nothing. Turn it on only for a change
+// that is meant. Not measured, and no journal entry.
 var update = flag.Bool("update", false, "write new vectors to testdata; old ballots and archives may then be unreadable")
 
 // vectors is a folder of recorded messages.

@@ -22,6 +22,9 @@ import (
 // Open runs the test in a process of its own, logs what it said, and returns true.
 // Some bugs do not show in every run, so a test that passes there is only logged.
 // With STRICT=1 in the environment Open returns false, and the test fails like any other.
+//
+// STRICT so lists the open bugs; there is no gain to measure. It is off because CI must pass with them.
+// Turn it on to see one, or to try a fix (journal/bugs/README.md).
 func Open(t *testing.T) bool {
 	t.Helper()
 	if os.Getenv("STRICT") == "1" {
@@ -61,6 +64,9 @@ func quoted(output []byte) string {
 
 // Heavy skips a test that takes minutes or gigabytes, unless HEAVY=1 is in the
 // environment. The same bug must have a small test too, which always runs.
+//
+// HEAVY shows such bugs at their real size; how much more it finds was not measured. It is off to keep CI
+// short. Turn it on before a release, on quiet cores (journal/bugs/skips-in-ci.md).
 func Heavy(t *testing.T) {
 	t.Helper()
 	if os.Getenv("HEAVY") != "1" {
@@ -72,6 +78,8 @@ func Heavy(t *testing.T) {
 // CI must have everything, so there the test fails.
 func Lack(t testing.TB, what string) {
 	t.Helper()
+	// CI=true keeps a missing tool from hiding a test; there is no gain to measure. It is off so that the tests
+	// run with Go alone. Turn it on where every tool is installed, as .ci/run does (journal/bugs/skips-in-ci.md).
 	if os.Getenv("CI") == "true" {
 		t.Fatal("this machine lacks " + what)
 	}

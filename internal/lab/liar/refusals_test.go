@@ -67,6 +67,8 @@ func TestBugOneLeaderHasKReplicasRefuseATransferThatItThenMakes(t *testing.T) {
 	}
 }
 
+// This shows the bug with the client that users have. It is off because it takes five minutes. Turn it on after a
+// change to how writes expire. Not measured, and no journal entry.
 var stockClient = flag.Bool("liar-stock-client", false, "hold time back for the five minutes that the stock client's writes need")
 
 // A leader may stamp entries early. Then every honest replica refuses a good write, and none remembers that.

@@ -24,7 +24,9 @@ import (
 )
 
 var (
-	awayAfter   = flag.Duration("away-after", time.Second, "the networks' setting, of which setting aside takes about 50, and coming back 120 more")
+	awayAfter = flag.Duration("away-after", time.Second, "the networks' setting, of which setting aside takes about 50, and coming back 120 more")
+	// Tests the way back too; the gain was not measured. Off, because it takes two minutes more. Turn it on after
+	// a change to probation (journal/setting-aside.md).
 	awaitReturn = flag.Bool("return", false, "also wait for the operator that was set aside to come back")
 )
 

@@ -12,6 +12,8 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
+// This saves writing vectors by hand. It is off because the test then checks nothing. Turn it on only for a change
+// that is meant. Not measured, and no journal entry.
 var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
 
 var (

@@ -17,6 +17,8 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
 )
 
+// This tries all 132 cases (journal/damaged-disks.md). It is off to keep CI short. Turn it on after a change to
+// the store, or to Pebble's version.
 var everyDamage = flag.Bool("every-damage", false, "try every harm to every kind of file in a data folder, and not a sample")
 
 // fileKinds has a pattern for each kind of file in a data folder.

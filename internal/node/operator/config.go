@@ -35,6 +35,7 @@ type Config struct {
 	// Ledgers are the replicas' addresses, if not those in the genesis file.
 	Ledgers []string
 	// Proxy, if set, carries every outgoing connection, or with DirectToGateways only those to the ledger.
+	// Both are off by default: see their flags in internal/cli.
 	Proxy            *url.URL
 	DirectToGateways bool
 
@@ -49,6 +50,9 @@ type Config struct {
 	RepairEvery time.Duration
 
 	// OwnsProcess lets the operator set GOMAXPROCS and the collector's pace.
+	// An idle operator then keeps to one processor, and was back at 10 MB some 45 s after a poll; the gain was not
+	// measured by itself (journal/idle-operators.md). It is off because those settings are the whole process's.
+	// Turn it on if the operator is alone in it, as the command does.
 	OwnsProcess bool
 
 	Log     *slog.Logger

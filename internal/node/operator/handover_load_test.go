@@ -14,6 +14,8 @@ import (
 )
 
 var (
+	// Tries a hand-over at size; the gain was not measured. Off, to keep CI short. Turn it on after a change to
+	// handing over (journal/handing-over.md).
 	handedPolls  = flag.Int("handed-polls", 0, "run TestHandingOverUnderLoad, with this many polls to hand over")
 	handedVoters = flag.Int("handed-voters", 400, "and this many voters in each")
 )

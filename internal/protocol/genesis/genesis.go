@@ -50,6 +50,7 @@ type Genesis struct {
 	// is a majority or more.
 	Signers int `json:"signers"`
 	// AllowPrivate lets members dial gateways at loopback and private addresses.
+	// It is off by default: see --allow-private in internal/cli.
 	AllowPrivate bool `json:"allow_private"`
 	// BeaconKey verifies the beacon. No machine holds its secret.
 	BeaconKey Hex `json:"beacon_key"`

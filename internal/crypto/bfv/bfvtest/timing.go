@@ -17,6 +17,8 @@ import (
 // classes of secret in random order, and compares the classes by Welch's t.
 // A pass speaks only for this processor, this compiler, and leaks above the size that it prints.
 
+// This looks for time that depends on a secret; three runs found none (journal/short-proof.md). It is off because
+// it needs minutes and a quiet core. Turn it on, by "make test-timing", after a change to the arithmetic.
 var timing = flag.Duration("timing", 0, "look for timing leaks, for this long in each case")
 
 // significant is a |t| that chance should reach in fewer than one case of 100,000.

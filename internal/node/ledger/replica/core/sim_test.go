@@ -15,7 +15,9 @@ import (
 var (
 	schedules = flag.Int("schedules", 1000, "how many random fault schedules to simulate")
 	firstSeed = flag.Uint64("seed", 0, "the first schedule's seed; with -schedules=1, its faults are logged")
-	weaken    = flag.Bool("weaken", false, "count the random schedules that catch each weakened gate")
+	// Shows how sure the random schedules are: two weakened gates passed all 20,000 (journal/recovery-gate.md).
+	// Off, because it only counts. Turn it on after a change to the gate or the schedules.
+	weaken = flag.Bool("weaken", false, "count the random schedules that catch each weakened gate")
 )
 
 func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
