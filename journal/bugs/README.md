@@ -331,6 +331,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
 - ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
 - [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
+- [Voters whom other polls kept out until after the close were lost](kept-out-until-after-the-close.md)
 - [Two copies of one console that added a voter at once gave both the same link](two-consoles-at-once.md)
 - [Two `poll issue` commands at once gave two members the same pass](two-issues-at-once.md)
 - [Two copies of a console that launched one draft at once both paid](two-launches-at-once.md)

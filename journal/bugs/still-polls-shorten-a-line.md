@@ -13,7 +13,7 @@ Those in line never share a batch with them. At first the line took its places b
 **Cost.** The lobby borrows the line's free places, and adds at most an eighth: 140 MB. Its voters have no ticket, and after 0.4 s try a second gateway.
 While their own poll stands still too, as in an outage, it is sure of only half an even share. Whoever is turned out is counted in the release.
 
-**Still open, in part.** An organiser who keeps uploading can so have another poll's voters turned out, and those whose next try comes after the close are lost. Any finite room must turn somebody out, and
+**Still open, in part.** An organiser who keeps uploading can so have another poll's voters turned out, though [a next try after the close is no longer late](kept-out-until-after-the-close.md). Any finite room must turn somebody out, and
 what waits longest is the best sign of an attacker that a gateway has. `TestBugAnOrganisersUploadsTurnAnotherPollsVotersOutOfTheLobby` is expected to fail.
 
 **Test.** In `gateway/line`: `TestBugPollsThatStandStillShortenAFragilePollsLine`, `TestPollsThatStandStillCostAnotherPollNoVoter` (2,000 voters in the last

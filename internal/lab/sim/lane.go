@@ -94,6 +94,7 @@ func (g *gateway) admit(now time.Time, timely bool, v *vote, sent sending, place
 		reply(nil, err)
 		return
 	}
+	timely = timely || b.ByMark()
 	if timely && b.InLine() {
 		g.cameInTime[history.Short(v.Digest[:])] = true
 	}

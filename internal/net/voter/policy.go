@@ -27,6 +27,8 @@ const (
 	renewAfter = 10 * time.Second
 	// widenEvery adds one more gateway, in case those that say "in line" all lie.
 	widenEvery = 30 * time.Second
+	// returnAfter is how soon a gateway that had no room is tried again, if others call the ballot late.
+	returnAfter = time.Second
 	// When all gateways fail, each is tried about once in longestRound.
 	leastPause, longestRound = 50 * time.Millisecond, 2 * time.Second
 	// longestDelay bounds a link's two measures, which a gateway can make worse.
@@ -75,6 +77,10 @@ type attempt struct {
 	holds bool
 	// sent is when it began, and expires when its place is no longer believed.
 	sent, expires time.Time
+	// early is set if its gateway was first sent the ballot before any had placed it.
+	early bool
+	// returns is set if it is early, and was refused for want of room.
+	returns time.Time
 }
 
 // A Step is what the voter must do now.
@@ -202,6 +208,9 @@ func (p *Policy) Refused(gateway int, reason api.Reason, now time.Time) {
 	if reason.Retryable() || len(p.refusals) == 0 {
 		p.hopeAt = now
 	}
+	if a := &p.attempts[gateway]; a.early && reason == api.Reason_REASON_OVERLOADED {
+		a.returns = now.Add(returnAfter)
+	}
 	if reason.Retryable() {
 		p.Broke(gateway, now)
 		return
@@ -240,9 +249,12 @@ func (p *Policy) Step(now time.Time) (step Step) {
 			continue
 		}
 		p.end(gateway, now)
-		p.race.Patience = p.patience()
-		p.race.Asked(gateway, now)
-		step.Sends = append(step.Sends, p.send(gateway, now))
+		step.Sends = append(step.Sends, p.askAgain(gateway, now))
+	}
+	for gateway, a := range p.attempts {
+		if p.mustReturn(a) && !now.Before(a.returns) {
+			step.Sends = append(step.Sends, p.askAgain(gateway, now))
+		}
 	}
 	p.race.Want, step.Wake = p.places(now)
 	for {
@@ -261,11 +273,26 @@ func (p *Policy) Step(now time.Time) (step Step) {
 		if a.open {
 			step.Wake = hedge.Sooner(now, step.Wake, p.expiry(a))
 		}
+		if p.mustReturn(a) {
+			step.Wake = hedge.Sooner(now, step.Wake, a.returns)
+		}
 	}
 	if len(p.refusals) > 0 {
 		step.Wake = hedge.Sooner(now, step.Wake, p.hopeAt.Add(p.silenceLimit()))
 	}
 	return step
+}
+
+// mustReturn reports whether an attempt's gateway may be the only one that had the ballot in time.
+// It waits for such a voter, who must not settle for places where the ballot is late.
+func (p *Policy) mustReturn(a attempt) bool {
+	return !a.returns.IsZero() && p.race.Answers() > 0 && !slices.ContainsFunc(p.attempts, func(other attempt) bool { return other.inLine })
+}
+
+func (p *Policy) askAgain(gateway int, now time.Time) Send {
+	p.race.Patience = p.patience()
+	p.race.Asked(gateway, now)
+	return p.send(gateway, now)
 }
 
 // mayBeInLine holds for a silent gateway too. It is more often busy than dead, and if
@@ -275,7 +302,10 @@ func (a attempt) mayBeInLine() bool { return a.open && (a.inLine || !a.placed) }
 func (p *Policy) send(gateway int, now time.Time) Send {
 	isCopy := slices.ContainsFunc(p.attempts, func(a attempt) bool { return a.mayBeInLine() && !a.isCopy })
 	last := p.attempts[gateway]
-	p.attempts[gateway] = attempt{number: last.number + 1, silences: last.silences, sent: now, open: true, isCopy: isCopy, hasTicket: p.wasInLine}
+	p.attempts[gateway] = attempt{
+		number: last.number + 1, silences: last.silences, sent: now, open: true,
+		isCopy: isCopy, hasTicket: p.wasInLine, early: last.early || p.secondAt.IsZero(),
+	}
 	return Send{gateway, isCopy}
 }
 

@@ -31,6 +31,7 @@ var (
 		return []word{{after: 3000, event: "inLine"}, {after: 10_000, event: "renewed"}, {after: 17_000, event: "renewed"},
 			{25_000 - sent + sent/10, "refused", api.Reason_REASON_NOT_COUNTED}}
 	}
+	turnsOut = always(word{2000, "refused", api.Reason_REASON_OVERLOADED})
 	// on3G says "in line" after an upload of 2.8 s.
 	on3G = always(word{after: 2800, event: "inLine"}, word{after: 3500, event: "receipt"})
 )
@@ -82,6 +83,9 @@ var stories = []struct {
 	{"all lie", []conduct{lies, lies}, 0, 0, "FalseAnswer", 20, 2},
 	{"it falls silent, and round trips take a second", []conduct{always(word{after: 1000, event: "inLine"}), healthy}, 1000, 0, "Receipt", 1300, 2},
 	{"its ticket is slow to come", []conduct{always(word{after: 2800, event: "inLine"}), until(2000, saysLate, healthy)}, 0, 0, "Receipt", 3300, 3},
+	{"turned away in time, and late at the rest", []conduct{until(2000, full, healthy), saysLate, saysLate}, 0, 0, "Receipt", 2400, 6},
+	{"turned out of a lobby, and late at the rest", []conduct{until(1, turnsOut, healthy), saysLate, saysLate, saysLate}, 0, 0, "Receipt", 3300, 4},
+	{"turned away only once it was late", []conduct{sealsAt3000, full, sealsAt3000}, 0, 0, "TooLate", 3020, 3},
 }
 
 func TestStories(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/rpc"
 )
 
@@ -91,32 +93,41 @@ func TestBugAnOrganiserWithNoSeatFillsAGatewaysWholeLine(t *testing.T) {
 	}
 }
 
-// One member is dead, so polls of 5 of 5 stand still, and one of 4 of 5 does not. The line is short only to keep the test short.
-func TestPollsThatStandStillTurnNoOtherPollsVoterAway(t *testing.T) {
-	t.Parallel()
-	network := startWithoutPoll(t, devnet.Config{Gateways: 1, Flags: func(n *devnet.Node) []string {
+// flood sends a poll one ballot more than a fragile one may have in a line of 64, and returns once one is refused.
+func flood(f *fixture) {
+	const ballots = 64/4 + 1
+	refused := make(chan struct{}, ballots)
+	for serial := range uint32(ballots) {
+		data := f.ballot(serial, 0)
+		go func() {
+			f.cast(0, data)
+			refused <- struct{}{}
+		}()
+	}
+	<-refused
+}
+
+func startWithShortLine(t *testing.T) *fixture {
+	return startWithoutPoll(t, devnet.Config{Gateways: 1, Flags: func(n *devnet.Node) []string {
 		if n.Kind == devnet.Gateway {
 			return []string{"--line", "64"}
 		}
 		return nil
 	}})
+}
+
+// One member is dead, so polls of 5 of 5 stand still, and one of 4 of 5 does not. The line is short only to keep the test short.
+func TestPollsThatStandStillTurnNoOtherPollsVoterAway(t *testing.T) {
+	t.Parallel()
+	network := startWithShortLine(t)
 	victim := addPollOf(network, 4, time.Hour, time.Minute)
 	var stalled []*fixture
 	for range 4 {
 		stalled = append(stalled, addPollOf(network, 5, time.Hour, time.Minute))
 	}
 	network.network.Operators[0].Kill()
-	const flood = 64/4 + 1 // more than such a poll may have
 	for _, f := range stalled {
-		refused := make(chan struct{}, flood)
-		for serial := range uint32(flood) {
-			data := f.ballot(serial, 0)
-			go func() {
-				f.cast(0, data)
-				refused <- struct{}{}
-			}()
-		}
-		<-refused
+		flood(f)
 	}
 	time.Sleep(1500 * time.Millisecond)
 
@@ -133,4 +144,39 @@ func TestPollsThatStandStillTurnNoOtherPollsVoterAway(t *testing.T) {
 		})
 	}
 	voters.Wait()
+}
+
+// The members are paused across the close, so the poll's ballots wait, and give way to the organiser's newer ones.
+func TestVotersWhoAreKeptOutUntilAfterTheCloseAreCounted(t *testing.T) {
+	bugtest.Heavy(t)
+	t.Parallel()
+	network := startWithShortLine(t)
+	var stalled []*fixture
+	for range 7 {
+		stalled = append(stalled, addPollOf(network, 5, time.Hour, time.Minute))
+	}
+	victim := addPollOf(network, 4, 2*briefly, 10*time.Minute)
+	network.network.Operators[0].Kill()
+	signalAll(network.network.Operators[1:], syscall.SIGSTOP)
+	for _, f := range stalled[:4] {
+		flood(f)
+	}
+	var voters sync.WaitGroup
+	for serial := range uint32(12) {
+		data := victim.ballot(serial, 1)
+		voters.Go(func() {
+			if _, err := victim.client.Cast(t.Context(), data); err != nil {
+				t.Errorf("voter %d got %v", serial, err)
+			}
+		})
+	}
+	time.Sleep(1500 * time.Millisecond)
+	for _, f := range stalled[4:] {
+		flood(f)
+	}
+	victim.awaitClose()
+	time.Sleep(2 * time.Second)
+	signalAll(network.network.Operators[1:], syscall.SIGCONT)
+	voters.Wait()
+	victim.audited(0, 12)
 }

@@ -16,6 +16,8 @@ const ticketTravelMs = 3000;
 const renewAfterMs = 10_000;
 /** Adds one more gateway, in case those that say "in line" all lie. */
 const widenEveryMs = 30_000;
+/** How soon a gateway that had no room is tried again, if others call the ballot late. */
+const returnAfterMs = 1000;
 /** Bounds a link's two measures, which a gateway can make worse. */
 const longestDelayMs = 4000;
 
@@ -154,6 +156,7 @@ export class Policy {
 
   refused(gateway, now, reason) {
     if (isRetryable(reason) || this.#refusals.length === 0) this.#hope = now;
+    if (reason === "Overloaded" && this.#attempts[gateway].isEarly) this.#attempts[gateway].returns = now + returnAfterMs;
     if (isRetryable(reason)) return this.broke(gateway, now);
     if (this.#attempts[gateway].isPlaced && gistOf(reason) === "TooLate") this.#patientUntil = now + this.#silence();
     this.#end(gateway, now);
@@ -187,8 +190,10 @@ export class Policy {
         continue;
       }
       this.#end(gateway, now);
-      this.#race.asked(gateway, now + this.#patience());
-      sends.push(this.#send(gateway, now));
+      sends.push(this.#askAgain(gateway, now));
+    }
+    for (const [gateway, attempt] of this.#attempts.entries()) {
+      if (now >= this.#returnTime(attempt)) sends.push(this.#askAgain(gateway, now));
     }
     const { places, rises } = this.#places(now);
     for (;;) {
@@ -198,8 +203,19 @@ export class Policy {
     }
     const knocks = this.#race.countedOn(now) < places ? this.#knock() : [];
     const expiries = this.#attempts.filter(({ isOpen }) => isOpen).map((attempt) => this.#expiry(attempt));
+    const returns = this.#attempts.map((attempt) => this.#returnTime(attempt));
     const givesUp = this.#refusals.length > 0 ? this.#hope + this.#silence() : Infinity;
-    return { sends, knocks, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries) };
+    return { sends, knocks, wake: sooner(now, rises, this.#race.wake(now), givesUp, ...expiries, ...returns) };
+  }
+
+  /** A gateway that had no room may be the only one that had the ballot in time. It waits for such a voter, who must not settle for places where the ballot is late. */
+  #returnTime({ returns = Infinity }) {
+    return this.#race.has("answered") && !this.isInLine ? returns : Infinity;
+  }
+
+  #askAgain(gateway, now) {
+    this.#race.asked(gateway, now + this.#patience());
+    return this.#send(gateway, now);
   }
 
   #expired(now) {
@@ -209,8 +225,9 @@ export class Policy {
   #send(gateway, now) {
     // A silent gateway is more often busy than dead, so it too may have the ballot in line.
     const isCopy = this.#attempts.some(({ isOpen, isPlaced, isInLine, isCopy }) => isOpen && (isInLine || !isPlaced) && !isCopy);
-    const { number, silences } = this.#attempts[gateway];
-    this.#attempts[gateway] = { number: number + 1, silences, sent: now, isOpen: true, isCopy, hasTicket: this.#wasInLine };
+    const { number, silences, isEarly: wasEarly } = this.#attempts[gateway];
+    const isEarly = wasEarly || this.#secondAt === undefined;
+    this.#attempts[gateway] = { number: number + 1, silences, sent: now, isOpen: true, isCopy, isEarly, hasTicket: this.#wasInLine };
     return { gateway, isCopy };
   }
 

@@ -99,13 +99,13 @@ func (l *lane) makeLobbyRoom(now time.Time, b *Ballot) {
 	default:
 		return
 	}
-	loser.turnOutNewest()
+	loser.turnOutNewest(now)
 	loser.advance(now)
 	ls.wakeAt(loser.wake)
 }
 
 // turnOutNewest takes a batch's ballots all together, or the rest would be checked and stored again for each.
-func (l *lane) turnOutNewest() {
+func (l *lane) turnOutNewest(now time.Time) {
 	out := []*Ballot{l.lobby[len(l.lobby)-1]}
 	at := slices.IndexFunc(l.batches, func(b *Batch) bool { return slices.Contains(b.Ballots, out[0]) })
 	if at >= 0 {
@@ -118,17 +118,19 @@ func (l *lane) turnOutNewest() {
 		l.wasted[out[0].Serial]++
 	}
 	for _, b := range out {
-		l.turnOut(b)
+		l.turnOut(now, b)
 	}
 }
 
 // turnOut leaves a ballot's voter as one who found the line full.
-func (l *lane) turnOut(b *Ballot) {
+func (l *lane) turnOut(now time.Time, b *Ballot) {
 	if b.Answered() {
 		return
 	}
 	if b.byTicket {
 		l.honoured.remove(b.Serial)
+	} else if b.live() {
+		l.mark(now, b)
 	}
 	l.answer(b, nil, l.lineIsFull())
 	if !slices.ContainsFunc(l.places[b.Serial], (*Ballot).live) {

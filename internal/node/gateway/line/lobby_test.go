@@ -141,7 +141,7 @@ func TestVotersWhoAreTurnedOutOfTheLobbyAreToldAndCounted(t *testing.T) {
 	b, batch := crowded(t)
 	l := b.lane(2)
 	before := l.shutOut()
-	l.turnOutNewest()
+	l.turnOutNewest(b.now)
 	b.advance(b.now, l)
 	actions := b.Actions()
 	if actions[0] != (Abandon{batch}) || slices.Contains(l.batches, batch) {
@@ -166,7 +166,7 @@ func TestBugAVoterWhoIsRefusedAndThenTurnedOutIsNotLookedUp(t *testing.T) {
 	l, serial := b.lane(2), batch.Ballots[0].Serial
 	l.turnAway(serial) // as it was at its first try
 	l.toCheck(maxLookedUp)
-	l.turnOutNewest()
+	l.turnOutNewest(b.now)
 	if asked := l.toCheck(maxLookedUp); !slices.Contains(asked, serial) {
 		t.Errorf("the ledger is asked after %v, and not after voter %d", asked, serial)
 	}
