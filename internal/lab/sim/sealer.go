@@ -28,7 +28,7 @@ func (r *replica) startSealing() {
 }
 
 func (r *replica) listen() {
-	view := holds.View{InTouch: r.serving(), Starved: r.starved, Called: r.called}
+	view := holds.View{InTouch: r.serving(), Leader: uint32(r.status.Leader + 1), Starved: r.starved, Called: r.called}
 	for _, gateway := range r.w.genesis.Gateways {
 		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
 	}
@@ -41,8 +41,11 @@ func (r *replica) listen() {
 	}
 	self, lapses := uint32(r.index+1), r.listener.Tick(r.now(), view)
 	r.listener.Told(r.now(), self, lapses)
-	for _, job := range r.listener.Missing() {
-		r.listener.Counted(job.Id, r.ledger.serials[job.Id])
+	var missing []uint64
+	for _, job := range r.listener.Missing(r.now()) {
+		if r.listener.Counted(job.Id, r.ledger.serials[job.Id]) {
+			missing = append(missing, job.Id)
+		}
 	}
 	if r.listener.Summon() {
 		r.endStreams()
@@ -50,9 +53,10 @@ func (r *replica) listen() {
 	if command := r.listener.Unheard(); command != nil {
 		r.propose(command, func(rules.Result) {})
 	}
-	if len(lapses) > 0 {
+	if len(lapses) > 0 || missing != nil {
 		r.tellAll(func(peer *replica) {
 			peer.listener.Told(peer.now(), self, lapses)
+			peer.listener.PeerMisses(peer.now(), self, missing)
 			peer.seal()
 		})
 	}

@@ -74,6 +74,23 @@ func TestOneGatewaysFailureLosesNoSlowVoter(t *testing.T) {
 	}
 }
 
+// The replica comes back, or is heard again, while those voters are on their way.
+func TestAReplicaThatWasAwayAtTheCloseLosesNoSlowVoter(t *testing.T) {
+	seed := uint64(0)
+	for _, harm := range []Harm{Kill, PowerCut, Wipe, Pause, Cut} {
+		for _, whom := range []Target{Leader, Replicas} {
+			for _, lasts := range []float64{0.05, 30} {
+				seed++
+				size := sizes[1+int(seed)%(len(sizes)-1)]
+				s := Quiet(seed, size[0], size[1], float64(seed%3*40), 40)
+				s.Detour, s.Workload.Polls[0].Arrival, s.Workload.Polls[0].Windows.Decrypt = 8*time.Second, workload.Surge, 600
+				s.Faults = []Fault{{At: 5.9, For: lasts, Do: PowerCut, Whom: FirstGateway, Count: 1}, {At: 5.4, For: 2, Do: harm, Whom: whom, Count: 1}}
+				wantAllInLineCounted(t, s)
+			}
+		}
+	}
+}
+
 // It goes on giving tickets until the close, and no replica hears of them from it.
 func TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter(t *testing.T) {
 	for seed := range uint64(24) {

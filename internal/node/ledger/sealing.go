@@ -138,17 +138,20 @@ func (s *sealer) hearOfLines(gateway []byte, request *api.KeepHoldsRequest) {
 	s.listener.Named(holds.Key(gateway), request.Lines)
 }
 
-// findMissing tells the listener who has voted in the polls that wait for somebody.
-func (s *sealer) findMissing() {
+// findMissing tells the listener who has voted in the polls that wait for somebody, and returns those that still do.
+func (s *sealer) findMissing() (jobs []uint64) {
 	s.mu.Lock()
-	missing := s.listener.Missing()
+	missing := s.listener.Missing(s.replica.Now())
 	s.mu.Unlock()
 	for _, record := range missing {
 		serials, _ := s.state.Serials(record) // or at the next tick
 		s.mu.Lock()
-		s.listener.Counted(record.Id, serials)
+		if s.listener.Counted(record.Id, serials) && len(jobs) < seal.MaxTicketed {
+			jobs = append(jobs, record.Id)
+		}
 		s.mu.Unlock()
 	}
+	return jobs
 }
 
 // release checks a gateway's releases, so that a false one cannot spoil the seal of other polls.
@@ -231,8 +234,7 @@ func (s *sealer) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			s.tick()
-			s.findMissing()
+			s.tell(s.tick(), s.findMissing())
 			s.reportUnheard(ctx, &proposals)
 		case told := <-s.told:
 			s.hear(told)
@@ -283,9 +285,10 @@ func (s *sealer) reportUnheard(ctx context.Context, proposals *errgroup.Group) {
 	})
 }
 
-func (s *sealer) tick() {
+func (s *sealer) tick() holds.Lapses {
 	status := s.replica.Status()
 	view := holds.View{InTouch: s.whyNotServing() == nil && status.Leader >= 0, Starved: s.lag.Starved(), Called: s.called.Swap(false)}
+	view.Leader = uint32(status.Leader + 1)
 	for _, gateway := range s.state.Settings().Gateways {
 		view.Gateways = append(view.Gateways, holds.Key(gateway.Key))
 	}
@@ -303,11 +306,16 @@ func (s *sealer) tick() {
 	if s.listener.Summon() {
 		s.state.Hub().EndAll(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the replica has heard from nobody; call again"))
 	}
-	var message rulespb.Lapses
+	return lapses
+}
+
+// tell gives the other replicas this one's word on silent gateways and missing voters.
+func (s *sealer) tell(lapses holds.Lapses, missing []uint64) {
+	message := rulespb.Lapses{Missing: missing}
 	for gateway, lapse := range lapses {
 		message.Entries = append(message.Entries, &rulespb.Lapses_Entry{Gateway: gateway[:], Lapse: lapse})
 	}
-	if message.Entries == nil {
+	if message.Entries == nil && missing == nil {
 		return
 	}
 	data, _ := proto.Marshal(&message) // it has no text that could be invalid
@@ -318,7 +326,7 @@ func (s *sealer) tick() {
 func (s *sealer) hear(told toldLapses) {
 	var message rulespb.Lapses
 	err := wire.Unmarshal(told.data, &message)
-	sound := err == nil && len(message.Entries) <= holds.MaxLapses
+	sound := err == nil && len(message.Entries) <= holds.MaxLapses && len(message.Missing) <= seal.MaxTicketed
 	lapses := holds.Lapses{}
 	for _, entry := range message.Entries {
 		said := entry.GetLapse()
@@ -335,4 +343,5 @@ func (s *sealer) hear(told toldLapses) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.listener.Told(s.replica.Now(), told.replica, lapses)
+	s.listener.PeerMisses(s.replica.Now(), told.replica, message.Missing)
 }

@@ -37,7 +37,7 @@ func newTrio() *trio {
 	t := &trio{now: epoch, hears: map[Key][]int{a: {0, 1, 2}, b: {0, 1, 2}}}
 	t.job = &api.Job{Id: 1, Requested: &api.Requested{Spec: spec, Gateways: []*api.Gateway{{Key: a[:]}, {Key: b[:]}}}}
 	for i := range 3 {
-		t.views = append(t.views, View{Voting: []*api.Job{t.job}, Gateways: []Key{a, b}, InTouch: true})
+		t.views = append(t.views, View{Voting: []*api.Job{t.job}, Gateways: []Key{a, b}, InTouch: true, Leader: 1})
 		t.listeners = append(t.listeners, New(Config{Signers: 2, Lapse: func(_ []byte, from, until time.Time) *api.Lapse {
 			return &api.Lapse{Replica: uint32(i + 1), FromMs: from.UnixMilli(), UntilMs: until.UnixMilli()}
 		}}))
@@ -54,9 +54,7 @@ func (t *trio) run(until time.Duration) string {
 			for _, other := range t.listeners {
 				other.Told(t.now, uint32(i+1), lapses)
 			}
-			for _, job := range l.Missing() {
-				l.Counted(job.Id, t.counted)
-			}
+			t.tellMissing(i)
 			if slices.Contains(t.hears[a], i) {
 				l.Ticketed(t.now, a, t.process, t.ticketed)
 			}
@@ -73,6 +71,20 @@ func (t *trio) run(until time.Duration) string {
 		}
 	}
 	return "nothing"
+}
+
+func (t *trio) tellMissing(replica int) {
+	var missing []uint64
+	for _, job := range t.listeners[replica].Missing(t.now) {
+		if t.listeners[replica].Counted(job.Id, t.counted) {
+			missing = append(missing, job.Id)
+		}
+	}
+	for i, other := range t.listeners {
+		if i != replica {
+			other.PeerMisses(t.now, uint32(replica+1), missing)
+		}
+	}
 }
 
 func describe(command *rulespb.Seal) (words []string) {

@@ -85,12 +85,12 @@ func (l *Listener) awaitsTickets(now time.Time, p *poll, holds []*api.Hold) bool
 		early = early || (lapsed && (now.Sub(closes) < wait || l.justLapsed(now, gateway, hold.Lapses)))
 		deaf = deaf || (!lapsed && l.deafTo(now, gateway, p))
 	}
-	p.missed = failed && now.Sub(closes) < seal.VoterWait(grace) && p.anyNamed()
+	missed := failed && now.Sub(closes) < seal.VoterWait(grace) && (p.anyNamed() || l.mayLackNames(now, p))
 	if failed && (l.anyTicketed(now, p) || l.justWoke(now)) {
 		return true // until time runs out, which marks the poll as cut short
 	}
 	// With nobody known to be in line, the seal comes in time to say who has failed.
-	return (early || p.missed || (failed && deaf)) && sealsBy.Sub(now) > min(grace/8, seal.LapseAfter)
+	return (early || missed || (failed && deaf)) && sealsBy.Sub(now) > min(grace/8, seal.LapseAfter)
 }
 
 // justWoke reports whether this replica was paused or started so lately that it may not have read every gateway's list.
@@ -101,6 +101,18 @@ func (l *Listener) justWoke(now time.Time) bool {
 // deafTo reports whether a gateway is silent here, but not at a quorum. This replica then lacks a list that others may have.
 func (l *Listener) deafTo(now time.Time, gateway Key, p *poll) bool {
 	return !l.config.Alone && l.quiet(now, gateway) && l.lapsesOf(now, gateway, p.record) == nil
+}
+
+// leaderIsDeaf reports whether the leader cannot hear a gateway that this replica hears, and so leaves the seal to its peers.
+func (l *Listener) leaderIsDeaf(now time.Time, p *poll, holds []*api.Hold) bool {
+	said := l.lapses[l.leader]
+	for i, hold := range holds {
+		gateway := Key(p.record.Requested.Gateways[i].Key)
+		if hold.Lapses == nil && !l.quiet(now, gateway) && said.lapses[gateway] != nil && isFresh(now, said.heard) {
+			return true
+		}
+	}
+	return false
 }
 
 // justLapsed reports whether a gateway was at work so lately that its last voters may not yet have reached another.

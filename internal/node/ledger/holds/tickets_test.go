@@ -69,7 +69,7 @@ func TestAReplicaThatHasJustWokenDoesNotSealOverTickets(t *testing.T) {
 // Its peers do hear the surviving gateway, so it is for them to say when that has no more ballots with tickets.
 func TestAReplicaThatCannotHearTheSurvivingGatewayLeavesTheSealToOthers(t *testing.T) {
 	for ending, fail := range failures {
-		for sealed, hearing := range map[string][]int{"20.2s 1": {0, 1}, "21.7s 2": {1, 2}} {
+		for sealed, hearing := range map[string][]int{"20.2s 1": {0, 1}, "20.2s 2": {1, 2}} {
 			r := newTrio()
 			r.record()
 			r.hears[a] = hearing
@@ -83,13 +83,59 @@ func TestAReplicaThatCannotHearTheSurvivingGatewayLeavesTheSealToOthers(t *testi
 	}
 }
 
+// A seal is due 4 s after the close if a gateway has failed.
+func TestALeaderThatCannotHearTheSurvivingGatewayDoesNotDelayTheSeal(t *testing.T) {
+	r := newTrio()
+	r.record()
+	r.hears = map[Key][]int{a: {1, 2}}
+	r.run(closes + 3*time.Second)
+	expect(t, r.run(time.Minute), "13.4s 2 [held lapsed]")
+}
+
 // The names are in no log, and the gateway that gave them is dead.
 func TestBugAReplicaThatRestartsForgetsWhoIsMissing(t *testing.T) {
+	for ending, fail := range failures {
+		for _, restarts := range [][]int{{0}, {2}, {0, 1}} {
+			r := withAVoterMissing()
+			r.hears[b] = []int{0, 1, 2}
+			for _, i := range restarts {
+				r.listeners[i] = New(r.listeners[i].config)
+			}
+			fail(r)
+			if sealed := r.run(closes + 8*time.Second); sealed != "nothing" {
+				t.Fatalf("a slow voter with a ticket is on the way, %v have restarted, and the seal came at %s", restarts, sealed)
+			}
+			r.counted = []byte{0, 2}
+			expect(t, r.run(time.Minute), "18.1s 1 [held "+ending+"]")
+		}
+	}
+}
+
+// The third replica is behind, and does not learn that the voter was counted.
+func TestAPeerThatMissesAVoterHoldsOnlyReplicasThatWereAwayAndNotForLong(t *testing.T) {
+	for away, want := range map[bool]string{false: "43.4s", true: "55s"} {
+		r := newTrio()
+		r.job.Spec().ClosesMs, r.job.Spec().DecryptWindowMs = epoch.Add(40*time.Second).UnixMilli(), (10 * time.Minute).Milliseconds()
+		r.record()
+		r.run(30 * time.Second)
+		r.views[0].InTouch, r.views[1].InTouch = !away, !away
+		r.run(31 * time.Second)
+		r.views[0].InTouch, r.views[1].InTouch = true, true
+		r.listeners[2].Named(b, []*api.KeepHoldsRequest_Line{{Job: r.job.Id, Joined: []uint32{9}}})
+		delete(r.hears, b)
+		expect(t, r.run(time.Minute), want+" 1 [held lapsed]")
+	}
+}
+
+// Nobody is left who knows. To wait all the same would make the seal 11 s overdue after every outage of all nodes.
+func TestBugReplicasThatAllRestartForgetWhoIsMissing(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
 	r := withAVoterMissing()
-	r.listeners[2] = New(r.listeners[2].config)
+	for i, l := range r.listeners {
+		r.listeners[i] = New(l.config)
+	}
 	if sealed := r.run(closes + 8*time.Second); sealed != "nothing" {
 		t.Errorf("a slow voter with a ticket is on the way, and the seal came at %s", sealed)
 	}

@@ -476,8 +476,10 @@ func (x *Seal) GetJobs() []*Seal_Job {
 
 // Lapses is what a replica tells the others of the gateways that it does not hear.
 type Lapses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Lapses_Entry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*Lapses_Entry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The closed jobs in which a gateway seems to have failed, and a voter who was named to this replica is missing.
+	Missing       []uint64 `protobuf:"varint,2,rep,packed,name=missing,proto3" json:"missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (*Lapses) Descriptor() ([]byte, []int) {
 func (x *Lapses) GetEntries() []*Lapses_Entry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *Lapses) GetMissing() []uint64 {
+	if x != nil {
+		return x.Missing
 	}
 	return nil
 }
@@ -1483,9 +1492,10 @@ const file_quorumglass_rules_v1_rules_proto_rawDesc = "" +
 	"\x04jobs\x18\x01 \x03(\v2\x1e.quorumglass.rules.v1.Seal.JobR\x04jobs\x1aC\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12*\n" +
-	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"\x96\x01\n" +
+	"\x05holds\x18\x02 \x03(\v2\x14.quorumglass.v1.HoldR\x05holds\"\xb0\x01\n" +
 	"\x06Lapses\x12<\n" +
-	"\aentries\x18\x01 \x03(\v2\".quorumglass.rules.v1.Lapses.EntryR\aentries\x1aN\n" +
+	"\aentries\x18\x01 \x03(\v2\".quorumglass.rules.v1.Lapses.EntryR\aentries\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\x04R\amissing\x1aN\n" +
 	"\x05Entry\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\fR\agateway\x12+\n" +
 	"\x05lapse\x18\x02 \x01(\v2\x15.quorumglass.v1.LapseR\x05lapse\"Q\n" +
