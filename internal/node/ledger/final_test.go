@@ -34,10 +34,7 @@ func TestBugARefusedRequestIsTakenAfterAChangeOfSettings(t *testing.T) {
 
 	settings := c.genesis.Settings
 	settings.MinCommittee = 3
-	amendment := &api.Amendment{Number: 1, Settings: settings.Text()}
-	keeper := must(keyfile.Read(filepath.Join(c.replicas[0].dir, "keeper.key")))
-	amendment.Signatures = []*api.Amendment_Signature{{Replica: 1, Signature: ed25519.Sign(keeper, records.AmendmentMessage(c.network.ID, amendment))}}
-	c.accept(c.signed(newKey(), &api.Write{Action: &api.Write_Amend{Amend: amendment}}, nil))
+	c.accept(c.amendment(1, settings))
 
 	if outcome, err := c.submit(request); err == nil {
 		t.Errorf("a copy of the refused request made poll %d, and took %d from its author", outcome.Job, before-c.balance(c.treasury))
@@ -417,4 +414,31 @@ func TestBugAResetFromADeposedLeadersCopyMakesARefusedWrite(t *testing.T) {
 	if verdict := must(plan.Judge(c.genesis)); verdict.Liars >= 0 {
 		t.Errorf("the copy has made the refused payment, and is said to lose nothing: %+v", verdict)
 	}
+}
+
+// amendment returns a new write of some settings, which the first keeper has signed.
+func (c *cluster) amendment(number uint64, settings genesis.Settings) *api.SubmitRequest {
+	amendment := &api.Amendment{Number: number, Settings: settings.Text()}
+	keeper := must(keyfile.Read(filepath.Join(c.replicas[0].dir, "keeper.key")))
+	amendment.Signatures = []*api.Amendment_Signature{{Replica: 1, Signature: ed25519.Sign(keeper, records.AmendmentMessage(c.network.ID, amendment))}}
+	return c.signed(newKey(), &api.Write{Action: &api.Write_Amend{Amend: amendment}}, nil)
+}
+
+func TestSettingsThatWereMadeAreAcceptedAgainAfterLaterOnes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, nil)
+	first, second := c.genesis.Settings, c.genesis.Settings
+	first.MinCommittee, second.MinCommittee = 2, 3
+	made := c.accept(c.amendment(1, first))
+	repeat := c.amendment(1, first)
+	c.accept(repeat)
+	c.accept(c.amendment(2, second))
+
+	for _, again := range []*api.SubmitRequest{repeat, c.amendment(1, first)} {
+		if outcome, err := c.settled(again); err != nil || outcome.Leaf != made.Leaf {
+			t.Errorf("settings that leaf %d made get %v, %v", made.Leaf, outcome, err)
+		}
+	}
+	_, err := c.settled(c.amendment(1, second))
+	wantRefusal(t, "a rival for the first number", err, api.Reason_REASON_TOO_LATE)
 }

@@ -1,11 +1,13 @@
 package rules_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/crypto/bfv"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -77,7 +79,7 @@ func TestAKeeperThatComesBackMustHandOverAgain(t *testing.T) {
 	}
 }
 
-// The first edition remembered no amendment, so just after it only the log can tell whether one was made.
+// The first edition remembered no amendment, and any write may carry one. So only the log can tell whether it was made.
 func TestAnAmendmentThatWasMadeIsNeverRefusedForGood(t *testing.T) {
 	w := oldWorld(t)
 	amend := func(number uint64) *rulespb.Command { return w.amend(number, genesis.Nominal()) }
@@ -91,8 +93,9 @@ func TestAnAmendmentThatWasMadeIsNeverRefusedForGood(t *testing.T) {
 		t.Errorf("a write that was made is told for good: %v", err)
 	}
 	w.now = w.now.Add(records.MaxLifetime)
-	if err := w.submit(amend(2), 0).Err; api.ReasonOf(err) != api.Reason_REASON_TOO_LATE || !rules.Lasts(err) {
-		t.Errorf("another write of old settings gets %v, which lasts: %v", err, rules.Lasts(err))
+	err := w.submit(amend(2), 0).Err
+	if _, forTheLog := errors.AsType[*rules.UnlessLoggedError](err); api.ReasonOf(err) != api.Reason_REASON_TOO_LATE || !forTheLog {
+		t.Errorf("another write of old settings gets %v, which is for the log to settle: %v", err, forTheLog)
 	}
 }
 
@@ -183,4 +186,21 @@ func TestARevocationThatReplacesTakesASpareSerialOrIsNotMade(t *testing.T) {
 	}
 	w.must(first)                                  // it was made, though none is left now
 	w.must(w.revoke("registrar", id, []uint64{3})) // a stolen pass can still be withdrawn
+}
+
+// Two copies of a register each replace a pass. The first edition must make of that just what version 2.0 does.
+func TestBugTheFirstEditionDoesNotSettleARaceForSpareNumbers(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	w := oldWorld(t)
+	spec := w.spec()
+	spec.RollSize = spec.MaxVoters - 2
+	id := w.must(w.request("alice", spec)).Job
+	for serial := range uint32(2) {
+		revoked := w.submit(w.revoke("registrar", id, []uint64{uint64(serial)}), 0).Events[0].GetRevoked()
+		if revoked.NumbersUsed != spec.RollSize+serial+1 {
+			t.Errorf("the leaf that revokes %d does not say which spare number is paid for", serial)
+		}
+	}
 }

@@ -3,7 +3,6 @@ package rules
 import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/protocol/genesis"
-	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules/rulespb"
 )
 
@@ -27,9 +26,6 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 		return plan{outcome: &api.Outcome{Leaf: s.amended.Leaf}}, nil
 	case number <= last:
 		late := api.Refuse(api.Reason_REASON_TOO_LATE, "these are settings number %d, and number %d is in force; propose them again", number, last)
-		if s.wouldRemember(w) {
-			return plan{}, Lasting(late)
-		}
 		return plan{}, &UnlessLoggedError{Name: amendmentName(s.network.ID, amendment), Refusal: late}
 	case number > last+1:
 		return refuse(api.Reason_REASON_TOO_EARLY, "these are settings number %d, and the next is %d", number, last+1)
@@ -45,10 +41,4 @@ func (s *State) planAmend(w *rulespb.Write, amendment *api.Amendment) (plan, err
 		return s.remembering(w, p), nil
 	}
 	return p, nil
-}
-
-// wouldRemember reports whether an unexpired amendment would be remembered, had it been
-// made. The first edition remembered none.
-func (s *State) wouldRemember(w *rulespb.Write) bool {
-	return s.edition >= SecondEdition && w.Write.ExpiresMs > s.secondEditionMs+records.MaxLifetime.Milliseconds()
 }

@@ -21,7 +21,8 @@ type State struct {
 	network records.Network
 
 	edition uint32
-	// secondEditionMs is when that began, or zero if the network did so in it.
+	// secondEditionMs is when that began, or zero if the network did so in it. No rule reads it,
+	// but it is in the state on which replicas of all builds must agree.
 	secondEditionMs int64
 
 	settings genesis.Settings
