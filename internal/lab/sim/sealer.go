@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -21,6 +22,7 @@ func (r *replica) startSealing() {
 	r.after(w.between(0, holds.TickEvery), func() {
 		r.every(holds.TickEvery, func() {
 			r.listen()
+			r.node.SetStrict(!r.starved && backlog.AnyShortWindow(r.ledger.jobs, r.now()))
 			r.notify()
 			r.draw()
 		})

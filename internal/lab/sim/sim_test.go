@@ -334,15 +334,67 @@ func TestBugAPeerThatFailsKeepsAReplicaAtTheGateForThreeSeconds(t *testing.T) {
 	}
 }
 
-// No proof of the draw can be had, and the replicas take 2.5 s to know that they lag.
+// No proof of the draw can be had, or of the seal. The replicas used to take 2.5 s to know that they lag.
 func TestBugReplicasThatHangInAShortWindowBlameItsMembers(t *testing.T) {
+	for _, window := range []float64{2, 3, 4, 5} {
+		wantNoBlame(t, hangingAtTheDraw(window))
+		for _, sealed := range []float64{6, 6 + window} {
+			s := Quiet(1, 2, 3, 10, 2)
+			s.Workload.Polls[0].Windows.Decrypt = sealed - 6 + window
+			if sealed > 6 {
+				s.Lie = HoldsForEver
+			}
+			s.Faults = hanging(sealed - 0.04)
+			wantNoBlame(t, s)
+		}
+	}
+}
+
+// The window is over before the lag can be told from a round trip and a sync.
+func TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers(t *testing.T) {
 	if bugtest.Open(t) {
 		return
 	}
+	wantNoBlame(t, hangingAtTheDraw(1))
+}
+
+func hanging(at float64) []Fault {
+	return []Fault{{At: at, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 2}, {At: at + 0.04, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 3}}
+}
+
+func hangingAtTheDraw(window float64) *Schedule {
 	s := Quiet(1, 2, 3, 10, 2)
-	s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 4
-	s.Faults = []Fault{{At: 0.22, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 2}, {At: 0.26, For: 10, Do: Lag, Whom: Replicas, Count: 1, Number: 3}}
+	s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, window
+	s.Faults = hanging(0.22)
+	return s
+}
+
+func wantNoBlame(t *testing.T, s *Schedule) {
+	t.Helper()
 	if r := Run(s, nil).Polls[0].Record; len(r.Absent) > 0 {
-		t.Errorf("the poll failed as %s, naming %v", r.Failure, r.Absent)
+		t.Errorf("%vthe poll failed as %s, naming %v", s, r.Failure, r.Absent)
 	}
+}
+
+// To stop the time sooner in a short window must not make an outage of a long round trip or a slow disk.
+func TestADeadCommitteeIsNamedInAShortWindowOnAFarNetwork(t *testing.T) {
+	for seed, size := range sizes[1:] {
+		s := Quiet(uint64(seed), size[0], size[1], 300, 20)
+		s.Disk, s.Workload.Polls[0].Windows.Decrypt = 100*time.Millisecond, 3
+		s.Faults = []Fault{{At: 5.99, For: 10, Do: Pause, Whom: Members, Count: 5}}
+		if r := Run(s, nil).Polls[0].Record; r.Failure != "DecryptionTimeout" {
+			t.Errorf("%vthe poll failed as %q", s, r.Failure)
+		}
+	}
+}
+
+// It has not applied the draw, and passes its probes. The other two are a quorum throughout.
+func TestDealingsGetPastAReplicaThatHasJustStoppedApplying(t *testing.T) {
+	for seed := range uint64(30) {
+		s := Quiet(seed, 2, 3, 40, 2)
+		s.Workload.Polls[0].Requested, s.Workload.Polls[0].Windows.KeyGen = workload.Range{0.2, 0.2}, 5
+		s.Faults = []Fault{{At: 0.25 + float64(seed%10)*0.015, For: 8, Do: Lag, Whom: Replicas, Count: 1, Number: int(seed%3) + 1}}
+		passes(t, s)
+	}
+	passes(t, DrawHarsh(9115193))
 }

@@ -102,6 +102,14 @@ func TestAGatewayThatIsCutOffFromTheReplicasLosesNoSlowVoter(t *testing.T) {
 	}
 }
 
+// A gateway takes a ballot and is cut off as it answers. Its ticket comes 3.9 s later, when the seal is on its way.
+func TestBugATicketThatACutHoldsBackComesAfterTheSeal(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	passes(t, Draw(700797))
+}
+
 // Some of its ballots are invalid, and are never counted.
 func TestWithNobodyMissingADeadGatewayDelaysTheSealByUnderFourSeconds(t *testing.T) {
 	for seed := range uint64(20) {

@@ -7,7 +7,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 )
 
-// A replica whose disk has just hung looks to a gateway like one with a long queue, and a
+// A replica whose log or database has just hung looks to a gateway like one with a long queue, and a
 // gateway must not send its batches twice to those. Only the replica can tell, so it does.
 
 // paceEvery is how often a replica looks whether it is outpaced.

@@ -18,6 +18,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/crypto/signature"
 	"github.com/quorumglass/quorumglass/internal/net/limit"
 	"github.com/quorumglass/quorumglass/internal/net/transport"
+	"github.com/quorumglass/quorumglass/internal/node/ledger/backlog"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/holds"
 	"github.com/quorumglass/quorumglass/internal/protocol/records"
 	"github.com/quorumglass/quorumglass/internal/protocol/rules"
@@ -235,6 +236,7 @@ func (s *sealer) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 			s.tell(s.tick(), s.findMissing())
+			s.replica.SetStrict(!s.lag.Starved() && backlog.AnyShortWindow(s.openJobs(), s.replica.Now()))
 			s.reportUnheard(ctx, &proposals)
 		case told := <-s.told:
 			s.hear(told)

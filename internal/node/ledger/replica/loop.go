@@ -153,6 +153,7 @@ func (l *loop) advance() core.Instant {
 	l.node.SyncingFloor(l.r.floorSync.Load())
 	l.node.WritingBlobs(l.r.blobs.Writing())
 	l.node.SetAstray(l.r.astray.Load())
+	l.node.SetStrict(l.r.strict.Load())
 	if l.snapshotsOut.Load() > 0 {
 		l.node.HoldLog()
 	}

@@ -41,7 +41,7 @@ type Replica struct {
 	scrubs  atomic.Uint64
 	// floorSync is the number of the one under way, or zero.
 	floorSync, floorSyncs atomic.Uint64
-	astray                atomic.Bool
+	astray, strict        atomic.Bool
 	// listeners are those of notes, by topic.
 	listeners map[string]func(from int, data []byte)
 
@@ -142,6 +142,9 @@ func (r *Replica) Outvoted() uint64 { return r.shelf.Outvoted() }
 // SetAstray says whether the application has found its state to be wrong. Such a replica
 // signs no snapshot, does not count among Config.Signers, and hands the lead over.
 func (r *Replica) SetAstray(astray bool) { r.astray.Store(astray) }
+
+// SetStrict says whether ledger time should stop as soon as too few replicas keep up in applying, and not two seconds later.
+func (r *Replica) SetStrict(strict bool) { r.strict.Store(strict) }
 
 // Barrier returns once this replica has applied all that was committed anywhere
 // before the call, so that a read which follows it is linearizable.

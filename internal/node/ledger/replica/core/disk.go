@@ -66,15 +66,32 @@ func (n *Node) deliver(m Message) {
 
 func (n *Node) logStuck() bool { return len(n.writes) > 0 && n.awake-n.writes[0].awake > StuckAfter }
 
-// outpaced tells a disk that is worse than the others' from one that is slow like them: an entry
-// that is committed is durable on a majority, so only a minority can be waiting for it.
-func (n *Node) outpaced() bool {
+// outpaced tells a disk that is worse than the others' from one that is slow like them.
+func (n *Node) outpaced() bool { return n.logOutpaced() || n.applyOutpaced() }
+
+// An entry that is committed is durable on a majority, so only a minority can be waiting for it.
+func (n *Node) logOutpaced() bool {
 	for _, w := range n.writes {
 		if w.first != 0 {
 			return n.awake-w.awake > OutpacedAfter && w.first <= n.committed()
 		}
 	}
 	return false
+}
+
+// applyOutpaced is for applying that has stopped, and not for a queue that moves. Enough peers
+// to do without this replica must have applied the entries that it has stopped at.
+func (n *Node) applyOutpaced() bool {
+	if len(n.applies) == 0 || n.awake-n.applies[0].awake <= OutpacedAfter {
+		return false
+	}
+	ahead := 0
+	for peer := range n.peers {
+		if n.canSign(peer) && n.members[peer].applied >= n.applies[0].Through.Index {
+			ahead++
+		}
+	}
+	return ahead >= n.cfg.Signers
 }
 
 func (n *Node) applyStuck() bool {

@@ -169,6 +169,30 @@ func TestOnlyAReplicaWhoseDiskIsWorseThanTheOthersIsOutpaced(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatStopsApplyingIsOutpacedOnlyIfTheOthersCanDoWithoutIt(t *testing.T) {
+	for hung := 1; hung <= 3; hung++ {
+		for place := range 2 {
+			scenario(t, 3, func(w *world) {
+				first := w.past(w.leader(), place)
+				for i := range hung {
+					w.past(first, i).applyHangs = true
+				}
+				w.run(OutpacedAfter - tickEvery)
+				early := first.node.Status().Outpaced
+				w.run(3 * tickEvery)
+				if early || first.node.Status().Outpaced != (hung == 1) {
+					violated("with %d hung, too early: %v; then %+v", hung, early, first.node.Status())
+				}
+				w.heal()
+				w.run(moment)
+				if first.node.Status().Outpaced {
+					violated("it is still outpaced")
+				}
+			})
+		}
+	}
+}
+
 // Answers to a poll wait for their senders' disks, and so come after the list has failed.
 func TestAReplicaRestartsWhileAListFailsAtOnceAndDisksAreSlow(t *testing.T) {
 	scenario(t, 5, func(w *world) {

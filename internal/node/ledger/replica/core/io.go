@@ -141,7 +141,8 @@ type Status struct {
 	Refusal error  // what a proposal would get for now, or nil
 	Waiting string // why it is at the gate, or empty
 	Stuck   string // what has been waiting for the disk for StuckAfter, or empty
-	// Outpaced is set while an entry that the others have committed has waited OutpacedAfter for the disk.
+	// Outpaced is set while an entry that the others have committed has waited OutpacedAfter for the disk,
+	// or one that they have applied has been so long in being applied here.
 	Outpaced bool
 	// Recovering is set for a moment after an outage, while a leader is expected.
 	Recovering bool

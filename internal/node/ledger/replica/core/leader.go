@@ -187,7 +187,7 @@ func (n *Node) appendQueued() {
 		return
 	}
 	n.appendMarkers()
-	if !n.enoughCanSign() {
+	if !n.enoughCanSign() || (n.strict && !n.enoughKeepUp()) {
 		return // nothing could be cosigned, so this is an outage, and time stands still
 	}
 	n.appendSavepoint()

@@ -30,6 +30,28 @@ func (n *Node) noteCommit() {
 // overdue is the last entry that every member has had the time to apply.
 func (n *Node) overdue() uint64 { return n.commits[0] }
 
+// strictPings replaces lagPings while the Node is strict: about two thirds of a second.
+const strictPings = 3
+
+func (n *Node) due() uint64 { return n.commits[lagPings-strictPings] }
+
+// SetStrict says whether the application has given somebody so little time that a lag of
+// two seconds would take most of it. A leader then stops the time sooner.
+func (n *Node) SetStrict(strict bool) { n.strict = strict }
+
+func (n *Node) enoughKeepUp() bool {
+	keeping := 0
+	if n.applied.Index >= n.due() {
+		keeping++
+	}
+	for peer := range n.peers {
+		if n.canSign(peer) && !n.members[peer].trails {
+			keeping++
+		}
+	}
+	return keeping >= n.cfg.Signers
+}
+
 // catchingUp reports whether committed entries are taking long to apply, as they do after
 // a lost disk, a pause or a partition.
 func (n *Node) catchingUp() bool {

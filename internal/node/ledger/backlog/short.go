@@ -1,0 +1,34 @@
+package backlog
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quorumglass/quorumglass/api"
+	"github.com/quorumglass/quorumglass/internal/protocol/records"
+)
+
+// shortWindowMs is over twice the lag in applying that a leader bears with. Members are spared
+// if an outage takes half of their time, and in less than this the lag alone could take that.
+const shortWindowMs = 6000
+
+// AnyShortWindow reports whether the members of some job have only a few seconds for their dealings or
+// shares. It looks a stage ahead, since the replica that asks may itself be behind.
+func AnyShortWindow(jobs []*api.Job, now time.Time) bool {
+	return slices.ContainsFunc(jobs, func(job *api.Job) bool { return hasShortWindow(job, now.UnixMilli()) })
+}
+
+func hasShortWindow(job *api.Job, now int64) bool {
+	spec := job.Spec()
+	switch job.Stage {
+	case api.Stage_STAGE_DRAWING:
+		return min(spec.KeygenWindowMs, spec.ClosesMs-now) < shortWindowMs
+	case api.Stage_STAGE_KEYGEN:
+		return job.DeadlineMs-job.Drawn.TimeMs < shortWindowMs
+	case api.Stage_STAGE_VOTING:
+		return now >= spec.ClosesMs && spec.ClosesMs+spec.DecryptWindowMs-min(now, records.SealsBy(spec)) < shortWindowMs
+	case api.Stage_STAGE_DECRYPTING:
+		return job.DeadlineMs-job.Sealed.TimeMs < shortWindowMs
+	}
+	return false
+}
