@@ -27,6 +27,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [After a reset with loss, a liar can stop its peers with a checkpoint of the lost log](checkpoint-of-a-lost-log.md)
 - [The ledger's own delay can excuse members who really were absent](dead-committee-is-excused.md)
 - [A lone replica that outlives every gateway and member blames nobody](lone-replica-outlives-everybody.md)
+- [In edition 1, a race of two registers can leave a voter with no pass](registers-race-in-edition-1.md)
 - [A voter whom a liar strung along asked the log only once](log-was-asked-only-once.md)
 
 ## Mended
@@ -178,6 +179,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Behind 256 held polls, a lost release was never sent again](lost-release-never-sent-again.md)
 - [A leader that lost its snapshot never got another](lost-snapshot-never-replaced.md)
 - [A transfer or request that was made was refused as Expired](made-and-called-expired.md)
+- [Settings that had been made were refused for good, once later ones were in force](made-settings-refused.md)
 - [`poll invite` went by an earlier register of the same name](mail-went-by-an-earlier-register.md)
 - [After a power cut, members came back seconds after the ledger, and ballots in line were lost](members-slow-after-a-power-cut.md)
 - [Members that sank every poll were never set aside](members-that-sink-polls.md)
@@ -313,6 +315,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [During an upgrade, a snapshot that broke once began again from nothing](snapshot-from-version-two.md)
 - [A final poll's notes were read stale](stale-notes.md)
 - [A good ballot was refused on an answer from before it came](stale-search-refuses-a-ballot.md)
+- [One replica that stopped applying held dealings for 5 s, and members were blamed](stopped-replica-holds-dealings.md)
 - [A stranger kept a gateway from learning of new polls](stranger-hides-new-polls.md)
 - [Strangers could take the places of a replica's batches](strangers-fill-the-intake.md)
 - [A ledger that had no time for its callers blamed the members](swamped-ledger-blames-members.md)
@@ -383,6 +386,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: replication](review-3-replica.md)
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Third review: the checker and the simulation](review-3-sim.md)
+- [Fourth review: the replica, the rules and the holds](review-4-ledger.md)
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)

@@ -7,6 +7,7 @@ One replica is cut off from that other gateway alone. It proposed the seal 3.4 s
 
 **Fix.** It takes Q replicas' word, as for any other silence. Replicas now sign the silence of a gateway that has released a poll too. One that hears neither the gateway nor Q such words leaves the seal to a peer, until just before time runs out.
 
-**Cost.** If that replica leads, a follower proposes the seal, 1.5 s later than the leader would have. That can be past the 4 s at which it is due. It takes a fault at each of two gateways. No format has changed.
+**Cost.** If that replica leads, a follower proposes the seal. At first it did so 1.5 s later, which was past the 4 s at which it is due. Now it proposes at once if the leader signs the silence of a gateway that it hears itself.
+Several may, and [copies are harmless](seals-proposed-again-and-again.md). No format has changed.
 
-**Test.** `go test ./internal/node/ledger/holds -run CannotHearTheSurvivingGateway`, which fails without the fix. It was not run on real processes.
+**Test.** `go test ./internal/node/ledger/holds -run CannotHearTheSurvivingGateway`, whose two tests each fail without their part of the fix. It was not run on real processes.

@@ -1,12 +1,23 @@
-# Replicas that stop applying can have the members of a short window blamed (open)
+# Replicas that stop applying can have the members of a short window blamed
 
-**Showed.** In the simulation, with more faults than are drawn. Two replicas of three stopped applying just as a poll was drawn, so no member could have a proof of the draw. With a key window of 4 s
-the poll failed as `KeyGenTimeout`, and named live members. With 5 s or more it failed as `LedgerUnavailable`, rightly.
+**Mended, but for windows of about a second.**
+
+**Showed.** In the simulation, with more faults than are drawn. Two replicas of three stopped applying just as a poll was drawn or sealed, so no member could have a proof of that. With a window of up to 5 s
+the poll failed as a timeout, and named live members. So did one with 8 s to decrypt, whose seal had been held for 4 s.
+
+**Found by** [the third review of the simulation](review-3-sim.md).
 
 **Cause.** A replica counts as a signer until it is about 2.5 s behind, and only then does [the outage](lagging-signer.md) begin. Members are spared if outages took half of their window.
 
-**Fix.** Open. A shorter allowance would stop the ledger's time whenever a needed replica is slow for a moment, which in a rush is often.
+**Fix.** While some poll's members have under 6 s, the leader stops stamping as soon as fewer than Q replicas have applied what was committed three pings ago. No rule changes, and nobody's standing as a signer.
+It does not while it is short of processors, lest one such poll slow a rush.
 
-**Cost.** None so far. A network's least window is 10 s by default, so it takes a lower setting or a late draw. No miss is counted for a window of under a minute.
+Of 40 simulated runs for each window from 2 s to 10 s, with two of three hanging near the draw or the seal, none names a member. Over a third did at 2 to 4 s.
 
-**Test.** `STRICT=1 go test ./internal/lab/sim -run TestBugReplicasThatHangInAShortWindow`, which is expected to fail.
+**Cost.** Work that comes in the next 1.5 s of such a lag is no longer logged, so up to 3 of those 40 polls fail that would have got their key. With no fault, round trips of up to 400 ms and syncs of 100 ms, a key came within 11 ms of when it does in a longer window.
+
+**What is left.** A window of 1 s is over before a lag can be told from a round trip and a sync. In one of 2 s, a single replica that stops applying can still [keep its members too long](stopped-replica-holds-dealings.md). With a starved leader it is as before.
+A network's least window is 10 s by default, and no miss is counted for one of under a minute.
+
+**Test.** `go test ./internal/lab/sim -run 'TestBugReplicasThatHangInAShortWindow|InAShortWindowOnAFarNetwork'`. The first fails without the fix. `TestBugReplicasThatHangInAWindowOfASecondBlameItsMembers` is expected to fail.
+It was not staged on real processes.

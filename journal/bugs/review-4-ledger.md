@@ -1,0 +1,1 @@
+# Fourth review: the replica, the rules and the holds
