@@ -119,9 +119,9 @@ func (f folder) writeTo(archive *zip.Writer, dir string) error {
 
 type archiveSource struct{ fs.FS }
 
-// isOfRecord leaves out stray files, and slices, which no export has and nothing in the log vouches for.
+// isOfRecord leaves out stray files, the copy of the genesis, and slices, which no export has and nothing in the log vouches for.
 func isOfRecord(name string) bool {
-	fixed := []string{genesisFile, pollFile, proofFile, checkpointFile, notesFile, registryFile, keyFile, totalFile}
+	fixed := []string{pollFile, proofFile, checkpointFile, notesFile, registryFile, keyFile, totalFile}
 	return slices.Contains(fixed, name) || (strings.HasPrefix(name, "member-") && path.Ext(name) != path.Ext(sliceFile(0)))
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -302,13 +304,19 @@ func TestAudit(t *testing.T) {
 			t.Errorf("got %s with %v", report.Verdict, report.Checks)
 		}
 	})
-	t.Run("no field may be left out", f.testNoFieldMayBeLeftOut)
+	t.Run("a field too few", f.testNoFieldMayBeLeftOut)
+	t.Run("a field too many", f.testNoFieldMayBeAdded)
 	t.Run("another network", func(t *testing.T) {
 		other := *f.network.Genesis
 		other.DrawCharge++
 		_, err := audit.Archive(t.Context(), &other, openZip(f.archive), audit.Options{})
 		if api.ReasonOf(err) != api.Reason_REASON_WRONG_NETWORK {
 			t.Errorf("got %v", err)
+		}
+		genesis, archive := filepath.Join(t.TempDir(), "genesis.json"), filepath.Join(t.TempDir(), "poll.zip")
+		must(0, errors.Join(os.WriteFile(genesis, other.Marshal(), 0o600), os.WriteFile(archive, f.archive, 0o600)))
+		if second := askSecondVerifier(t, genesis, archive); !strings.Contains(second.Verdict, "the genesis file is of") {
+			t.Errorf("web/verifier says %s", second.Verdict)
 		}
 	})
 	t.Run("what is established", f.testWhatIsEstablished)
@@ -351,6 +359,29 @@ func (f *fixture) testNoFieldMayBeLeftOut(t *testing.T) {
 		report, err := g.examine(t, audit.Options{})
 		if err == nil && report.Verdict != audit.Faulty {
 			t.Errorf("without %s: got %s", fields.Get(i).Name(), report.Verdict)
+		}
+	}
+}
+
+// A Job has more fields while its poll is open than the log gives it in the end.
+func (f *fixture) testNoFieldMayBeAdded(t *testing.T) {
+	fields := new(api.Job).ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		g, field := f.forge(), fields.Get(i)
+		job := g.job.ProtoReflect()
+		switch {
+		case job.Has(field):
+			continue
+		case field.IsList():
+			list := job.Mutable(field).List()
+			list.Append(list.NewElement())
+		case field.Message() != nil:
+			job.Mutable(field)
+		default:
+			job.Set(field, near(job.Get(field))[0])
+		}
+		if report := g.audit(t, audit.Full); report.Verdict != audit.Faulty {
+			t.Errorf("with %s: got %s", field.Name(), report.Verdict)
 		}
 	}
 }

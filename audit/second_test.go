@@ -50,6 +50,9 @@ func (g *forgery) examine(t *testing.T, options audit.Options) (*audit.Report, e
 }
 
 func opinionOf(report *audit.Report, err error) opinion {
+	if api.ReasonOf(err) != api.Reason_REASON_UNSPECIFIED {
+		return opinion{Verdict: "refused", Detail: err.Error()} // which has an exit code of its own
+	}
 	if err != nil {
 		return opinion{Verdict: "unreadable", Detail: err.Error()}
 	}
@@ -94,9 +97,8 @@ func (f *fixture) testTheSecondVerifierAgrees(t *testing.T) {
 			sharesAFault := slices.ContainsFunc(ours.Faults, func(fault string) bool { return slices.Contains(second.Faults, fault) })
 			agreed = second.Verdict == ours.Verdict && !second.Established && (sharesAFault || ours.Verdict == "unreadable")
 		}
-		if name == "no field may be left out" {
-			// Half a record breaks every check, in whichever way a verifier first meets it.
-			agreed = second.Verdict == "faulty" || second.Verdict == "unreadable"
+		if strings.HasPrefix(name, "a field too") {
+			agreed = second.Verdict == ours.Verdict // half a record breaks most checks, in whichever way a verifier first meets it
 		}
 		if !agreed {
 			t.Errorf("%s:\n        Go: %+v\nJavaScript: %+v", d.tests[i], ours, second)

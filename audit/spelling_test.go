@@ -37,9 +37,14 @@ func (f *fixture) testOtherSpellings(t *testing.T) {
 			"white space and an escape": respelt("poll.json", `"counts":`, "\r\n\"\\u0063ounts\" :"),
 			"a witness":                 witnessed("— witness AAAAAAB=\n"),
 			"a reset, as a liar says":   respelt("checkpoint.json", `\{`, `{"wasReset": true,`),
+			"another network's genesis": respelt("genesis.json", `"draw_window_ms":\s*`, `"draw_window_ms": 1`),
 			"no revocations to be had":  added(batchFile(0, "revoked.json.unavailable"), ""),
 		},
+		"refused": {
+			"a checkpoint of another network": respelt("proof.json", `quorumglass/[0-9a-f]{64}`, "quorumglass/"+strings.Repeat("0", 64)),
+		},
 		"unreadable": {
+			"a ballot that is too large":       added(ballotFile(0), strings.Repeat("x", 8<<20)),
 			"other counts under the same name": respelt("poll.json", `"counts":`, `"counts": ["0", "4"], "counts":`),
 			"a name as the proto has it":       respelt("poll.json", `"closesMs"`, `"closes_ms"`),
 			"a number in quotes":               respelt("poll.json", `"committee":\s*3`, `"committee": "3"`),
@@ -82,14 +87,17 @@ func (f *fixture) testOtherZipFiles(t *testing.T) {
 	for _, test := range []struct {
 		prefix, more string
 		contents     []byte
-		passes       bool
+		verdict      string
 	}{
-		{"./", "batches/000009/", nil, true},
-		{"", "video.mp4", make([]byte, 97<<20), true},
-		{"", "./poll.json", falseRecord, false},
-		{"", "x/../poll.json", falseRecord, false},
-		{"", `batches\000000\9.ballot`, []byte("x"), false},
-		{"", "batches", []byte("x"), false},
+		{"./", "batches/000009/", nil, "ok"},
+		{"", "video.mp4", make([]byte, 97<<20), "ok"},
+		{"", "member-99.dealing", make([]byte, 97<<20), "unreadable"},
+		{"", "notes.json", make([]byte, 17<<20), "faulty"},
+		{"", batchFile(0, "9.ballot"), make([]byte, 8<<20), "unreadable"},
+		{"", "./poll.json", falseRecord, "unreadable"},
+		{"", "x/../poll.json", falseRecord, "unreadable"},
+		{"", `batches\000000\9.ballot`, []byte("x"), "unreadable"},
+		{"", "batches", []byte("x"), "unreadable"},
 	} {
 		var archive bytes.Buffer
 		w := zip.NewWriter(&archive)
@@ -102,7 +110,10 @@ func (f *fixture) testOtherZipFiles(t *testing.T) {
 		must(0, os.WriteFile(name, archive.Bytes(), 0o600))
 		first := opinionOf(audit.Archive(t.Context(), f.network.Genesis, openZip(archive.Bytes()), audit.Options{}))
 		second := askSecondVerifier(t, f.network.GenesisPath, name)
-		if (first.Verdict == "ok") != test.passes || (second.Verdict == "ok") != test.passes {
+		if strings.HasPrefix(second.Verdict, "no report") {
+			second.Verdict = "unreadable"
+		}
+		if first.Verdict != test.verdict || second.Verdict != test.verdict {
 			t.Errorf("with %s, Go says %s, and web/verifier %s", test.more, first.Verdict, second.Verdict)
 		}
 	}

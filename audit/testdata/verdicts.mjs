@@ -6,13 +6,13 @@ import { pathToFileURL } from "node:url";
 
 const folder = process.argv[2];
 const { auditArchive } = await import(pathToFileURL(join(folder, "verifier/verifier.js")));
-const { Invalid } = await import(pathToFileURL(join(folder, "verifier/bytes.js")));
+const { Invalid, Refused } = await import(pathToFileURL(join(folder, "verifier/bytes.js")));
 const genesis = readFileSync(join(folder, "genesis.json"), "utf8");
 const bytesOf = (...path) => new Uint8Array(readFileSync(join(...path)));
 
 async function verdictOf(archive) {
   const names = readdirSync(archive, { recursive: true }).filter((name) => statSync(join(archive, name)).isFile());
-  const files = new Map(names.map((name) => [name, async () => bytesOf(archive, name)]));
+  const files = new Map(names.map((name) => [name, Object.assign(async () => bytesOf(archive, name), { size: statSync(join(archive, name)).size })]));
   const receipt = existsSync(`${archive}.receipt`) ? bytesOf(`${archive}.receipt`) : undefined;
   try {
     const { verdict, established, findings, checks, shutOut } = await auditArchive({ genesis, files, receipt });
@@ -20,7 +20,7 @@ async function verdictOf(archive) {
     return { verdict, established, warns: shutOut.length > 0, faults: [...new Set(findings.map(({ fault }) => fault))].sort(), detail };
   } catch (error) {
     if (!(error instanceof Invalid)) throw error;
-    return { verdict: "unreadable", detail: error.message };
+    return { verdict: error instanceof Refused ? "refused" : "unreadable", detail: error.message };
   }
 }
 

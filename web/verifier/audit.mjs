@@ -3,6 +3,7 @@
 import { open, readdir, readFile, stat } from "node:fs/promises";
 import { join, sep } from "node:path";
 import { parseArgs } from "node:util";
+import { Refused } from "./bytes.js";
 import { auditArchive, openZip, quickCheck } from "./verifier.js";
 
 const usage = `Usage: node audit.mjs ARCHIVE --genesis FILE [--receipt FILE] [--json]
@@ -42,7 +43,8 @@ async function auditPath(path, request) {
   if ((await stat(path)).isDirectory()) {
     const files = new Map();
     for (const name of await readdir(path, { recursive: true })) {
-      if ((await stat(join(path, name))).isFile()) files.set(name.replaceAll(sep, "/"), () => bytesOf(join(path, name)));
+      const entry = await stat(join(path, name));
+      if (entry.isFile()) files.set(name.replaceAll(sep, "/"), Object.assign(() => bytesOf(join(path, name)), { size: entry.size }));
     }
     return auditArchive({ ...request, files });
   }
@@ -93,5 +95,5 @@ async function main() {
 
 process.exitCode = await main().catch((error) => {
   console.error(`audit.mjs: ${error.message}`);
-  return 1;
+  return error instanceof Refused ? 3 : 1;
 });

@@ -3,6 +3,9 @@
 /** Invalid says that some data does not hold. The audit turns it into a finding. */
 export class Invalid extends Error {}
 
+/** Refused says that an archive is not one to audit with this genesis, or not yet. It blames nobody. */
+export class Refused extends Invalid {}
+
 export function need(condition, complaint) {
   if (!condition) throw new Invalid(complaint);
 }

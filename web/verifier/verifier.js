@@ -7,10 +7,10 @@ import { checkFee } from "./audit/fee.js";
 import { Poll } from "./audit/poll.js";
 import { checkReceipt } from "./audit/receipt.js";
 import { checkLog } from "./audit/record.js";
-import { Finding, Report } from "./audit/report.js";
+import { Finding, Report, requiring } from "./audit/report.js";
 import { checkRules, checkShape } from "./audit/rules.js";
 import { checkSeal, shutOut } from "./audit/seal.js";
-import { hex, need } from "./bytes.js";
+import { hex } from "./bytes.js";
 import { Log } from "./log/log.js";
 import { readGenesis } from "./log/network.js";
 import { Archive } from "./sources/archive.js";
@@ -21,13 +21,20 @@ export { openZip } from "./sources/zip.js";
 /**
  * Audits a whole archive, trusting only `genesis`, which is the text of the genesis file. `files` is as
  * openZip gives it, and `receipt` the bytes of a receipt's file, if any. Resolves to a report, whatever
- * its verdict, and throws only if the genesis or the archive cannot be read at all, or the receipt is false.
+ * its verdict, and throws only if the genesis or the archive cannot be read at all, they are of different networks, or the receipt is false.
  */
 export async function auditArchive({ genesis, files, receipt }) {
   const network = readGenesis(genesis);
   const source = new Archive(files);
-  return audit(network, new Log(network), await source.record(), source, { quick: false, receipt });
+  const record = await source.record(network);
+  if (record.requested?.spec && record.final && record.payment) return audit(network, new Log(network), record, source, { quick: false, receipt });
+  const report = new Report();
+  await report.check("log", () => requiring("not in the log")(false, "poll.json lacks the poll's request, end or payment"));
+  return unopened(report, false);
 }
+
+// The report on a poll whose record is not there to be checked.
+const unopened = ({ verdict, checks, findings }, quick) => ({ verdict, established: false, quick, checks, findings, shutOut: [] });
 
 /**
  * Makes the quick audit of a finished poll, by its number, through the URLs in `gateways`. It trusts only
@@ -43,12 +50,10 @@ export async function quickCheck({ gateways, genesis, networkId, poll, signal })
     const log = new Log(network);
     opened = [network, log, await source.record(log, BigInt(poll))];
   });
-  const unopened = { verdict: report.verdict, established: false, quick: true, checks: report.checks, findings: report.findings };
-  return { ...(opened ? await audit(...opened, source, { quick: true }) : unopened), falseAnswers: source.falseAnswers };
+  return { ...(opened ? await audit(...opened, source, { quick: true }) : unopened(report, true)), falseAnswers: source.falseAnswers };
 }
 
 async function audit(network, log, record, source, { quick, receipt }) {
-  need(record.requested?.spec && record.final && record.payment, "this is not the record of a finished poll");
   const poll = new Poll(network, log, record, source);
   const report = new Report();
   const run = (name, check) => report.check(name, () => check(poll, report));

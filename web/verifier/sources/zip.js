@@ -2,7 +2,7 @@
 // the audit compares every file that it relies on with the log.
 import { fromLittleEndian, join, need, Reader, text } from "../bytes.js";
 
-const largestFile = 16 << 20;
+const largestFile = 96 << 20;
 const largestDirectory = 256 << 20;
 const endLength = 22;
 const locatorLength = 20;
@@ -15,7 +15,7 @@ const isPlain = (name) => !name.includes("\\") && name.split("/").every((step) =
 
 /**
  * Lists a zip file of `size` bytes, of which read(from, length) resolves to a part.
- * Gives a map from each file's name to a function that resolves to its bytes.
+ * Gives a map from each file's name to a function that resolves to its bytes, and has their number as its `size`.
  */
 export async function openZip(size, read) {
   const part = (from, length) => {
@@ -30,7 +30,7 @@ export async function openZip(size, read) {
     const name = entry.name.replace(/^\.\//, "").replace(/\/$/, "");
     need(name === "" || (isPlain(name) && !seen.has(name)), `the zip file has ${JSON.stringify(entry.name)} twice, or that is no plain name`);
     seen.add(name);
-    if (!entry.name.endsWith("/")) files.set(name, () => readFile(entry, part));
+    if (!entry.name.endsWith("/")) files.set(name, Object.assign(() => readFile(entry, part), { size: entry.size }));
   }
   return files;
 }
