@@ -87,3 +87,32 @@ test("a gateway that trickles does not hold back the refusal of a file, on a lin
   assert.match(error.message, /status 404/);
   assert.ok(minutes < 5, `it took ${minutes} minutes`);
 });
+
+/** Has the record of a cancelled poll fetched, and then a file. */
+function recordAndFile(order, file) {
+  const events = [{ requested: { spec: {} } }, { final: { failure: 6, batchesSigned: [] } }, { payment: {} }];
+  const log = { events: () => events.map((event, i) => ({ ...event, job: 1n, index: BigInt(i) })) };
+  const gateways = new Gateways(order);
+  return gateways.record(log, 1n).then(() => gateways.blob("a file", sha256(file), "wrong key"));
+}
+
+const record = { job: { final: {} }, proof: { leaves: [{ data: Buffer.alloc(200_000).toString("base64") }] } };
+
+test("a gateway that trickles does not hold back the refusal of the very first file", async (t) => {
+  const liar = (url) => (url.endsWith("GetJob") ? { body: record, rate: 5000 } : { rate: 2000 });
+  const honest = (url) => (url.endsWith("GetJob") ? { body: record, rate: 5_000_000 } : refuses);
+  const serve = (url) => (url.startsWith("http://liar") ? liar : honest)(url);
+  const { error, minutes } = await timed(t, serve, () => recordAndFile(["http://liar", "http://honest"], new Uint8Array(1)));
+  assert.match(error.message, /status 404/);
+  assert.ok(minutes < 7, `it took ${minutes} minutes`);
+});
+
+test("a liar that refuses the first file cannot make a slow link look fast with a padded record", async (t) => {
+  const file = new Uint8Array(1_800_000);
+  const padded = { job: { final: {} }, proof: { leaves: [{ data: Buffer.alloc(3_000_000).toString("base64") }] } };
+  const liar = (url) => (url.endsWith("GetJob") ? { body: padded, rate: 5_000_000 } : refuses);
+  const honest = (url) => ({ body: url.endsWith("GetJob") ? record : { blobs: [Buffer.from(file).toString("base64")] }, rate: 8000 });
+  const serve = (url) => (url.startsWith("http://liar") ? liar : honest)(url);
+  const { error } = await timed(t, serve, () => recordAndFile(["http://honest", "http://liar"], file));
+  assert.ifError(error);
+});

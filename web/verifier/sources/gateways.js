@@ -22,6 +22,8 @@ const leastTimed = 8 << 10;
 const slowMs = 2000;
 
 const trimmed = (url) => url.replace(/\/+$/, "");
+const isOfFiles = (method) => method.endsWith("/GetBlobs");
+const recordRequest = (id) => ({ id: String(id), withProof: true, atLeast: "STAGE_COMPLETE" });
 
 export class Gateways {
   #urls;
@@ -32,8 +34,10 @@ export class Gateways {
   #slicers = [];
   /** The bytes so far from each gateway, whose calls share the link. */
   #received = new Map();
-  /** The best at which a file has come. Nothing else is timed: a liar can pad an answer with what gzip sends for nothing. */
+  /** The best at which checked bytes have come. Nothing else is timed: a liar can pad an answer with what gzip sends for nothing. */
   #msPerByte = Infinity;
+  /** The gateways that have been asked for the record again, to time the link. */
+  #timedWith = new Set();
   /** The answers that contradicted the log, each as {gateway, fault, detail}. They are the gateway's fault, and not the poll's. */
   falseAnswers = [];
 
@@ -71,7 +75,7 @@ export class Gateways {
   async *#replies(method, request) {
     const [unasked, underWay, hangUp] = [[...this.#urls], new Map(), new AbortController()];
     const abort = () => hangUp.abort();
-    let [timer, firstTookMs, lastAsked] = [undefined, Infinity, 0];
+    let [timer, refuser, firstTookMs, lastAsked] = [undefined, undefined, Infinity, 0];
     this.#signal?.addEventListener("abort", abort);
     try {
       while (unasked.length + underWay.size > 0) {
@@ -84,9 +88,12 @@ export class Gateways {
         const reply = await Promise.race([...underWay.values(), new Promise((resolve) => (timer = setTimeout(resolve, patienceMs)))]);
         clearTimeout(timer);
         this.#signal?.throwIfAborted();
-        if (!reply) continue;
+        if (!reply) {
+          if (refuser && isOfFiles(method)) this.#timeLink(refuser, hangUp.signal);
+          continue;
+        }
         underWay.delete(reply.url);
-        if (reply.answer || reply.error instanceof Invalid) firstTookMs = reply.tookMs;
+        if (reply.answer || reply.error instanceof Invalid) [refuser, firstTookMs] = [reply.url, reply.tookMs];
         yield reply;
       }
     } finally {
@@ -98,8 +105,20 @@ export class Gateways {
   // How long an honest gateway could need, once another has had its say. It goes by what the
   // link has shown: the same again, or for files, which are fetched side by side, the longest answer.
   #timeForSecond(method, firstTookMs) {
-    const forFiles = method.endsWith("/GetBlobs") ? this.#msPerByte * longestAnswer : 0;
+    const forFiles = isOfFiles(method) ? this.#msPerByte * longestAnswer : 0;
     return witnessWaitMs + 2 * Math.max(firstTookMs, forFiles);
+  }
+
+  // A trickler may be the only gateway that has sent a file, or there may have been none. So the one that has refused
+  // is asked for what it does have. If it is the liar, it can make the link look slower than it is, but no faster.
+  async #timeLink(url, signal) {
+    if (!this.#job || this.#timedWith.has(url)) return;
+    this.#timedWith.add(url);
+    const { answer, tookMs } = await this.#reply(url, "LedgerService/GetJob", recordRequest(this.#job.id), signal);
+    if (signal.aborted) this.#timedWith.delete(url);
+    const known = this.#job.proof.leaves.filter(({ data }, i) => equal(data, answer?.proof?.leaves[i]?.data ?? []));
+    const bytes = known.reduce((sum, { data }) => sum + data.length, 0);
+    if (bytes > 0) this.#msPerByte = Math.min(this.#msPerByte, tookMs / bytes);
   }
 
   async #reply(url, method, request, signal) {
@@ -153,7 +172,7 @@ export class Gateways {
       const silent = answer.record.sealed?.holds.filter((hold) => !hold.release).length ?? 0;
       return answer.noted >= silent || this.#suffice(answers) || undefined;
     };
-    await this.#ask("the poll's record", "LedgerService/GetJob", { id: String(id), withProof: true, atLeast: "STAGE_COMPLETE" }, take).catch((error) => {
+    await this.#ask("the poll's record", "LedgerService/GetJob", recordRequest(id), take).catch((error) => {
       if (answers.length === 0 || !(error instanceof Unavailable)) throw error;
     });
     this.#job = answers.reduce((a, b) => (b.noted > a.noted ? b : a));
