@@ -97,15 +97,17 @@ func (q questionView) parseRanking(text string) (client.Answer, error) {
 	return places, nil
 }
 
-// parseValue takes a number or a label. Like parseOption it refuses to guess; "#2" is always the number.
+// parseValue takes a number or a label. Like parseOption it refuses to guess.
 func (q questionView) parseValue(text string) (int, error) {
 	step := indexOf(q.Labels, text)
 	labelled := text != "" && step >= 0
-	value, err := strconv.Atoi(strings.TrimPrefix(text, "#"))
+	value, err := strconv.Atoi(strings.TrimLeft(text, "#"))
 	onScale := err == nil && value >= q.Min && value <= q.Max
 	switch {
 	case labelled && onScale && value != q.Min+step:
-		return 0, fmt.Errorf(`%q is the label of one step and the number of another: write "#%d" or "#%d"`, text, q.Min+step, value)
+		return 0, fmt.Errorf("%q is the label of one step and the number of another: write %q or %q", text, spell(q.Min+step, q.Labels), spell(value, q.Labels))
+	case labelled && isShared(q.Labels, text):
+		return 0, fmt.Errorf("%q is the label of several steps: write the number, such as %q", text, spell(q.Min+step, q.Labels))
 	case labelled:
 		return q.Min + step, nil
 	case q.Optional && strings.EqualFold(text, blankAnswer):
@@ -128,18 +130,35 @@ func indexOf(names []string, text string) int {
 	return slices.IndexFunc(names, func(name string) bool { return strings.EqualFold(name, text) })
 }
 
-// parseOption takes a name or a place. Where options are named with numbers it
-// refuses to guess, since a vote cannot be taken back; "#2" is always a place.
+// isShared reports whether indexOf had several names to choose from.
+func isShared(names []string, text string) bool {
+	return indexOf(names, text) >= 0 && slices.ContainsFunc(names[indexOf(names, text)+1:], func(name string) bool {
+		return name == text || (strings.EqualFold(name, text) && !slices.Contains(names, text))
+	})
+}
+
+// spell writes a number with as many # before it as tell it from all the names.
+func spell(number int, names []string) string {
+	text := fmt.Sprint("#", number)
+	for slices.Contains(names, text) {
+		text = "#" + text
+	}
+	return text
+}
+
+// parseOption takes a name, or a place with any number of # before it. It refuses
+// to guess between two options, since a vote cannot be taken back.
 func (q questionView) parseOption(text string) (int, error) {
 	named := indexOf(q.Options, text)
-	digits, onlyPlace := strings.CutPrefix(text, "#")
-	place, err := strconv.Atoi(digits)
+	place, err := strconv.Atoi(strings.TrimLeft(text, "#"))
 	isPlace := err == nil && place >= 1 && place <= len(q.Options)
 	switch {
-	case isPlace && (onlyPlace || named < 0 || named == place-1):
+	case isShared(q.Options, text):
+		return 0, fmt.Errorf("%q is the name of several options: write the place, such as %q", text, spell(named+1, q.Options))
+	case isPlace && (named < 0 || named == place-1):
 		return place - 1, nil
 	case isPlace:
-		return 0, fmt.Errorf(`%q is the name of option %d and the place of another: write "#%d" or "#%d"`, text, named+1, named+1, place)
+		return 0, fmt.Errorf("%q is the name of option %d and the place of another: write %q or %q", text, named+1, spell(named+1, q.Options), spell(place, q.Options))
 	case named >= 0:
 		return named, nil
 	}

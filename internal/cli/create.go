@@ -152,7 +152,7 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 	if errors.Is(err, client.ErrFalseAnswer) {
 		return withHint(err, "poll %d is paid for; run this command again with another gateway, which does not pay twice", id)
 	}
-	if api.ReasonOf(err).Retryable() || errors.Is(err, context.DeadlineExceeded) {
+	if hasEnded := is[*client.FailedError](err) || api.ReasonOf(err) == api.Reason_REASON_GONE; err != nil && !hasEnded {
 		return withHint(err, "poll %d is paid for; run this command again to see it open, which does not pay twice", id)
 	}
 	return cmp.Or(err, payment.forget())

@@ -19,6 +19,11 @@ func TestAPreviewFollowsItsFile(t *testing.T) {
 		{"questions: [{text: Lunch, options: [Soup, Salad]}]", "/secret", "Salad", http.StatusOK},
 		{"questions: [{text: Lunch, options: [Soup, Stew]}]", "/secret", "Stew", http.StatusOK},
 		{"questions: [{text: Lunch, options: [Soup, Soup]}]", "/secret", `has the option "Soup" twice`, http.StatusUnprocessableEntity},
+		{"questions: [{text: Motion, options: [Yes, No, Null]}]", "/secret", `"Null"`, http.StatusOK},
+		{"questions: [{text: Rate, kind: scale, labels: [Null, Wenig, Viel], max: null}]", "/secret", `"Null"`, http.StatusOK},
+		{"questions:\n- text: Site\n  options:\n  - A\n  - B\n  - #1 Harbour", "/secret", "line 6", http.StatusUnprocessableEntity},
+		{"questions: [{text: Fee, kind: number, max: 10.000}]", "/secret", "whole number", http.StatusUnprocessableEntity},
+		{"questions: [{text: Fee, kind: number, min: 010, max: 20}]", "/secret", "whole number", http.StatusUnprocessableEntity},
 		{"questions: [{text: Lunch, options: [Soup, Salad]}]", "/", "not found", http.StatusNotFound},
 	} {
 		if err := os.WriteFile(file, []byte(c.draft), 0o600); err != nil {

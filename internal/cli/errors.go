@@ -100,6 +100,9 @@ type verdict struct {
 var socketWords = regexp.MustCompile(`Unavailable: dial tcp(?: \S+)?: (?:connect: )?|: context deadline exceeded$`)
 
 func judge(err error) verdict {
+	if errors.Is(err, organiser.ErrClosed) {
+		err = api.Refuse(api.Reason_REASON_TOO_LATE, "the poll has closed")
+	}
 	v := verdict{Error: plain(err.Error()), Code: exitError}
 	reason := api.ReasonOf(err)
 	if refusal, ok := errors.AsType[*api.Refusal](err); ok {

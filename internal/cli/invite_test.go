@@ -126,6 +126,9 @@ func TestInviteFailsIfAMessageIsNotSent(t *testing.T) {
 		once.Do(func() { s.try("poll cancel 1") })
 		return nil
 	})+" --per-minute 1")
+
+	s.refused(exitRefused, "TooLate", "poll invite 1")
+	s.refused(exitRefused, "TooLate", "poll remind 1")
 }
 
 func TestAReminderThatWasCutShortIsFinishedAndNotRepeated(t *testing.T) {

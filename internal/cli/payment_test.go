@@ -1,6 +1,11 @@
 package cli
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -129,6 +134,42 @@ func TestAGatewayThatLiesOnceAPollIsPaidForCostsNoSecond(t *testing.T) {
 		}
 	})
 	s.refused(exitCheckFailed, "", createPoll+"--gateway "+liar)
+	if again := s.run(createPoll); !strings.Contains(again, "Poll 1 is open") {
+		t.Error(again)
+	}
+}
+
+func TestACreateThatIsInterruptedWhileItWaitsForTheKeyPaysOnce(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		bugtest.Lack(t, "a process cannot be sent an interrupt")
+	}
+	t.Parallel()
+	s := newShell(t)
+	waiting, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	target, _ := url.Parse(s.network.GatewayURLs()[0])
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/WatchJobs") {
+			time.AfterFunc(time.Second, interrupt) // by when it has read the record, and only waits
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer gateway.Close()
+	for _, node := range s.network.Operators {
+		node.Kill()
+	}
+	first := s.command(waiting, createPoll+"--gateway "+gateway.URL)
+	first.Cancel = func() error { return first.Process.Signal(os.Interrupt) }
+	if output, _ := first.CombinedOutput(); first.ProcessState.ExitCode() != exitInterrupted {
+		t.Fatalf("it exited with %d: %s", first.ProcessState.ExitCode(), output)
+	}
+	for _, node := range s.network.Operators {
+		if err := node.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
 	if again := s.run(createPoll); !strings.Contains(again, "Poll 1 is open") {
 		t.Error(again)
 	}

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -90,14 +92,11 @@ func underFlags(flags *pflag.FlagSet, load func() error) error {
 }
 
 func (p *pollFlags) load(path string) error {
-	file, err := os.Open(path)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
-	decoder.KnownFields(true)
-	if err := decoder.Decode(p); err != nil {
+	if err := p.decode(text); err != nil {
 		if typeErr, ok := err.(*yaml.TypeError); ok {
 			return withHint(usagef("%s: %s", path, withoutGoTypes(typeErr.Errors[0])), `"quorumglass poll create --help" lists what the file may have`)
 		}
@@ -105,6 +104,43 @@ func (p *pollFlags) load(path string) error {
 			return usagef("%s is empty", path)
 		}
 		return usagef("%s: %s", path, strings.TrimPrefix(err.Error(), "yaml: "))
+	}
+	return nil
+}
+
+func (p *pollFlags) decode(text []byte) error {
+	strict := yaml.NewDecoder(bytes.NewReader(text))
+	strict.KnownFields(true) // which a tree cannot be decoded with
+	if err := strict.Decode(new(pollFlags)); err != nil {
+		return err
+	}
+	var tree yaml.Node
+	if err := yaml.Unmarshal(text, &tree); err != nil {
+		return err
+	}
+	if err := keepAsWritten(&tree); err != nil {
+		return err
+	}
+	return tree.Decode(p)
+}
+
+var leadingZero = regexp.MustCompile(`^[-+]?0[\d_]`)
+
+// keepAsWritten makes text of what YAML would change in silence: it leaves Null out of a list, and reads
+// 10.000 as 10 and 010 as 8. Where a number is wanted, such a text is then refused.
+func keepAsWritten(parent *yaml.Node) error {
+	for _, node := range parent.Content {
+		tag := node.ShortTag()
+		isDropped := tag == "!!null" && parent.Kind == yaml.SequenceNode
+		if isDropped && node.Value == "" {
+			return fmt.Errorf("line %d: an item of this list is empty; put one that begins with # in quotes", node.Line)
+		}
+		if isDropped || tag == "!!float" || (tag == "!!int" && leadingZero.MatchString(node.Value)) {
+			node.Tag = "!!str"
+		}
+		if err := keepAsWritten(node); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -58,6 +58,8 @@ func TestSignsOfShutOutVotersStandBesideTheMargin(t *testing.T) {
 func TestParseAnswer(t *testing.T) {
 	food := questionView{Options: []string{"Soup", "Fish, chips", "Salad"}}
 	numbers := questionView{Options: []string{"2", "4", "3", "None"}}
+	marked := questionView{Options: []string{"Neither", "#1", "#2", "2"}}
+	twins := questionView{Options: []string{"Lee", "Lee", "Yes", "YES"}}
 	ask := func(q *api.Question) questionView {
 		return newQuestionViews(&api.JobSpec{Questions: []*api.Question{q}})[0]
 	}
@@ -81,6 +83,15 @@ func TestParseAnswer(t *testing.T) {
 		{numbers, "#2", client.Answer{1}},
 		{numbers, "3", client.Answer{2}},
 		{numbers, "none", client.Answer{3}},
+		{marked, "#1", nil},
+		{marked, "#2", nil},
+		{marked, "1", client.Answer{0}},
+		{marked, "##2", client.Answer{1}},
+		{marked, "#3", client.Answer{2}},
+		{twins, "Lee", nil},
+		{twins, "2", client.Answer{1}},
+		{twins, "yes", nil},
+		{twins, "YES", client.Answer{3}},
 		{scores, "5,0", client.Answer{5, 0}},
 		{scores, "a", nil},
 		{scores, "none,1", nil},
@@ -99,6 +110,25 @@ func TestParseAnswer(t *testing.T) {
 		got, err := test.question.parseAnswer(test.text)
 		if (err != nil) != (test.want == nil) || (err == nil && !slices.Equal(got, test.want)) {
 			t.Errorf("%q of %v: got %v, %v; want %v", test.text, test.question.Options, got, err, test.want)
+		}
+	}
+}
+
+// Whatever the options and labels are called, each can be chosen, and the hint for a doubtful answer says how.
+func TestADoubtfulAnswersHintCanBeFollowed(t *testing.T) {
+	names := []string{"#2", "##2", "2", "#1", "1"}
+	scale := &api.Question{Kind: api.Question_KIND_SCALE, Min: 1, Max: 5, Labels: names}
+	for first, q := range newQuestionViews(&api.JobSpec{Questions: []*api.Question{{Options: names, Min: 1, Max: 1}, scale}}) {
+		for i, name := range names {
+			got, err := q.parseAnswer(name)
+			if err != nil {
+				_, hint, _ := strings.Cut(err.Error(), `write "`)
+				spelling, _, _ := strings.Cut(hint, `"`)
+				got, err = q.parseAnswer(spelling)
+			}
+			if err != nil || !slices.Equal(got, client.Answer{first + i}) {
+				t.Errorf("%q of a %s: got %v, %v", name, q.Kind, got, err)
+			}
 		}
 	}
 }
