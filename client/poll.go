@@ -128,7 +128,7 @@ func (n *Network) Create(ctx context.Context, key ed25519.PrivateKey, poll Poll)
 	if spec.Groups != nil && slices.ContainsFunc(poll.Voters, func(v Voter) bool { return v.Group == "" }) {
 		return 0, nil, errors.New("some voters have a group, and some have none")
 	}
-	number, err = n.client().Request(ctx, key, spec)
+	number, err = n.client().RequestAsRegistrar(ctx, key, spec)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -28,8 +29,12 @@ func (n *Network) Roll(ctx context.Context, key ed25519.PrivateKey, poll uint64)
 	if err != nil {
 		return nil, err
 	}
-	if !ed25519.PublicKey(job.Spec().GetRegistrar()).Equal(key.Public()) {
-		return nil, fmt.Errorf("this key is not the registrar of poll %d", poll)
+	key, err = n.client().RegistrarOf(ctx, job, key)
+	if errors.Is(err, inner.ErrNotRegistrar) {
+		return nil, fmt.Errorf("%w of poll %d", err, poll)
+	}
+	if err != nil {
+		return nil, err
 	}
 	gateways, err := n.client().Gateways(ctx, poll)
 	if err != nil {

@@ -124,7 +124,15 @@ func (cr *creation) sign(ctx context.Context, s *session, c *client.Client, key 
 	s.warnOfSmallGroups(spec, list.Roll)
 	ctx, cancel := s.limit(ctx)
 	defer cancel()
-	return c.SignRequestWith(ctx, key, spec, newRollNonce(cr.issuer.registrar, list.Roll))
+	nonce := newRollNonce(cr.issuer.key, list.Roll)
+	if cr.issuer.registrarPath == "" { // one that is named may also sign in a program of the organiser's
+		registrar, err := c.NewRegistrar(ctx, cr.issuer.key, nonce)
+		if err != nil {
+			return nil, err
+		}
+		spec.Registrar = keyfile.Public(registrar)
+	}
+	return c.SignRequestWith(ctx, key, spec, nonce)
 }
 
 // deliver writes a paid poll's files, and waits until it is open. The payment
@@ -135,6 +143,10 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 		return err
 	}
 	spec := write.GetRequest()
+	cr.issuer.registrar, err = client.RegistrarIn(spec, write.GetNonce(), cr.issuer.key)
+	if err != nil {
+		return err
+	}
 	issued, err := cr.issue(ctx, s, c, spec, id, list, payment.resumed)
 	if err != nil {
 		return withHint(err, "poll %d is paid for; mend that, or name another file with --credentials, and run the command again: it writes the passes, and does not pay twice", id)
@@ -160,14 +172,14 @@ func (cr *creation) deliver(ctx context.Context, s *session, c *client.Client, p
 
 // issue keeps a register that an earlier run wrote, since it may have grown.
 func (cr *creation) issue(ctx context.Context, s *session, c *client.Client, spec *api.JobSpec, id uint64, list rollView, resumed bool) (issuedView, error) {
-	register := newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
+	register := cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 	unlock, err := register.open(ctx, "")
 	if err != nil {
 		return issuedView{}, err
 	}
 	defer unlock()
 	if !resumed || len(register.Voters) < len(list.Roll) {
-		register = newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
+		register = cr.issuer.newRegister(c.Genesis(), id, filepath.Dir(cr.issuer.path))
 		register.Voters = list.Roll
 	}
 	return cr.issuer.issue(ctx, s, c, spec, register, 0, list)
@@ -234,7 +246,7 @@ func (cr *creation) prepare(s *session, flags *pflag.FlagSet) (*api.JobSpec, rol
 	if err := cr.issuer.readKey(s); err != nil {
 		return nil, rollView{}, err
 	}
-	spec, err := cr.plan.spec(questions, list.Roll, keyfile.Public(cr.issuer.registrar))
+	spec, err := cr.plan.spec(questions, list.Roll, keyfile.Public(cr.issuer.key))
 	return spec, list, err
 }
 

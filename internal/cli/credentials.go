@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/pflag"
 
@@ -25,7 +26,8 @@ import (
 // An issuer writes passes to a CSV file.
 type issuer struct {
 	registrarPath, path string
-	registrar           ed25519.PrivateKey
+	// key is the organiser's. So is registrar, unless the poll has one of its own, which is derived from that.
+	key, registrar ed25519.PrivateKey
 	// sites serve the voting page.
 	sites []string
 }
@@ -50,11 +52,30 @@ func (i *issuer) checkFile() error {
 
 func (i *issuer) readKey(s *session) (err error) {
 	if i.registrarPath == "" {
-		i.registrar, err = s.key()
+		i.key, err = s.key()
 	} else {
-		i.registrar, err = keyfile.Read(i.registrarPath)
+		i.key, err = keyfile.Read(i.registrarPath)
 	}
 	return err
+}
+
+// findRegistrar comes after readKey.
+func (i *issuer) findRegistrar(ctx context.Context, c *client.Client, job *api.Job) (err error) {
+	i.registrar, err = c.RegistrarOf(ctx, job, i.key)
+	if errors.Is(err, client.ErrNotRegistrar) {
+		return usagef("poll %d's registrar is %x; name its key file with --registrar", job.GetId(), job.Spec().GetRegistrar())
+	}
+	return err
+}
+
+// newRegister keeps a poll that has a registrar of its own apart from one that had its number before a reset.
+func (i *issuer) newRegister(g *client.Genesis, id uint64, dir string) *register {
+	r := newRegister(g, id, dir)
+	if !i.registrar.Equal(i.key) {
+		r.Registrar = fmt.Sprintf("%x", keyfile.Public(i.registrar))
+		r.path = fmt.Sprintf("%s-%.8s.json", strings.TrimSuffix(r.path, ".json"), r.Registrar)
+	}
+	return r
 }
 
 // findSites settles which gateways the links name. The poll is paid for by now,

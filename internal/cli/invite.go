@@ -21,6 +21,7 @@ import (
 	"github.com/quorumglass/quorumglass/internal/cli/organiser"
 	"github.com/quorumglass/quorumglass/internal/cli/plan"
 	"github.com/quorumglass/quorumglass/internal/cli/post"
+	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/durable"
 )
 
@@ -67,15 +68,15 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 	if err != nil {
 		return err
 	}
-	register := newRegister(c.Genesis(), number, ".")
+	if err := o.findRegistrar(ctx, s, c, number); err != nil {
+		return err
+	}
+	register := o.issuer.newRegister(c.Genesis(), number, ".")
 	if err := register.load(o.registerPath); err != nil {
 		return err
 	}
 	if len(register.Voters) == 0 {
 		return withHint(usagef("%s is not here", register.path), `"poll create" wrote it beside the passes; name it with --register`)
-	}
-	if err := o.issuer.readKey(s); err != nil {
-		return err
 	}
 	o.mail.Tested = o.mail.Host != ""
 	desk, err := organiser.Open(organiser.Config{
@@ -97,6 +98,19 @@ func (o *outreach) withDesk(ctx context.Context, s *session, poll string, use fu
 		return err
 	}
 	return use(lent)
+}
+
+func (o *outreach) findRegistrar(ctx context.Context, s *session, c *client.Client, poll uint64) error {
+	if err := o.issuer.readKey(s); err != nil {
+		return err
+	}
+	ctx, cancel := s.limit(ctx)
+	defer cancel()
+	job, err := c.AnyRecord(ctx, poll)
+	if err != nil {
+		return err
+	}
+	return o.issuer.findRegistrar(ctx, c, job)
 }
 
 // followRegister takes in what "poll issue" has changed, so that a revoked link is not sent.

@@ -6,6 +6,7 @@ One file for each: how it showed, what caused it, the fix and its cost, and the 
 
 These are the README's [known issues](../../README.md#known-issues), in its order.
 
+- [After a reset with loss, the passes of a lost poll counted in the next](lost-polls-passes-count-again.md)
 - [Nodes that are short of processors fail polls whose ballots they acknowledged](overload-fails-polls.md)
 - [A gateway that releases falsely leaves the result unmarked](false-release-leaves-no-mark.md)
 - [Replicas that restart together can take over 2 s to serve, and voters in line are lost](slow-restart-loses-voters.md)
@@ -131,6 +132,8 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The console dropped the first voter of a list that had no headings](import-dropped-the-first-voter.md)
 - [A paused gateway said "in line" after the seal](in-line-after-the-seal.md)
 - [A test of insisting on a suspect failed now and then](insist-test-raced-with-a-probe.md)
+- [A `poll create` that was interrupted while it waited for the key paid twice](interrupted-create-paid-twice.md)
+- [`poll invite` exited with 1 on a poll that had closed](invite-on-a-closed-poll.md)
 - [A `poll issue` that was cut short could leave a voter, or a paid poll, with no pass](issue-cut-short.md)
 - [`poll issue` gave a member a second pass if it did not find the register](issue-without-the-register.md)
 - [A rush that the ledger could not drain blamed the members](jam-blames-members.md)
@@ -229,6 +232,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Operators kept a slow ledger down](operators-keep-a-slow-ledger-down.md)
 - [One replica had live operators marked away](operators-marked-away-by-one-replica.md)
 - [One leader had honest operators exit, with no fork](operators-stopped-by-one-leader.md)
+- [`vote` counted an option's name for another option](option-named-like-a-place.md)
 - [Two ordinary rolls were refused or questioned for nothing](ordinary-rolls-questioned.md)
 - [An organiser could fill a gateway's line, and shut other polls' voters out](organiser-fills-the-line.md)
 - [An outage from the seal on was blamed on the members](outage-from-the-seal-on.md)
@@ -332,6 +336,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
 - [A gateway that dripped bytes held a read of the module for ever](trickler-holds-a-refusal.md)
+- [A gateway that trickled held the second verifier for 40 minutes](trickler-holds-the-first-file.md)
 - ["Try again" lost a ballot that the browser could not save](try-again-lost-an-unsaved-ballot.md)
 - [A voter who was turned out of the lobby could put a false warning on a result](turned-out-voter-not-looked-up.md)
 - [Voters whom other polls kept out until after the close were lost](kept-out-until-after-the-close.md)
@@ -347,6 +352,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Voters' further uploads fed an overload](uploads-feed-an-overload.md)
 - [The two verifiers gave different verdicts on some forged polls](verifiers-differed-on-failed-polls.md)
 - [The second verifier established an archive whose `poll.json` showed other counts](verifiers-differed-on-spelling.md)
+- [The two verifiers refused some archives with different verdicts](verifiers-refused-differently.md)
 - [A voter who had been in line was told that no ballot came](voter-in-line-told-late.md)
 - [The console dropped voters whom it took for a title or for headings](voter-taken-for-a-title.md)
 - [Those who had voted were reminded that they had not](voters-told-they-had-not-voted.md)
@@ -360,6 +366,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)
 - [A pass that had been written was written again for the next voter](written-pass-written-again.md)
+- [A poll's file lost an option called Null](yaml-dropped-an-option.md)
 
 ## Reviews of the fixes
 
@@ -387,6 +394,7 @@ Each is by somebody who had not written the fix, and who tried to break it.
 - [Third review: the rules, and the ledger's door](review-3-rules.md)
 - [Third review: the checker and the simulation](review-3-sim.md)
 - [Fourth review: the replica, the rules and the holds](review-4-ledger.md)
+- [Fourth review: the clients, the commands and the console](review-4-clients.md)
 - [Review: tickets, and the seal's wait for them](review-casting.md)
 - [Review: the clients' reads and writes, the audit and the second verifier](review-client.md)
 - [Review: the console and the command line](review-console.md)

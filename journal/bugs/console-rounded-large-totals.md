@@ -8,4 +8,5 @@
 
 **Cost.** None.
 
-**Test.** `go test ./internal/cli/console -run TestThePageGetsNoTotalThatItWouldRound`
+**Test.** `go test ./internal/cli -run TestTheConsolesPageGetsALargeTotalToTheLastDigit` saves a result as the console does, and fetches it as its page does. Without the fix it gets 2.8710447624486886e+17.
+`TestThePageGetsNoTotalThatItWouldRound` has the edges.

@@ -7,6 +7,6 @@ It timed a body from its headers, with which a short one can come in no time. It
 
 **Fix.** Go works the wait out as it goes, times an answer from its request, and treats all of an audit's downloads as large. The second verifier times only files whose hashes it has checked, and cuts no file short until it has timed one.
 
-**Cost.** A trickler can hold a true refusal of those downloads for longer. If the second verifier's very first file is truly refused, that is up to its 40 minutes for one call.
+**Cost.** A trickler can hold a true refusal of those downloads for longer. If the second verifier's very first file is truly refused, that was [up to 40 minutes](trickler-holds-the-first-file.md) for one call.
 
 **Test.** `go test ./internal/net/client -run TestALiarsNoDoesNotBeatADownloadOnALinkThatIsMisjudged` and `node --test web/verifiertest/gateways.test.js`. Both fail without the fix.

@@ -16,6 +16,7 @@ import (
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet"
 	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/floor"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/replica"
 	"github.com/quorumglass/quorumglass/internal/node/ledger/reset"
@@ -133,6 +134,35 @@ func TestAResetSaysWhenItLosesWhatWasConfirmed(t *testing.T) {
 	pay()
 	for i := range 3 {
 		k.checkExtends(i, kept)
+	}
+}
+
+// A pass names only a poll's number, so with the same registrar those of the lost poll count in the new one.
+func TestBugAResetWithLossGivesAPollsNumberOutAgain(t *testing.T) {
+	if bugtest.Open(t) {
+		return
+	}
+	k := newKeepers(t, 3, 2)
+	k.close()
+	request := func() uint64 {
+		write := &api.Write{Action: &api.Write_Request{Request: k.spec(time.Now().Add(time.Hour))}}
+		return k.accept(k.signed(k.treasury, write, nil)).GetJob()
+	}
+	k.checkExtends(2, k.checkpoint())
+	k.nodes[2].Kill()
+	lost := request()
+	k.checkpoint()
+
+	plan := k.floors(0, 1, 2)
+	k.wipe(k.nodes[0])
+	k.wipe(k.nodes[1])
+	k.reset(2, true, "MAY BE LOST", plan...)
+	for i := range 3 {
+		k.reset(i, true, "MAY BE LOST", "apply", "plan.json", "--accept-loss")
+	}
+	k.start(0, 1, 2)
+	if next := request(); next <= lost {
+		t.Errorf("poll %d was lost, and the next is poll %d", lost, next)
 	}
 }
 

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quorumglass/quorumglass/api"
+	public "github.com/quorumglass/quorumglass/client"
+	"github.com/quorumglass/quorumglass/internal/crypto/ballot"
+)
+
+// afterAReset returns a gateway by which the ledger says that it has been reset.
+func (s *shell) afterAReset() string {
+	target, _ := url.Parse(s.network.GatewayURLs()[0])
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if path.Base(r.Request.URL.Path) == "GetCheckpoint" && r.StatusCode == http.StatusOK {
+			more, _ := proto.Marshal(&api.GetCheckpointResponse{WasReset: true}) // which is merged with what comes before it
+			r.Body = struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(r.Body, bytes.NewReader(more)), r.Body}
+			r.Header.Del("Content-Length")
+		}
+		return nil
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set("Accept-Encoding", "identity")
+		proxy.ServeHTTP(w, r)
+	}))
+	s.Cleanup(server.Close)
+	return server.URL
+}
+
+// lostPass is the first that the shell's key gave out for a poll of this number, before the reset.
+func (s *shell) lostPass(poll uint64) string {
+	return ballot.DerivePass(s.network.Treasury, s.network.Genesis.ID(), ballot.Terms{Job: poll, Weight: 1}).Text()
+}
+
+func TestAfterAResetThePassesOfALostPollDoNotCountInTheNext(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	lost := newRegister(s.network.Genesis, 1, s.dir)
+	lost.Voters = append(lost.Voters, lost.voter(0))
+	if err := lost.save(); err != nil {
+		t.Fatal(err)
+	}
+	before, _ := os.ReadFile(lost.path)
+	gateway := s.afterAReset()
+	s.run(createPoll + "--gateway " + gateway)
+	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
+	s.run("vote " + s.pass("poll-1-credentials.csv") + " For")
+	if after, _ := os.ReadFile(lost.path); !bytes.Equal(before, after) {
+		t.Error("the lost poll's register was replaced")
+	}
+
+	s.refused(exitUsage, "not the register", "poll invite 1 --register "+lost.path)
+	s.run("poll invite 1")
+	s.run("poll issue 1 --replace bob@example.org --credentials bob.csv")
+	s.run("vote " + s.pass("bob.csv") + " For")
+
+	s.run(createPoll + "--gateway " + gateway)
+	registers, _ := filepath.Glob(filepath.Join(s.dir, "poll-2-register-*.json"))
+	os.Remove(registers[0])
+	s.write("sorted.csv", "name,email,group\nCy,cy@example.org,South\nBob,bob@example.org,North\nAnn,ann@example.org,North\n")
+	s.refused(exitUsage, "not the roll", "poll issue 2 --first 0 --roll sorted.csv --credentials again.csv")
+	s.run("poll issue 2 --first 0 --roll members.csv --credentials again.csv")
+	if s.pass("again.csv") != s.pass("poll-2-credentials.csv") {
+		t.Error("a register that is made again gives other passes")
+	}
+}
+
+func TestAfterAResetTheGoClientsPollsHaveRegistrarsOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	s := newShell(t)
+	network, err := public.Connect(s.network.GenesisPath, s.afterAReset())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, links, err := network.Create(t.Context(), s.network.Treasury, public.Poll{
+		Title: "Board", Questions: []public.Question{{Options: []string{"For", "Against"}}},
+		Voters: make([]public.Voter, 3), Committee: 3, Closes: time.Now().Add(time.Hour),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.refused(exitRefused, "Ineligible", "vote "+s.lostPass(1)+" For")
+	s.run("vote " + links[0] + " For")
+}

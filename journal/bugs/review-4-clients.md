@@ -1,0 +1,1 @@
+# Fourth review: the clients, the commands and the console
