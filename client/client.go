@@ -15,7 +15,10 @@ import (
 )
 
 // A Network is safe for concurrent use.
-type Network struct{ handle }
+type Network struct {
+	handle
+	unanswered unanswered
+}
 
 type handle = inner.Handle
 
@@ -31,7 +34,7 @@ func Connect(genesisPath string, gateways ...string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Network{inner.NewHandle(c)}, nil
+	return &Network{handle: inner.NewHandle(c)}, nil
 }
 
 // Close drops the idle connections.

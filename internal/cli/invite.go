@@ -217,10 +217,12 @@ If it is cut short, run it again: it finishes that reminder, and begins no other
 		if err != nil {
 			return usageError{err}
 		}
-		if time.Until(due) <= 0 {
-			return o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return o.remindNow(ctx, s, desk, due) })
-		}
-		if err := o.withDesk(ctx, s, poll, func(desk *lentDesk) error { return o.setReminder(desk, due) }); err != nil {
+		var isSet bool
+		err = o.withDesk(ctx, s, poll, func(desk *lentDesk) (err error) {
+			isSet, err = o.remindOrSet(ctx, s, desk, due)
+			return err
+		})
+		if err != nil || !isSet {
 			return err
 		}
 		// The desk is shut meanwhile, so other commands can use it, and the register is read anew.
@@ -250,20 +252,22 @@ func (o *outreach) remind(ctx context.Context, s *session, desk *lentDesk, due t
 	return sendOn(ctx, s, desk)
 }
 
-// remindNow begins no reminder while one is unfinished, since this is then most likely the same command again.
-func (o *outreach) remindNow(ctx context.Context, s *session, desk *lentDesk, due time.Time) error {
+// remindOrSet sets a reminder that is not due yet. It begins none while one is unfinished, since this is then most likely the same command again.
+func (o *outreach) remindOrSet(ctx context.Context, s *session, desk *lentDesk, due time.Time) (isSet bool, err error) {
 	unfinished, err := desk.IsReminding(desk.id)
-	if err != nil {
-		return err
+	switch {
+	case err != nil:
+		return false, err
+	case !unfinished && time.Until(due) > 0:
+		return true, o.setReminder(desk, due)
+	case !unfinished:
+		return false, o.remind(ctx, s, desk, due)
 	}
-	if !unfinished {
-		return o.remind(ctx, s, desk, due)
-	}
-	s.warn("an earlier reminder was cut short, so this only finishes it; to remind everyone anew, run this again afterwards")
+	s.warn("an earlier reminder was cut short, so this only finishes it, and at once; for a new reminder, run this again afterwards")
 	if err := o.rewordReminder(desk); err != nil {
-		return err
+		return false, err
 	}
-	return sendOn(ctx, s, desk)
+	return false, sendOn(ctx, s, desk)
 }
 
 // sendOn is sendAll after any pause.

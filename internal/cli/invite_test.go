@@ -133,6 +133,13 @@ func TestInviteFailsIfAMessageIsNotSent(t *testing.T) {
 
 func TestAReminderThatWasCutShortIsFinishedAndNotRepeated(t *testing.T) {
 	t.Parallel()
+	for _, remind := range []string{"poll remind 1", "poll remind 1 --at 1s"} {
+		t.Run(remind, func(t *testing.T) { testAReminderThatIsCutShort(t, remind) })
+	}
+}
+
+func testAReminderThatIsCutShort(t *testing.T, remind string) {
+	t.Parallel()
 	s := newShell(t)
 	s.run(createPoll)
 	box, err := mailbox.Start(func(m mailbox.Message) error {
@@ -145,9 +152,9 @@ func TestAReminderThatWasCutShortIsFinishedAndNotRepeated(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer box.Close()
-	s.try(fmt.Sprint("poll remind 1 --smtp-port ", box.Port))
+	s.try(fmt.Sprint(remind, " --smtp-port ", box.Port))
 	for _, want := range []int{2, 5} { // the third run is a new reminder
-		output := s.run("poll remind 1")
+		output := s.run(remind)
 		if first, later := len(box.Messages()), len(s.box.Messages()); first != 1 || later != want {
 			t.Fatalf("%d messages went at first, and %d since, not 1 and %d:\n%s", first, later, want, output)
 		}

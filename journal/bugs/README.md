@@ -74,6 +74,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Over real connections a slow download seemed to stand still, and eight starved one another](download-seemed-to-stand-still.md)
 - [A network that was slow to make keys stopped making them altogether](draws-swamp-a-slow-network.md)
 - [Any number of draws could take the same room](draws-take-the-same-room.md)
+- [An audit through gateways that had been dropped could not get the ballots](dropped-gateway-has-no-ballots.md)
 - [Duplicate undid corrected addresses and added voters](duplicate-undid-corrections.md)
 - [A gateway that had just started judged a ballot's arrival by its own clock](early-arrival-by-own-clock.md)
 - [An early arrival was judged by a slow answer, or told "in line" of a sealed poll](early-arrival-misjudged.md)
@@ -109,6 +110,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway with two names was its own witness](gateway-is-its-own-witness.md)
 - [One gateway's failure at the close lost the voters in its line](gateway-lost-its-line.md)
 - [After a reset with loss, gateways showed voters a lost poll](gateway-shows-a-lost-poll.md)
+- [Go's `Vote`, called again after its deadline, said AlreadyVoted](go-vote-lost-its-ballot.md)
 - [One flipped bit made a replica run on half a state](half-a-state.md)
 - [A half-made epoch key kept an operator from leaving or rejoining](half-made-key-keeps-a-leaver.md)
 - [One replica could end a leaver's hand-over](hand-over-ended-by-one-replica.md)
@@ -332,6 +334,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [Ballots with tickets were sealed over before time had run out](tickets-sealed-over-early.md)
 - [A step back of ledger time hung a gateway for good](time-steps-back.md)
 - [A test that one replica's word does not tell the time failed now and then](time-test-raced-with-a-survey.md)
+- [A `poll remind --at` that was cut short, run again, began a second reminder](timed-reminder-repeated.md)
 - [A tiny workbook took gigabytes](tiny-workbook.md)
 - [A torn record that was left in its file swallowed the next piece](torn-record-swallows-a-piece.md)
 - [A gateway that trickled kept the Go client waiting for a second word](trickler-delays-go.md)
@@ -362,6 +365,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A starved gateway sent all its lines at the close](whole-line-sets-out-at-the-close.md)
 - [A floor that had been withdrawn could become good again](withdrawal-taken-back.md)
 - [A replica that had just woken could seal over ballots with tickets](woken-replica-seals-over-tickets.md)
+- [A workbook with a group for each voter took the console past 256 MiB](workbook-of-countless-groups.md)
 - [A workbook of 23 KB took 300 MiB](workbook-of-name-spaces.md)
 - [A workbook of 1 KB still took 712 MiB](workbook-still-took-too-much.md)
 - [A write that was refused for a fast clock was made later](write-dated-by-a-wrong-clock.md)

@@ -12,6 +12,9 @@ import (
 // maxProblems is far more than anybody would mend, and bounds their memory.
 const maxProblems = 50_000
 
+// maxGroups is far more than anybody would merge into the few that a poll can have, and bounds their memory.
+const maxGroups = 10_000
+
 // Read returns the sheet's voters, or every problem of every row.
 func (s *Sheet) Read(layout Layout) (Roll, error) {
 	rows := s.Rows
@@ -29,6 +32,9 @@ func (s *Sheet) Read(layout Layout) (Roll, error) {
 		voters[i] = r.voter(row)
 		if len(r.problems) > maxProblems {
 			return nil, refuse(0, "see that the right columns are chosen", "it has over %d problems, and the first is in %s", maxProblems, r.problems[0])
+		}
+		if len(r.groups) > maxGroups {
+			return nil, refuse(0, "see that the right column is chosen for the group", "it has over %d groups", maxGroups)
 		}
 	}
 	if r.problems != nil {

@@ -66,6 +66,18 @@ var accepted = []struct {
 	{"a weight that is not one", "name,weight\nAnn,61.5", roll.Choice{Weight: roll.None}, "2|Ann||1|"},
 }
 
+// Each group takes more memory than a voter does, and 180,000 took a console past 256 MiB.
+func TestAColumnWithFarTooManyGroupsIsRefused(t *testing.T) {
+	var text strings.Builder
+	text.WriteString("email,group\n")
+	for i := range 10_001 {
+		fmt.Fprintf(&text, "v%d@example.org,%[1]d\n", i)
+	}
+	if _, err := read(text.String(), roll.Choice{}); err == nil || !strings.Contains(err.Error(), "over 10000 groups") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestWhatSpreadsheetsWrite(t *testing.T) {
 	for _, test := range accepted {
 		voters, err := read(test.text, test.choice)

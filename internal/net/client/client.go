@@ -84,6 +84,7 @@ type Client struct {
 	health   *hedge.Health
 
 	witnesses  witnesses
+	successors successors
 	onLoneWord func(string)
 	clock      clockCheck
 	// streams carries watches. What they say is only ever a reason to look.
