@@ -7,6 +7,7 @@ import (
 )
 
 // A Result is in the network's signed log, and is proved to be the decryption of the total there.
+// Once those proofs have outlived the network's retention, Trusted says that this was not checked.
 type Result struct {
 	Tally
 	// Groups leaves out those that were withheld for having too few ballots.

@@ -75,7 +75,11 @@ members that signed for the missing ballots.`,
 		if !counted {
 			outcome.Counted = nil
 		}
-		return s.printAudit(outcome, quick)
+		err = s.printAudit(outcome, quick)
+		if _, notANumber := parsePoll(args[0]); notANumber == nil && outcome.Verdict == audit.Unavailable {
+			return s.explainOutlived(err, outcome.Job)
+		}
+		return err
 	})
 }
 
@@ -132,6 +136,16 @@ func (s *session) printAudit(report *audit.Report, quick bool) error {
 			"a lost ballot and an invented one look alike; do not rely on this poll until those members, or someone's archive, produce them")
 	}
 	return nil
+}
+
+// explainOutlived replaces an error that parts of a poll could not be had, if it was their time to go.
+func (s *session) explainOutlived(lacking error, job *api.Job) error {
+	g, err := s.genesis()
+	if err != nil || !client.Outlived(g, job) {
+		return lacking
+	}
+	return api.Refuse(api.Reason_REASON_GONE, "poll %d ended on %s, and its ballots and proofs have outlived the network's retention; nobody is at fault for that",
+		job.GetId(), localTime(ledgerTime(job.GetFinal().GetTimeMs())))
 }
 
 func unproven(report *audit.Report) string {
@@ -242,8 +256,12 @@ The network keeps ballots only for its retention period; an archive lasts.`,
 		if err := s.print(v); err != nil || len(v.Unavailable) == 0 {
 			return err
 		}
-		return withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the archive lacks %s", count(len(v.Unavailable), "part")),
+		lacking := withHint(api.Refuse(api.Reason_REASON_UNAVAILABLE, "the archive lacks %s", count(len(v.Unavailable), "part")),
 			"keep it, and export again to another file when more members are up")
+		ctx, cancel := s.limit(ctx)
+		defer cancel()
+		job, _ := c.Job(ctx, id) // without it nothing is known of the retention
+		return s.explainOutlived(lacking, job)
 	})
 }
 

@@ -20,7 +20,8 @@ func resultsCommand() *cobra.Command {
 		Long: `Print a poll's result, having checked that it is in the signed log and is proved to
 be the decryption of the total committed at the close. That total is taken on the
 word of the members that it names. To check it too, ballot by ballot, use
-"quorumglass audit".`,
+"quorumglass audit". Once the proofs have outlived the network's retention, it says
+so, and checks only the log.`,
 		Aliases:           []string{"result"},
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completePolls,
@@ -85,6 +86,8 @@ type resultView struct {
 	Signers   []client.Signer  `json:"signers"`
 	// ShutOut is nil unless voters may have been shut out.
 	ShutOut *client.ShutOut `json:"shut_out,omitempty"`
+	// Unproved says that the proofs have outlived their retention.
+	Unproved bool `json:"unproved,omitempty"`
 
 	shares int
 }
@@ -92,7 +95,7 @@ type resultView struct {
 func newResultView(result *client.Result) resultView {
 	s := summarize(result.Job)
 	v := resultView{Poll: s.Poll, Title: s.Title, Voters: s.Voters, Ballots: s.Ballots, Weight: s.Weight, shares: len(result.Job.GetShares())}
-	v.Trusted, v.Signers = result.Trusted, result.Signers
+	v.Trusted, v.Signers, v.Unproved = result.Trusted, result.Signers, result.Unproved
 	if result.ShutOut.Possible() {
 		v.ShutOut = &result.ShutOut
 	}
@@ -134,6 +137,12 @@ func (v resultView) writeText(w io.Writer) {
 	}
 	fmt.Fprintln(w, ".")
 	v.writeShutOut(w)
+	if v.Unproved {
+		fmt.Fprintln(w, "Checked: only that the signed log has these figures.")
+		writeTrusted(w, v.Trusted)
+		fmt.Fprintln(w, `To check those too, give "quorumglass audit" an archive of the poll.`)
+		return
+	}
 	fmt.Fprintf(w, "Checked: the signed log has these figures, and %d proofs show them to be the decryption of its total.\n", v.shares)
 	writeTrusted(w, v.Trusted)
 	writeSigners(w, "These members signed for the ballots:", v.Signers)

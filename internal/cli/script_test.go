@@ -38,7 +38,11 @@ func TestMain(m *testing.M) {
 // networkEnv starts a network, and returns the settings with which commands reach it.
 func networkEnv(t testing.TB, binary string, operators int) (*devnet.Network, []string) {
 	network := devnettest.Start(t, devnet.Config{Binary: binary, Gateways: 2, Stakes: devnet.EqualStakes(operators)})
-	return network, []string{
+	return network, envOf(network, binary)
+}
+
+func envOf(network *devnet.Network, binary string) []string {
+	return []string{
 		"PATH=" + filepath.Dir(binary) + string(os.PathListSeparator) + os.Getenv("PATH"),
 		"QUORUMGLASS_GENESIS=" + network.GenesisPath,
 		"QUORUMGLASS_GATEWAY=" + strings.Join(network.GatewayURLs(), ","),

@@ -292,6 +292,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A gateway that had just restarted reported every member as out of reach](restarted-gateway-reports-everybody.md)
 - [A restore forgot the links that had been replaced since the backup](restore-forgot-replacements.md)
 - [After a restore two voters could get one link, and one voter two](restored-console-links.md)
+- [After the retention, no command could show a result](result-gone-with-its-proofs.md)
 - [On a slow link a result never arrived](result-on-a-slow-link.md)
 - [The result page believed the device's clock, and one gateway's "too early"](result-page-believed-a-clock-and-a-liar.md)
 - [A gateway that was back, and heard, could be sealed over for half a second more](returned-gateway-sealed-over.md)

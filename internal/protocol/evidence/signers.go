@@ -30,3 +30,6 @@ const (
 	TrustedBallots = "that the ballots exist, are valid and add up to the total that was decrypted"
 	TrustedKey     = "that the poll's key is the sum of valid dealings"
 )
+
+// TrustedCounts is what it takes on trust as well, once the proofs have been deleted.
+const TrustedCounts = "that these figures are the decryption of that total: the proofs have outlived the network's retention, and only an archive has them"

@@ -36,13 +36,15 @@ export function resultTab({ poll: { id }, path, latest }) {
 
 const auditPills = { ok: ["good", "Passed"], faulty: ["bad", "Failed"], unavailable: ["warn", "Incomplete"], waiting: ["busy", "To come"] };
 
-function auditCard({ audit = "waiting", finding }, { ballots }) {
+function auditCard({ audit = "waiting", finding }, { ballots, unproved }) {
   const [tone, word] = auditPills[audit];
   const words = {
     ok: `This computer has checked ${count(ballots, "encrypted vote")}, one by one. Each is valid, and the figures are their true total.`,
     faulty: "The archive does not bear these figures out.",
     unavailable: `Not all the votes could be had and checked, so the figures are not confirmed. ${finding ?? ""}`,
-    waiting: "Proofs show that the total was opened correctly. Once the archive is saved, this computer checks every vote in it too.",
+    waiting: unproved
+      ? "The figures are in the signed public record. The network no longer keeps their proofs."
+      : "Proofs show that the total was opened correctly. Once the archive is saved, this computer checks every vote in it too.",
   };
   return card("Audit", h(`span.pill.${tone}`, { id: "audit-state" }, word), h("p.small", words[audit]));
 }

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quorumglass/quorumglass/internal/cli/devnet"
+	"github.com/quorumglass/quorumglass/internal/cli/devnet/devnettest"
+)
+
+func TestAResultOutlastsItsProofs(t *testing.T) {
+	t.Parallel()
+	s := &shell{T: t, binary: devnettest.Binary(t), dir: t.TempDir()}
+	s.network = devnettest.Start(t, devnet.Config{Binary: s.binary, Gateways: 2, Stakes: devnet.EqualStakes(3), Retention: 5 * time.Second})
+	s.env = envOf(s.network, s.binary)
+	s.run("poll create --option For --option Against --voters 3 --min-ballots 1 --committee 3 --closes " + closes)
+	s.run("vote " + s.pass("poll-1-credentials.csv") + " Against")
+
+	var shown string
+	for giveUp := time.Now().Add(5 * time.Minute); !strings.Contains(shown, "only that the signed log has"); time.Sleep(time.Second) {
+		shown, _ = s.try("results 1 --wait")
+		if time.Now().After(giveUp) {
+			t.Fatalf("there is no result without proofs:\n%s", shown)
+		}
+	}
+	if report := s.run("results 1 --html"); !strings.Contains(report, "<dd>Against</dd>") || strings.Contains(report, "proofs show") || strings.Contains(shown, "proofs show") {
+		t.Errorf("the result is wrong, or claims proofs that are gone:\n%s\n%s", shown, report)
+	}
+	s.refused(exitUnavailable, "retention", "audit 1")
+	s.refused(exitUnavailable, "retention", "export 1")
+}
