@@ -60,6 +60,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [The account's key and the mail password were in a file that every user could read](console-secrets-readable.md)
 - [A workbook of 1 KB took the console to 630 MiB](console-sends-a-whole-workbook.md)
 - [One gateway could make the console run the gateway's own poll, or pay twice](console-took-a-gateways-poll.md)
+- [The console took a weight of 2.000 for 2](console-took-thousands-for-decimals.md)
 - [On a disk with no hard links, a power cut after a snapshot spoilt the database](copied-snapshot-is-not-synced.md)
 - [A counted ballot was refused as `Gone`, and the page said that none was counted](counted-ballot-refused-as-gone.md)
 - [A counted ballot was refused as over weight](counted-ballot-refused-as-over-weight.md)
@@ -67,6 +68,7 @@ These are the README's [known issues](../../README.md#known-issues), in its orde
 - [A crash just after a snapshot was installed deleted that snapshot](crash-after-install-deletes-snapshot.md)
 - [A crash at a savepoint hid from a replica that its state was wrong](crash-forgets-a-draft.md)
 - [A member went on signing with a key that its next start would give up](damaged-key-file-called-secure.md)
+- [With twenty dead addresses in a roll, `poll invite` run again sent nothing](dead-addresses-stop-the-invitations.md)
 - [A leader that could not hear its peers stopped the ledger for up to about 3 s](deaf-leader-stops-the-ledger.md)
 - [A replica that could not hear the surviving gateway sealed over its tickets](deaf-replica-seals-over-tickets.md)
 - [Wordless polls stopped every watch, list and repair](dense-polls.md)

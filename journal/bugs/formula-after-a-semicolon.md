@@ -6,6 +6,8 @@
 
 **Fix.** An apostrophe goes wherever a formula could begin. Headers are folded between encoded words.
 
+The explorer's CSV was left out, until the fourth session's tester of clients found that. `TestPages/VerifyAResult` compares it with the command's, and fails without that part of the fix.
+
 **Cost.** None.
 
 **Test.** `go test ./internal/cli/... -run 'TestNoPartOfACellIsAFormula|TestNoLineIsTooLongForAMailServer'`

@@ -168,6 +168,8 @@ func (o *office) join() {
 
 func (o *office) write() {
 	o.click("#new-poll", "#more")
+	o.fill("poll-spare", "2.000")
+	o.await("#outcome", "“2.000” was not taken")
 	o.fill("poll-title", "Harbour district: spring ballot", "poll-organiser", "Harbour Residents' Association", "poll-contact", "clerk@harbour.example",
 		"poll-committee", "3", "poll-min_ballots", "3", "poll-group_minimum", "10",
 		"q0-text", "What should the old boathouse become?", "q0-options", "A library\nA market hall\nA sauna\n")

@@ -34,7 +34,9 @@ func TestPages(t *testing.T) {
 	t.Parallel()
 	w := &world{browser: startBrowser(t)}
 	w.network = startNetwork(t, "standard", 5, 1)
-	w.briefPoll = w.open(t, townMeeting(briefly))
+	meeting := townMeeting(briefly)
+	meeting.Questions[2].Text += ";=1+1" // which its CSV must not leave for a spreadsheet to run
+	w.briefPoll = w.open(t, meeting)
 	var err error
 	ledger := apiconnect.NewLedgerServiceClient(http.DefaultClient, w.gateway)
 	w.whileOpen, err = ledger.GetJob(t.Context(), &api.GetJobRequest{Id: w.briefPoll.Job.Id, WithProof: true, WithKey: true})

@@ -45,6 +45,7 @@ func TestDesk(t *testing.T) {
 		"a failing mail server loses nobody":           failingMail,
 		"one voter's message goes before the roll's":   oneBeforeMany,
 		"many refusals pause the mail":                 dailyLimit,
+		"dead addresses keep nobody from their link":   deadAddresses,
 		"what fell due while shut is done":             dueWhileShut,
 		"a second desk and a bad backup are kept away": keptAway,
 	} {

@@ -195,6 +195,27 @@ func dailyLimit(o *office) {
 	}
 }
 
+// More addresses are dead than would pause the sending if they were refused in a row, as they are when all are tried again.
+func deadAddresses(o *office) {
+	o.open()
+	var revived atomic.Bool
+	o.mailbox(func(m mailbox.Message) error {
+		for voter := range 30 {
+			if m.To == address(voter) && voter%6 != 5 && (voter != 28 || !revived.Load()) {
+				return &smtp.SMTPError{Code: 550, Message: "no such user"}
+			}
+		}
+		return nil
+	})
+	for _, want := range []int{5, 6} {
+		o.must(o.Invite(o.id))
+		if s := o.await(func(s Status) bool { return s.Paused || s.Messages["waiting"] == 0 }); s.Paused || s.Messages["sent"] != want {
+			o.Fatalf("paused: %t, with %v", s.Paused, s.Messages)
+		}
+		revived.Store(true)
+	}
+}
+
 func dueWhileShut(o *office) {
 	o.must(o.SaveDraft(o.id, draft("30s")))
 	o.open()

@@ -106,8 +106,8 @@ func (d *Desk) Invite(id string) error {
 			return Problem("Send yourself a test message first.")
 		}
 		p.Inviting, p.Paused, p.MailTrouble = true, false, ""
-		_, err = tx.Exec(`UPDATE messages SET state = 'waiting', tries = 0, time_ms = 0, detail = ''
-			WHERE (state = 'failed' OR detail = ?) AND id IN (SELECT (`+latestMessage+`) FROM voters v WHERE poll = ?)`, closedFirst, id)
+		_, err = tx.Exec(`UPDATE messages SET state = 'waiting', tries = 0, time_ms = iif(state = 'failed', ?, 0), detail = ''
+			WHERE (state = 'failed' OR detail = ?) AND id IN (SELECT (`+latestMessage+`) FROM voters v WHERE poll = ?)`, refusedBefore, closedFirst, id)
 		if err != nil {
 			return err
 		}
