@@ -43,9 +43,10 @@ test-timing:
 	go test -count=1 -v -timeout 0 -run '^TestTiming' ./internal/crypto/bfv -timing 30s
 	node web/moduletest/timing.js 30
 
-# The trials that `test` plays only in part, or with no check of time. They take 25 minutes, Linux and ten quiet cores.
+# The trials that `test` plays only in part, or with no check of time, and the runbook with no allowance for the machine. They take 30 minutes, Linux and ten quiet cores.
 test-trials:
 	HEAVY=1 go test -count=1 -v -timeout 1h -run '^TestWholeTrials$$' ./$(LAB)
+	HEAVY=1 go test -count=1 -v -timeout 30m -run '^TestRunbookAtFullPace$$' ./deploy
 
 # The outside check of the promises: docs/blackbox.md. It takes 30 minutes, Linux, Node, Chromium and eight quiet cores.
 blackbox: build

@@ -23,6 +23,7 @@ import (
 
 	"github.com/quorumglass/quorumglass/api"
 	"github.com/quorumglass/quorumglass/audit"
+	"github.com/quorumglass/quorumglass/internal/lab/bugtest"
 	"github.com/quorumglass/quorumglass/internal/net/client"
 	"github.com/quorumglass/quorumglass/internal/sys/keyfile"
 )
@@ -57,7 +58,20 @@ func TestRunbook(t *testing.T) {
 		t.Skip("this follows the runbook on real processes, in real time")
 	}
 	t.Parallel()
+	followRunbook(newSite(t, 6))
+}
+
+// TestRunbookAtFullPace has the limits that only a quiet machine keeps. Nothing waits for a network
+// that falls behind, a blank replica has a minute, and none may compute for longer than spinning.
+func TestRunbookAtFullPace(t *testing.T) {
+	bugtest.Heavy(t)
 	s := newSite(t, 6)
+	s.isQuiet = true
+	followRunbook(s)
+}
+
+func followRunbook(s *site) {
+	t := s.t
 	s.doctor()
 	p := s.newPublic()
 	p.askForTooMuch()
@@ -84,6 +98,9 @@ func TestRunbook(t *testing.T) {
 	replaced()
 	// Three replicas at once will have to go through the same log.
 	outlastsOutage := max(openForOutage, 4*(s.clock.now()-began))
+	if s.isQuiet {
+		outlastsOutage = openForOutage
+	}
 	p.awaitKeepingUp()
 	p.start()
 	s.clock.sleep(3 * pace) // for polls to start on the network as it now is
@@ -133,7 +150,7 @@ func (s *site) replaceReplica(i int) {
 	must(0, os.CopyFS(m.path("keys"), s.offlineKeys(i)))
 	s.ledgers[i] = m
 	m.start()
-	m.awaitReadiness(ready, hung)
+	m.awaitReadiness(ready, s.hung())
 }
 
 // totalOutage also loses three disks. The last replica to return must be missed
@@ -148,10 +165,10 @@ func (s *site) totalOutage() {
 	for _, m := range s.ledgers[:6] {
 		m.start()
 	}
-	s.ledgers[5].awaitReadiness(`waiting for replicas \[7\]`, hung)
+	s.ledgers[5].awaitReadiness(`waiting for replicas \[7\]`, s.hung())
 	s.ledgers[6].start()
 	for _, m := range s.ledgers {
-		m.awaitReadiness(ready, hung)
+		m.awaitReadiness(ready, s.hung())
 	}
 	for _, m := range s.machines() {
 		m.awaitReady()
@@ -164,7 +181,11 @@ func (s *site) checkNoneSpun() {
 		computed = append(computed, m.computed())
 	}
 	s.t.Logf("the replicas have computed for %v", computed)
-	if least := slices.Min(computed); least > allSpinning || slices.Max(computed) > max(spinning, least+copying) {
+	least, most := slices.Min(computed), spinning
+	if !s.isQuiet {
+		most = max(spinning, least+copying)
+	}
+	if least > allSpinning || slices.Max(computed) > most {
 		s.t.Error("a replica was spinning")
 	}
 }
@@ -196,6 +217,8 @@ type public struct {
 	observer *client.Observer
 	key      ed25519.PrivateKey
 
+	isQuiet bool
+
 	polls   sync.WaitGroup
 	overdue atomic.Int64 // how many waits have outlasted keepingUp
 
@@ -216,7 +239,7 @@ func (s *site) newPublic() *public {
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), 25*time.Minute)
 	s.t.Cleanup(cancel)
-	p := &public{t: s.t, ctx: ctx, clock: s.clock, client: must(client.New(config)), closing: make(chan struct{})}
+	p := &public{t: s.t, ctx: ctx, clock: s.clock, isQuiet: s.isQuiet, client: must(client.New(config)), closing: make(chan struct{})}
 	p.observer, p.key = p.client.NewObserver(), must(client.LoadKey(filepath.Join(s.dir, "treasury.key")))
 	s.t.Cleanup(p.observer.Close)
 	return p
@@ -244,7 +267,7 @@ func (p *public) load() (stop func()) {
 }
 
 func (p *public) awaitKeepingUp() {
-	for p.overdue.Load() > 0 {
+	for !p.isQuiet && p.overdue.Load() > 0 {
 		time.Sleep(tick)
 	}
 }

@@ -52,6 +52,8 @@ type site struct {
 	binary, dir, subnet          string
 	prepared                     int
 	ledgers, gateways, operators []*machine
+	// isQuiet says that nothing else uses the machine, so no allowance is made for it.
+	isQuiet bool
 }
 
 type machine struct {
@@ -195,7 +197,12 @@ func (m *machine) admin(page string) string {
 }
 
 // hung is far more than a blank replica needs to replay the log, even with a tenth of a core.
-const hung = 5 * time.Minute
+func (s *site) hung() time.Duration {
+	if s.isQuiet {
+		return time.Minute
+	}
+	return 5 * time.Minute
+}
 
 const ready = "^ready\n"
 

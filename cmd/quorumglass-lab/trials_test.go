@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -49,9 +50,9 @@ func TestTrials(t *testing.T) {
 // TestTrials has no check of time, and leaves out the attacks that take minutes. These have them all, and need ten quiet cores.
 func TestWholeTrials(t *testing.T) {
 	bugtest.Heavy(t)
-	for _, name := range []string{"threshold", "upgrade", "siege", "dishonest-replica"} {
-		t.Run(name, func(t *testing.T) {
-			if err := command(t.Context(), t, name, "--bin", product(t), "--dir", t.TempDir()); err != nil {
+	for _, line := range []string{"threshold", "threshold --profile toy", "upgrade", "upgrade --profile toy", "siege", "dishonest-replica"} {
+		t.Run(line, func(t *testing.T) {
+			if err := command(t.Context(), t, append(strings.Fields(line), "--bin", product(t), "--dir", t.TempDir())...); err != nil {
 				t.Error(err)
 			}
 		})

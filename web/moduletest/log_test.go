@@ -206,7 +206,7 @@ func TestSealsReadTheSame(t *testing.T) {
 		}
 		notes, encoded := []*api.LeftInLine{}, []any{}
 		for i := range random.Uint32N(3) + 1 {
-			release := &api.Release{TurnedAway: random.Uint32N(5) / 4, ServingSinceMs: random.Int64N(200_000)}
+			release := &api.Release{TurnedAway: random.Uint32N(5) / 4, LeftInLine: random.Uint32N(5) / 4 * 3, ServingSinceMs: random.Int64N(200_000)}
 			job.Requested.Gateways = append(job.Requested.Gateways, &api.Gateway{Url: fmt.Sprint("https://", i)})
 			job.Sealed.Holds = append(job.Sealed.Holds, []*api.Hold{{Release: release}, {Lapses: []*api.Lapse{{Replica: 1}}}, {}}[random.IntN(3)])
 			if note := (&api.LeftInLine{Gateway: i, Ballots: random.Uint32N(2)}); random.IntN(2) == 0 {

@@ -68,6 +68,23 @@ export function field(label, control, hint) {
   return h("div.field", h("label", { for: control.id }, label), control, hint && h("small", { id: `${control.id}-hint` }, hint));
 }
 
+const digitsOnly = "Write a whole number in digits alone, with no point, comma or space.";
+
+// 2.000 is two in one country, and two thousand in the next.
+function whole(input) {
+  const isRead = /^\d*$/.test(input.value) && !input.validity.badInput;
+  input.setCustomValidity(isRead ? "" : digitsOnly);
+  return isRead && input.value !== "" ? Number(input.value) : undefined;
+}
+
+// A form is not sent with such a field. A draft has been saved without it, and must not look otherwise.
+function emptyIfUnread({ target }) {
+  if (target.form || !target.validity.customError) return;
+  say("bad", `${target.value ? `“${target.value}”` : "That"} was not taken. ${digitsOnly}`);
+  target.value = "";
+  target.setCustomValidity("");
+}
+
 /** Returns the makers of fields that edit an object's keys. Their ids are the prefix and the key. */
 export function editing(object, prefix, changed = () => {}) {
   const bind = (key, read, more) => ({
@@ -79,11 +96,10 @@ export function editing(object, prefix, changed = () => {}) {
     ...more,
   });
   const typed = ({ value }) => value;
-  const whole = ({ value }) => (value === "" ? undefined : Math.max(0, Math.round(Number(value))));
   const lineByLine = ({ value }) => value.split("\n").map((line) => line.trim()).filter(Boolean);
   return {
     text: (key, label, hint, more) => field(label, h("input", bind(key, typed, { value: object[key], ...more })), hint),
-    number: (key, label, hint, placeholder) => field(label, h("input", bind(key, whole, { type: "number", min: "0", value: object[key], placeholder })), hint),
+    number: (key, label, hint, placeholder) => field(label, h("input", bind(key, whole, { type: "number", min: "0", value: object[key], placeholder, onchange: emptyIfUnread })), hint),
     prose: (key, label, hint, rows = 2) => field(label, h("textarea", bind(key, typed, { rows }), object[key]), hint),
     lines: (key, label, hint) => field(label, h("textarea", bind(key, lineByLine, { rows: 4 }), object[key]?.join("\n")), hint),
     tick: (key, label, hint) => h("label.tick",

@@ -56,10 +56,13 @@ export function groupChoice(result, view, draw) {
   );
 }
 
+/** Where one could begin. In many countries a spreadsheet splits CSV at semicolons, even within quotes. */
+const formula = /(^|[;\t\r\n])([ "]*[=+\-@])/g;
+
 /** The same rows as "quorumglass results --csv". */
 function csvOf(result) {
   const cell = (value = "") => {
-    const text = typeof value === "string" ? value.replace(/^[=+\-@]/, "'$&") : String(value); // a spreadsheet would run it as a formula
+    const text = typeof value === "string" ? value.replace(formula, "$1'$2") : String(value);
     return /[",]|^\s/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
   };
   const rowsOfGroup = ({ group, withheld, questions }) => {
